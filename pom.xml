@@ -16,21 +16,22 @@
   </licenses>
 
   <modules>
-    <module>ledger</module>
-    <module>transport</module>
-    <module>client</module>
-    <module>consensus</module>
-    <module>storage</module>
-    <module>serving</module>
-    <module>node</module>
-    <module>gateway</module>
+    <module>core/ledger</module>
+    <module>core/config</module>
+    <module>core/transport</module>
+    <module>clients/java</module>
+    <module>broker/consensus</module>
+    <module>broker/storage</module>
+    <module>broker/serving</module>
+    <module>broker/node</module>
+    <module>clients/kafka-gateway</module>
     <module>cli</module>
-    <module>simulator</module>
-    <module>adversary</module>
-    <module>checker</module>
-    <module>bench</module>
-    <module>acceptance</module>
-    <module>fuzz</module>
+    <module>testing/simulator</module>
+    <module>testing/faults</module>
+    <module>testing/history-checker</module>
+    <module>testing/bench</module>
+    <module>testing/acceptance</module>
+    <module>testing/fuzz</module>
   </modules>
 
   <properties>

@@ -3,7 +3,7 @@
 **The problem.** An auditor who trusts no member should not have to trust our Java either. So docs/protocol.md claims to be enough to write
 a verifier from. The only test of such a claim is to do it.
 
-`verifier/` was written from parts 1 and 8, before the vectors or any Java source had been read. At its first run it gave the expected verdict
+`clients/verifier-js/` was written from parts 1 and 8, before the vectors or any Java source had been read. At its first run it gave the expected verdict
 for all 124 files and 20 signatures. One caution: part 8 had just been written for this purpose, within the project, and the reader knew
 the conventions of its pages. An outsider may still stumble where this reader did not.
 

@@ -15,4 +15,4 @@ a scratch folder, so the folder's own index is not audited; it holds nothing of 
 The hindmost copy is always read next, which bounds the memory to a range or two for each member, and the copies share one cache of checked signatures.
 
 **A fork needs no doctored software.** The test for it uses the shipped node: three members restore a backup and carry on with the other two honest ones. The demo's liar does need such software, and shipped code has none, so
-`./tally demo` starts that one node from the `adversary` module. A release's demo leaves the step out.
+`./tally demo` starts that one node from the `faults` module. A release's demo leaves the step out.

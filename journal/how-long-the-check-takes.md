@@ -28,6 +28,6 @@ an empty Maven repository. Both runs passed.
 Exchanges that run side by side could take each other's ports while a node is down. So `FreePorts` holds the UDP port of the
 same number as a claim that other processes can see.
 
-**Not tried.** Maven starts a module only after the tests of those that it depends on, so `node`, `adversary`, `bench` and
+**Not tried.** Maven starts a module only after the tests of those that it depends on, so `node`, `faults`, `bench` and
 `acceptance` run in a row. Building first and then testing them all at once should save several minutes on 32 cores, and nothing on 2.
 There, only fewer starts of an exchange would help.

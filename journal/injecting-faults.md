@@ -1,7 +1,7 @@
 # Injecting faults into real processes
 
 **Problem.** A workload applies eleven faults to real nodes, overlapping, and must say how often each really took effect.
-It has to work without privileges, and without a lie in the shipped node. `adversary` runs the real node under another
+It has to work without privileges, and without a lie in the shipped node. `faults` runs the real node under another
 main class, with a filter at each seam of `Interceptors`. With no faults, or only `pause` and `wipe`, it runs the shipped main.
 
 The options below were weighed on paper. Only the figures given were measured.

@@ -5,6 +5,12 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.config.ClientProfile;
+import org.tallystick.config.IssuedCredentials;
+import org.tallystick.config.KeyFile;
+import org.tallystick.config.Passphrase;
+import org.tallystick.config.PublicFiles;
+import org.tallystick.config.RosterFile;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.crypto.VerifyingKey;
@@ -17,12 +23,6 @@ import org.tallystick.ledger.roster.Credential;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.Names;
 import org.tallystick.ledger.roster.Roster;
-import org.tallystick.transport.config.ClientProfile;
-import org.tallystick.transport.config.IssuedCredentials;
-import org.tallystick.transport.config.KeyFile;
-import org.tallystick.transport.config.Passphrase;
-import org.tallystick.transport.config.PublicFiles;
-import org.tallystick.transport.config.RosterFile;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -126,7 +126,7 @@ final class CredentialCommand {
         for (IssuedCredentials.Entry entry : entries) {
             boolean isValid = catalog.revocations().heightOf(member, entry.app(), entry.key()) == Revocations.NEVER;
             boolean isVoid = !catalog.roster()
-                    .lineage()
+                    .seatHistory()
                     .issuersOf(ProfileOptions.memberNamed(catalog.roster(), member))
                     .contains(entry.authority());
             table.add(entry.app(), !isValid ? "revoked" : isVoid ? "void" : "valid", entry.issuedAt(), entry.key());

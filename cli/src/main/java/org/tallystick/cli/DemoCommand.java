@@ -13,7 +13,7 @@ import picocli.CommandLine.Command;
 @Command(name = "demo", description = "Take a guided tour on seven real node processes. It cleans up after itself.")
 final class DemoCommand implements Callable<Integer> {
     private static final int MEMBERS = 7;
-    private static final String LIAR = "org.tallystick.adversary.node.TwoFacedNodeMain";
+    private static final String LIAR = "org.tallystick.faults.node.TwoFacedNodeMain";
 
     /** The tour is over before the optimizing compiler would pay off, and seven of them would crowd a laptop. */
     private static final List<String> SHORT_LIVED = List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC");

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.config.ClientProfile;
 import org.tallystick.gateway.Gateway;
 import org.tallystick.gateway.GatewayOptions;
 import org.tallystick.ledger.roster.Group;
@@ -21,7 +22,6 @@ import org.tallystick.node.local.Founding;
 import org.tallystick.node.local.LaunchOptions;
 import org.tallystick.node.local.LocalExchange;
 import org.tallystick.node.local.LocalNode;
-import org.tallystick.transport.config.ClientProfile;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 

@@ -10,10 +10,10 @@ import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.governance.GovernanceAudit;
 import org.tallystick.ledger.proof.CertifiedRange;
-import org.tallystick.ledger.proof.EpochProof;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.SeatChange;
+import org.tallystick.ledger.trust.EpochProof;
 
 /** A copy of the governance log with its certificates, for a machine without a network or a party without a credential. */
 final class GovernanceLogFile {

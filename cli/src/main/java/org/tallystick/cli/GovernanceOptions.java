@@ -4,13 +4,13 @@ import java.nio.file.Path;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.TallyClient;
+import org.tallystick.config.ClientProfile;
+import org.tallystick.config.RosterFile;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Courier;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.Roster;
-import org.tallystick.transport.config.ClientProfile;
-import org.tallystick.transport.config.RosterFile;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 

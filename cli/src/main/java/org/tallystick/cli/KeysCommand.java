@@ -2,13 +2,13 @@ package org.tallystick.cli;
 
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import org.tallystick.config.KeyFile;
+import org.tallystick.config.Passphrase;
+import org.tallystick.config.PublicFiles;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.NodeEntry;
-import org.tallystick.transport.config.KeyFile;
-import org.tallystick.transport.config.Passphrase;
-import org.tallystick.transport.config.PublicFiles;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;

@@ -7,9 +7,9 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.engine.Identity;
 import org.tallystick.client.model.ClientOptions;
+import org.tallystick.config.ClientProfile;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.Roster;
-import org.tallystick.transport.config.ClientProfile;
 import picocli.CommandLine.Option;
 
 /** How the client commands find their exchange. */

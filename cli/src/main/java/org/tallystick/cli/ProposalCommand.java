@@ -44,7 +44,7 @@ final class ProposalCommand {
         for (Decision decision : catalog.decisions().all()) {
             Decision.State state = ProposalText.stateOf(decision);
             if (!isOnlyOpen || state.isPending()) {
-                long approvals = decision.voices().stream()
+                long approvals = decision.countedVotes().stream()
                         .filter(countedVote -> countedVote.vote().approves())
                         .count();
                 table.add(
@@ -57,7 +57,7 @@ final class ProposalCommand {
                         state == Decision.State.OPEN
                                 ? decision.side(true, catalog.roster()).size()
                                 : approvals,
-                        decision.voices().size() - approvals,
+                        decision.countedVotes().size() - approvals,
                         SafeText.printable(decision.differences().stream()
                                 .map(difference -> (difference.after() == null
                                                 ? "delete "

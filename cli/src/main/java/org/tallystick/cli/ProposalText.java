@@ -45,7 +45,7 @@ final class ProposalText {
         text.append('\n')
                 .append(differences(motionEffect == null ? decision.differences() : motionEffect.differences()))
                 .append('\n');
-        for (Decision.CountedVote countedVote : decision.voices()) {
+        for (Decision.CountedVote countedVote : decision.countedVotes()) {
             text.append(time(countedVote.timeMillis()))
                     .append("  ")
                     .append(countedVote.voter().name())

@@ -7,14 +7,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.tallystick.client.TallyClient;
+import org.tallystick.config.RosterFile;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Decision;
 import org.tallystick.ledger.governance.Enactment;
-import org.tallystick.ledger.proof.EpochProof;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.SeatChange;
-import org.tallystick.transport.config.RosterFile;
+import org.tallystick.ledger.trust.EpochProof;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -97,7 +97,7 @@ final class RosterChangeCommands {
         }
 
         private static boolean has(Roster roster, SeatChange change) {
-            return roster.lineage().amendments().stream()
+            return roster.seatHistory().amendments().stream()
                     .anyMatch(amendment -> amendment.change().equals(change));
         }
     }

@@ -3,15 +3,15 @@ package org.tallystick.cli;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.config.KeyFile;
+import org.tallystick.config.MemberFile;
+import org.tallystick.config.PublicFiles;
+import org.tallystick.config.RosterFile;
+import org.tallystick.config.RosterSignature;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
-import org.tallystick.transport.config.KeyFile;
-import org.tallystick.transport.config.MemberFile;
-import org.tallystick.transport.config.PublicFiles;
-import org.tallystick.transport.config.RosterFile;
-import org.tallystick.transport.config.RosterSignature;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -156,7 +156,7 @@ final class RosterCommand {
     private static void print(RosterFile draft, int member) {
         Roster roster = draft.roster();
         String name = roster.memberName(member);
-        boolean isFounder = roster.lineage().founders().get(member).name().equals(name);
+        boolean isFounder = roster.seatHistory().founders().get(member).name().equals(name);
         System.out.println("\n" + name
                 + (!isFounder
                         ? ", joined later"

@@ -2,6 +2,7 @@ package org.tallystick.cli;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.tallystick.config.MemberFile;
 import org.tallystick.ledger.crypto.VerifyingKey;
 import org.tallystick.ledger.governance.Change;
 import org.tallystick.ledger.governance.ChangeSeat;
@@ -10,7 +11,6 @@ import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.SeatChange;
-import org.tallystick.transport.config.MemberFile;
 
 /** Turns what a member asks for into the roster's next change. */
 final class SeatChangeBuilder {

@@ -1,2 +1,0 @@
-/** What a lying member says in place of the truth. Liars hold their real keys, and pool them. */
-package org.tallystick.adversary.lies;

@@ -1,0 +1,29 @@
+package org.tallystick.consensus;
+
+import org.tallystick.ledger.roster.Group;
+import org.tallystick.ledger.roster.GroupTree;
+import org.tallystick.ledger.roster.Roster;
+
+/** Which node of which exchange this is. */
+public record Seat(Roster roster, int groupId, int member) {
+    public Group group() {
+        return roster.group(groupId);
+    }
+
+    /** False in the groups that only follow the governance log. */
+    public boolean ordersGovernance() {
+        return groupId == GroupTree.ROOT;
+    }
+
+    public int size() {
+        return roster.members().size();
+    }
+
+    public int quorum() {
+        return group().quorum();
+    }
+
+    public int maxFaulty() {
+        return group().maxFaulty();
+    }
+}

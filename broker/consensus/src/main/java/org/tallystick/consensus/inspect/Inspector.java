@@ -1,0 +1,300 @@
+package org.tallystick.consensus.inspect;
+
+import static org.tallystick.ledger.proof.InvalidProofException.check;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.agrona.collections.IntHashSet;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.Seat;
+import org.tallystick.consensus.message.BadSignature;
+import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.EvidenceNotice;
+import org.tallystick.consensus.message.Heartbeat;
+import org.tallystick.consensus.message.HistoryQuery;
+import org.tallystick.consensus.message.HistoryReply;
+import org.tallystick.consensus.message.LeaderVote;
+import org.tallystick.consensus.message.LockChain;
+import org.tallystick.consensus.message.LockQuery;
+import org.tallystick.consensus.message.NewView;
+import org.tallystick.consensus.message.NewViews;
+import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.consensus.message.Proposal;
+import org.tallystick.consensus.message.Rejoin;
+import org.tallystick.consensus.message.Relay;
+import org.tallystick.consensus.message.Signed;
+import org.tallystick.consensus.message.Statement;
+import org.tallystick.consensus.message.ViewQuery;
+import org.tallystick.consensus.message.WaitNotice;
+import org.tallystick.ledger.crypto.AgreementSecret;
+import org.tallystick.ledger.crypto.SignatureCache;
+import org.tallystick.ledger.evidence.Evidence;
+import org.tallystick.ledger.evidence.ProvenOffence;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.BatchHeader;
+import org.tallystick.ledger.log.Submission;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.LogStart;
+import org.tallystick.ledger.proof.ProofCache;
+import org.tallystick.ledger.proof.QuorumProof;
+import org.tallystick.ledger.proof.Verifier;
+import org.tallystick.ledger.proof.WaitReport;
+import org.tallystick.ledger.roster.KeyPeriod;
+import org.tallystick.ledger.roster.LeaderSchedule;
+import org.tallystick.ledger.roster.Roster;
+
+/**
+ * Checks all that can be checked without a replica's state: signatures, tags and proofs. It is thread-safe, so this
+ * costly work is done on the network threads. An honest peer's message never fails here, though a slice in it may.
+ */
+public final class Inspector {
+
+    private final Seat seat;
+    private final Supplier<Roster> rosters;
+    private final ProofCache proofs;
+    private volatile Verifier latest;
+    private final KnownApps apps;
+    private final SliceAuthenticator sliceAuthenticator;
+    private final LongAdder envelopeChecks = new LongAdder();
+
+    /** @param clockMicros monotonic */
+    public Inspector(
+            Seat seat,
+            Supplier<Roster> rosters,
+            AgreementSecret secret,
+            SignatureCache signatures,
+            LongSupplier clockMicros) {
+        this.seat = seat;
+        this.rosters = rosters;
+        this.proofs = new ProofCache(signatures);
+        this.latest = verifierFor(rosters.get());
+        this.apps = new KnownApps(rosters, secret);
+        this.sliceAuthenticator = new SliceAuthenticator(seat, rosters, apps, clockMicros);
+    }
+
+    /** For a roster that never changes. */
+    public Inspector(Seat seat, AgreementSecret secret, SignatureCache signatures, LongSupplier clockMicros) {
+        this(seat, seat::roster, secret, signatures, clockMicros);
+    }
+
+    /** The latest that this node has proof of. */
+    public Roster roster() {
+        return rosters.get();
+    }
+
+    /** Take it once for each message, before any other check. A lost race only makes it again. */
+    private Verifier verifier() {
+        Roster roster = rosters.get();
+        Verifier verifier = latest;
+        if (verifier.roster().epoch() != roster.epoch()) {
+            verifier = verifierFor(roster);
+            latest = verifier;
+        }
+        return verifier;
+    }
+
+    private Verifier verifierFor(Roster roster) {
+        return new Verifier(roster, proofs, (group, _) -> group == seat.groupId());
+    }
+
+    /** Checks a local client's slice. */
+    public SliceVerdict inspect(Submission submission, boolean topicChecksSignatures) {
+        return sliceAuthenticator.fromClient(submission, topicChecksSignatures);
+    }
+
+    /** Checks evidence, whoever has brought it. */
+    public ProvenOffence inspect(Evidence evidence) throws InvalidProofException {
+        check(evidence.group() == seat.groupId(), "the evidence is about another group");
+        return evidence.verify(verifier());
+    }
+
+    /** Checks a message from {@code sender}, whom the link has authenticated. */
+    public InspectedMessage inspect(int sender, PeerMessage message) throws InvalidProofException {
+        return inspect(verifier(), sender, message, sliceAuthenticator.tagsSuffice(message));
+    }
+
+    /** The same, but null if that would take public-key work on publishers, of which one message can hold thousands. */
+    public @Nullable InspectedMessage inspectByTags(int sender, PeerMessage message) throws InvalidProofException {
+        Verifier verifier = verifier();
+        return sliceAuthenticator.tagsSuffice(message) ? inspect(verifier, sender, message, true) : null;
+    }
+
+    /** Checks what a node of the parent group has sent. Only the governance log is taken from there. */
+    public InspectedMessage inspectFromParent(int member, PeerMessage message) throws InvalidProofException {
+        if (!(message instanceof HistoryReply reply)
+                || reply.ranges().size() > 1
+                || !reply.starts().isEmpty()) {
+            throw new InvalidProofException("it is not an answer about the governance log");
+        }
+        Verifier verifier = verifier();
+        for (CertifiedRange range : reply.ranges()) {
+            check(range.partition() == Catalog.GOVERNANCE_PARTITION, "the batches are of another partition");
+            verifier.verify(range);
+        }
+        return new InspectedMessage(member, reply, verifier.roster());
+    }
+
+    private InspectedMessage inspect(Verifier verifier, int sender, PeerMessage message, boolean tagsSuffice)
+            throws InvalidProofException {
+        check(sender != seat.member(), "a message claims to come from this node");
+        var result = new InspectedMessage(sender, message, verifier.roster());
+        switch (message) {
+            case Proposal proposal -> result.admitted = admittedEntries(proposal, tagsSuffice, result);
+            case Envelope envelope -> verifyEnvelope(verifier, sender, envelope);
+            case Relay relay -> sliceAuthenticator.inspect(relay, tagsSuffice, result);
+            case BadSignature badSignature -> result.isProofOfMalice = sliceAuthenticator.provesMalice(badSignature);
+            case WaitNotice(WaitReport report) -> {
+                check(report.signer() == sender, "a report of a wait is another member's");
+                verifier.verify(seat.groupId(), report);
+            }
+            case Heartbeat heartbeat -> verifySurvey(verifier, heartbeat.survey());
+            case NewViews views -> {
+                result.keysThrough = new ArrayList<>(views.views().size());
+                for (NewView view : views.views()) {
+                    result.keysThrough.add(verifyNewView(verifier, sender, view));
+                }
+            }
+            case LockChain chain -> result.keysThrough = List.of(verifyLockChain(verifier, chain));
+            case HistoryReply reply -> {
+                for (CertifiedRange range : reply.ranges()) {
+                    verifier.verify(range);
+                }
+                for (LogStart start : reply.starts()) {
+                    verifier.verify(start);
+                }
+            }
+            case EvidenceNotice(Evidence evidence) -> result.proven = inspect(evidence);
+            case LeaderVote(QuorumProof vote) -> verifier.verifyVote(seat.groupId(), vote, 0);
+            case LockQuery _, ViewQuery _, Rejoin _, HistoryQuery _ -> {}
+        }
+        return result;
+    }
+
+    public long envelopeChecks() {
+        return envelopeChecks.sum();
+    }
+
+    /** How many slices it has had to judge by their signature. */
+    public long publisherChecks() {
+        return sliceAuthenticator.signatureChecks();
+    }
+
+    public long credentialChecks() {
+        return apps.credentialChecks();
+    }
+
+    /** For how many members it takes no app's tag in place of the signature. */
+    public long suspectedMembers() {
+        return IntStream.range(0, seat.size())
+                .filter(sliceAuthenticator::suspects)
+                .count();
+    }
+
+    private BitSet admittedEntries(Proposal proposal, boolean tagsSuffice, InspectedMessage result)
+            throws InvalidProofException {
+        var admitted = new BitSet();
+        var partitions = new IntHashSet(2 * proposal.entries().size());
+        for (int i = 0; i < proposal.entries().size(); i++) {
+            Proposal.Entry entry = proposal.entries().get(i);
+            BatchHeader header = entry.batch().header();
+            check(partitions.add(header.partition()), "a proposal names a partition twice");
+            check(
+                    LeaderSchedule.leader(header.partition(), entry.view(), seat.size()) == result.sender(),
+                    "a proposal is not its leader's");
+            check(
+                    header.group() == seat.groupId()
+                            && header.epoch() == result.roster().seatHistory().epochAt(header.governanceHeight()),
+                    "a batch is for another group or epoch");
+            if (!entry.authenticators().isEmpty()) {
+                check(entry.authenticators().size() == entry.batch().slices().size(), "a batch lacks admissions");
+                admitted.set(i, tagsSuffice || sliceAuthenticator.admits(entry, result));
+            }
+            // No credential has been checked for the rest, and the replica keeps its accounts by member.
+            check(admitted.get(i) || namesOnlyMembers(entry.batch()), "a slice is of no member");
+        }
+        return admitted;
+    }
+
+    private boolean namesOnlyMembers(Batch batch) {
+        return batch.slices().stream()
+                .allMatch(slice -> slice.header().publisher().app().member() < seat.size());
+    }
+
+    private void verifyEnvelope(Verifier verifier, int sender, Envelope envelope) throws InvalidProofException {
+        check(envelope.signer() == sender, "an envelope is another member's");
+        envelopeChecks.increment();
+        KeyPeriod key = verifier.verifyEnvelope(
+                seat.groupId(), sender, envelope.statements().size(), envelope.root(), envelope.signature());
+        if (!key.isCurrent()) {
+            throw InvalidProofException.outdated("an envelope is signed with a retired key");
+        }
+        for (Statement statement : envelope.statements()) {
+            check(
+                    !(statement instanceof Statement.Progress progress) || progress.suits(key),
+                    "a counter is out of its key's range");
+        }
+    }
+
+    private void verifySurvey(Verifier verifier, Heartbeat.@Nullable Survey survey) throws InvalidProofException {
+        Signed<Statement.Progress> lastSeen = survey == null ? null : survey.lastSeen();
+        if (lastSeen != null) {
+            check(lastSeen.signer() == seat.member(), "a survey shows another member's counter");
+            KeyPeriod key = verifier.verifyStatement(seat.groupId(), lastSeen.statement(), lastSeen.statementProof());
+            check(lastSeen.statement().suits(key), "a counter is out of its key's range");
+        }
+    }
+
+    /**
+     * Whatever was committed in an earlier view is locked by a quorum, and so by an honest member among any quorum of
+     * reports. A real lock that none of the reports outranks therefore extends it.
+     */
+    private int verifyNewView(Verifier verifier, int sender, NewView start) throws InvalidProofException {
+        Leaf base = start.base();
+        check(
+                LeaderSchedule.leader(start.partition(), start.view(), seat.size()) == sender,
+                "a new view is not its leader's");
+        check(base.view() < start.view(), "a view starts from a lock that is not earlier");
+        check(start.reports().size() >= seat.quorum(), "a new view has too few reports");
+        var signers = new BitSet();
+        int vouching = 0;
+        int keysThrough = verifier.roster().epoch();
+        for (Signed<Statement.ViewChange> signed : start.reports()) {
+            Statement.ViewChange viewChange = signed.statement();
+            check(!signers.get(signed.signer()), "a member is counted twice");
+            signers.set(signed.signer());
+            check(
+                    viewChange.view() == start.view() && viewChange.partition() == start.partition(),
+                    "a report is for another view");
+            check(!viewChange.lock().outranks(base), "a new view ignores a lock");
+            KeyPeriod key = verifier.verifyStatement(seat.groupId(), viewChange, signed.statementProof());
+            keysThrough = Math.min(keysThrough, key.through());
+            vouching += viewChange.lock().equals(base) ? 1 : 0;
+        }
+        if (vouching <= seat.maxFaulty()) {
+            QuorumProof proof = start.proof();
+            if (proof == null || !proof.leaf().equals(base)) {
+                throw new InvalidProofException("a new view does not prove its base");
+            }
+            keysThrough = Math.min(keysThrough, verifier.verifyQuorum(seat.groupId(), proof));
+        }
+        return keysThrough;
+    }
+
+    private int verifyLockChain(Verifier verifier, LockChain chain) throws InvalidProofException {
+        List<Batch> batches = chain.batches();
+        Verifier.verifyLinks(batches);
+        check(
+                batches.isEmpty()
+                        || batches.getLast().hash().equals(chain.proof().leaf().batchHash()),
+                "the batches do not lead to the lock");
+        return verifier.verifyQuorum(seat.groupId(), chain.proof());
+    }
+}

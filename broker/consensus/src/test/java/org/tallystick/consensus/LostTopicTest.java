@@ -1,0 +1,220 @@
+package org.tallystick.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.consensus.durable.LogSummary;
+import org.tallystick.consensus.durable.RecoveredPartition;
+import org.tallystick.consensus.durable.RecoveredState;
+import org.tallystick.consensus.message.Proposal;
+import org.tallystick.consensus.message.RecoveryBases;
+import org.tallystick.consensus.message.Statement;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.governance.PlacementProof;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.SequenceTable;
+import org.tallystick.ledger.log.Submission;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.roster.LeaderSchedule;
+import org.tallystick.ledger.trust.Provenance;
+
+/**
+ * A recovery has lost a topic's creation, and the proof of its placement is as valid as ever. If another topic got the same
+ * partition IDs, a receipt for them could name either. Member 0 leads the governance log.
+ */
+class LostTopicTest {
+    private static final int LOG = Catalog.GOVERNANCE_PARTITION;
+    private static final long SECOND = 1_000_000;
+
+    private final MemoryGroup group = new MemoryGroup(7);
+
+    /** The second recovery also loses all trace of the first. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, LeaderSchedule.MAX_RECOVERY})
+    void noLostPlacementCoversALaterTopicsPartitions(int secondNumber) throws InvalidProofException {
+        PlacementProof first = create("sandbox");
+        loseEverything(1);
+        PlacementProof second = create("staging");
+        loseEverything(secondNumber);
+        PlacementProof third = create("production");
+
+        assertThat(List.of(first, second, third))
+                .flatMap(proof -> idsOf(proof).boxed().toList())
+                .doesNotHaveDuplicates();
+        int partition = third.placement().firstPartition();
+        group.submit(0, 0, 0, List.of(partition), new byte[1]);
+        group.runUntil(() -> witness().height(partition) == 1);
+        Provenance.of(group.roster, third, partition)
+                .verify(group.roster, logOf(partition).getFirst().first().header());
+    }
+
+    @Test
+    void aLeaderCannotCreateATopicBeforeTheLogStatesTheRecovery() throws InvalidProofException {
+        PlacementProof lost = create("sandbox");
+        var liesTold = new AtomicInteger();
+        loseEverything(1);
+        MemoryGroup.Host leader = group.hosts.getFirst();
+        leader.sends = message -> {
+            if (!(message instanceof Proposal proposal)) {
+                return true;
+            }
+            if (liesTold.getAndIncrement() == 0) {
+                Proposal instead =
+                        creationAtHeightOne(proposal.entries().getFirst().view());
+                leader.peers().forEach(to -> leader.deliver(to, instead));
+            }
+            return false;
+        };
+        group.runFor(30 * SECOND);
+
+        PlacementProof next = create("production");
+
+        assertThat(liesTold).hasPositiveValue();
+        assertThat(catalog().topic("early")).isEmpty();
+        assertThat(idsOf(next)).doesNotContainAnyElementsOf(idsOf(lost).boxed().toList());
+    }
+
+    @Test
+    void theLogStatesTheRecoveryUnaskedAndAtOnce() {
+        loseEverything(1);
+
+        assertThat(group.runUntil(() -> witness().height(LOG) > 0)).isLessThan(2 * SECOND);
+        group.runFor(30 * SECOND);
+
+        assertThat(witness().height(LOG)).isEqualTo(1);
+        assertThat(witness().replica.status().leaderChanges()).isZero();
+    }
+
+    /** Other checkpoints give way to records for 3 s under a new leader. Here records wait, and would bring that leader down. */
+    @Test
+    void aNewLeaderStatesTheRecoveryWithoutGivingWayToRecords() {
+        loseEverything(1);
+        group.hosts.getFirst().sends = message -> !(message instanceof Proposal);
+        group.runFor(SECOND);
+        IntStream.range(1, 7)
+                .forEach(home -> group.submit(home, 0, 0, List.of(LOG), new CreateTopic("waiting", 1).encode()));
+        group.runUntil(() -> witness().replica.status().leaderChanges() > 0);
+
+        assertThat(group.runUntil(() -> witness().height(LOG) > 1)).isLessThan(SECOND);
+    }
+
+    /** Its followers would refuse them. */
+    @Test
+    void aLeaderWhoseClockIsTooEarlyForTheCheckpointProposesNoRecords() {
+        var ahead = new MemoryGroup(7);
+        ahead.runFor(10 * SECOND);
+        ahead.createPartitions(1);
+        recover(1, Objects.requireNonNull(ahead.hosts.getFirst().log.get(LOG)));
+        var proposed = new ArrayList<Batch>();
+        group.hosts.forEach(host -> host.sends = message -> {
+            if (message instanceof Proposal proposal) {
+                proposal.entries().forEach(entry -> proposed.add(entry.batch()));
+            }
+            return true;
+        });
+        group.runFor(SECOND);
+
+        group.submit(0, 0, 0, List.of(LOG), new CreateTopic("waiting", 1).encode());
+        group.runUntil(() -> witness().height(LOG) > 3);
+
+        assertThat(proposed)
+                .filteredOn(batch -> batch.height() == 3)
+                .isNotEmpty()
+                .allMatch(batch -> batch.checkpoint() != null);
+    }
+
+    private Proposal creationAtHeightOne(long view) {
+        Submission early = group.firstSlices(0, LOG, IntStream.of(1), new CreateTopic("early", 2).encode())
+                .getFirst();
+        Batch batch = Batch.after(
+                ChainHead.genesis(group.roster.exchange(), LOG), 0, 0, group.wallMillis(), 0, List.of(early.slice()));
+        return new Proposal(List.of(new Proposal.Entry(view, batch, List.of(early.authenticator()))));
+    }
+
+    private void loseEverything(int number) {
+        recover(number, List.of());
+    }
+
+    /** Restarts every member with that much of the governance log, and nothing else. */
+    private void recover(int number, List<CertifiedRange> kept) {
+        group.runFor(SECOND);
+        group.hosts.forEach(host -> host.isUp = false);
+        List<Batch> batches =
+                kept.stream().flatMap(range -> range.batches().stream()).toList();
+        List<CertifiedRange> last = kept.reversed().stream().limit(1).toList();
+        var bases = new RecoveryBases(
+                number,
+                last.stream()
+                        .map(range -> RecoveryBases.Base.of(range.certificate().leaf()))
+                        .toList());
+        long counter = Statement.Progress.counterAt(0, group.wallMillis() + 1);
+        var status = new JournalRecord.RecoveryStatus(number, counter, bases);
+        for (int member = 0; member < group.hosts.size(); member++) {
+            List<RecoveredPartition> stored =
+                    last.stream().map(range -> storedUpTo(range, batches)).toList();
+            group.restartFrom(member, new RecoveredState(counter, false, List.of(), batches, stored, status));
+            if (!kept.isEmpty()) {
+                group.hosts.get(member).log.put(LOG, new ArrayList<>(kept));
+            }
+        }
+    }
+
+    private RecoveredPartition storedUpTo(CertifiedRange last, List<Batch> batches) {
+        LogSummary summary = LogSummary.empty(ChainHead.genesis(group.roster.exchange(), LOG));
+        batches.forEach(summary::add);
+        return new RecoveredPartition(
+                LOG,
+                0,
+                0,
+                last.last().head(),
+                new SequenceTable(List.of()),
+                List.of(),
+                null,
+                null,
+                last.certificate(),
+                summary);
+    }
+
+    private PlacementProof create(String name) throws InvalidProofException {
+        group.runFor(SECOND);
+        group.submit(1, 0, 0, List.of(LOG), new CreateTopic(name, 2).encode());
+        group.runFor(10 * SECOND);
+        Catalog catalog = catalog();
+        return catalog.placements()
+                .prove(catalog.topic(name).orElseThrow().firstPartition())
+                .orElseThrow();
+    }
+
+    private Catalog catalog() throws InvalidProofException {
+        var catalog = new Catalog(group.roster);
+        for (CertifiedRange range : logOf(LOG)) {
+            range.batches().forEach(catalog::apply);
+            catalog.placements().learn(range);
+        }
+        return catalog;
+    }
+
+    private MemoryGroup.Host witness() {
+        return group.hosts.getLast();
+    }
+
+    private List<CertifiedRange> logOf(int partition) {
+        return Objects.requireNonNull(witness().log.get(partition));
+    }
+
+    private static IntStream idsOf(PlacementProof proof) {
+        int first = proof.placement().firstPartition();
+        return IntStream.range(first, first + proof.placement().partitionCount());
+    }
+}

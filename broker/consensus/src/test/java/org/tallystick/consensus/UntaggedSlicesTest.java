@@ -1,0 +1,99 @@
+package org.tallystick.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallystick.consensus.inspect.SliceVerdict;
+import org.tallystick.consensus.message.Proposal;
+import org.tallystick.consensus.message.Relay;
+import org.tallystick.ledger.governance.SetPublisherBudget;
+import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.log.Submission;
+
+class UntaggedSlicesTest {
+    private static final int LIAR = 1;
+    private static final int LEADER = 2;
+    private static final int PARTITION = 2;
+    private static final int FLOOD_SLICES = 3_000;
+
+    private final MemoryGroup group = new MemoryGroup(4);
+    private final MemoryGroup.Host home = group.hosts.getFirst();
+
+    @Test
+    void oneMembersAppsCanUseUpOnlyTheirOwnShareOfSignatureChecks() {
+        Submission tagged = sliceOf(1);
+        Submission untagged = withoutTags(tagged);
+
+        assertThat(IntStream.range(0, 2_000).mapToObj(_ -> group.inspectorOf(0).inspect(untagged, false)))
+                .contains(SliceVerdict.Declined.UNCHECKED)
+                .doesNotContain(SliceVerdict.Declined.NOT_AUTHENTIC);
+
+        assertThat(home.inspect(tagged).isSigned()).isFalse();
+        assertThat(home.inspect(withoutTags(sliceOf(2))).isSigned()).isTrue();
+        group.runFor(10_000);
+        assertThat(home.inspect(untagged).isSigned()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLyingHomesFloodPassesALeaderAFewSlicesAtATimeAndGetsNobodyBlamed(boolean isShownToAll) {
+        group.createPartitions(2);
+        group.enact(new SetPublisherBudget("topic", 2 * FLOOD_SLICES));
+        int[] mostUnderWay = {0};
+        int[] proposed = {0};
+        MemoryGroup.Host leader = group.hosts.get(LEADER);
+        leader.sends = message -> {
+            if (message instanceof Proposal proposal) {
+                // It is asked once for each follower.
+                proposal.entries()
+                        .forEach(entry -> proposed[0] += entry.batch().slices().size());
+                mostUnderWay[0] = Math.max(mostUnderWay[0], proposed[0] / 3 - slicesLoggedAt(leader));
+            }
+            return true;
+        };
+
+        for (int from = 0; from < FLOOD_SLICES; from += 1_000) {
+            List<Submission> bare =
+                    group.firstSlices(LIAR, PARTITION, IntStream.range(from, from + 1_000), new byte[1]).stream()
+                            .map(UntaggedSlicesTest::withoutTags)
+                            .toList();
+            for (int member : isShownToAll ? List.of(0, LEADER, 3) : List.of(LEADER)) {
+                group.hosts.get(LIAR).deliver(member, new Relay(bare, isShownToAll));
+            }
+        }
+        group.runUntil(() -> proposed[0] > 0);
+        home.submit(group.firstSlices(0, PARTITION, IntStream.of(0), new byte[1]));
+        group.runUntil(() -> slicesLoggedAt(home) == FLOOD_SLICES + 1);
+        group.runFor(3_000_000);
+
+        assertThat(mostUnderWay[0]).isBetween(1, 1 + (isShownToAll ? 3 : 1) * RelayWindows.OPEN_SLICES);
+        assertThat(slicesAt(home)
+                        .takeWhile(slice -> slice.header().publisher().app().member() == LIAR))
+                .as("logged before the honest slice")
+                .hasSizeLessThan(FLOOD_SLICES / 3);
+        assertThat(home.replica.status().leaderChanges()).isZero();
+    }
+
+    private static int slicesLoggedAt(MemoryGroup.Host host) {
+        return (int) slicesAt(host).count();
+    }
+
+    private static Stream<Slice> slicesAt(MemoryGroup.Host host) {
+        return host.log.getOrDefault(PARTITION, List.of()).stream()
+                .flatMap(range -> range.batches().stream())
+                .flatMap(batch -> batch.slices().stream());
+    }
+
+    private Submission sliceOf(int issuer) {
+        return group.firstSlices(issuer, 1, IntStream.of(0), new byte[1]).getFirst();
+    }
+
+    private static Submission withoutTags(Submission real) {
+        return new Submission(real.slice(), real.authenticator().withoutTags());
+    }
+}

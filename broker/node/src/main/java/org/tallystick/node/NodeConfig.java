@@ -1,0 +1,216 @@
+package org.tallystick.node;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.config.CharterFile;
+import org.tallystick.config.ConfigException;
+import org.tallystick.config.JsonFile;
+import org.tallystick.config.JsonSection;
+import org.tallystick.config.KeyFile;
+import org.tallystick.config.RosterFile;
+import org.tallystick.consensus.Seat;
+import org.tallystick.consensus.Tuning;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.PrivateKeys;
+import org.tallystick.ledger.roster.Address;
+import org.tallystick.ledger.roster.KeyPeriod;
+import org.tallystick.ledger.roster.Member;
+import org.tallystick.ledger.roster.NodeEntry;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.node.console.ConsoleAccess;
+import org.tallystick.node.upkeep.Scrubber;
+import org.tallystick.storage.archive.KeepPolicy;
+
+/**
+ * A node's one configuration file, read and checked. docs/node.md lists the settings.
+ *
+ * @param peerListen where to listen, if that differs from where the roster tells others to connect
+ * @param httpListen where metrics and health are served, or null for nowhere
+ * @param catchUpMibPerSecond what returning subscribers may read while the node is busy, besides twice the live rate
+ * @param diskMibPerSecond what the disk can keep up for this node. Sorting history waits while it would take more
+ * @param handOverLimit how long after SIGTERM it may stay up for its peers' and clients' sake
+ * @param maxClients lowered at start if the limit on open files demands it
+ */
+public record NodeConfig(
+        Seat seat,
+        PrivateKeys keys,
+        Path dataFolder,
+        Address peerListen,
+        Address clientListen,
+        @Nullable Address httpListen,
+        ConsoleAccess console,
+        int maxClients,
+        int catchUpMibPerSecond,
+        int diskMibPerSecond,
+        Duration handOverLimit,
+        Threads threads,
+        Scrubber.Rate scrub,
+        Tuning tuning) {
+    private static final Address USUAL_HTTP_LISTEN = new Address("127.0.0.1", 7300);
+
+    /**
+     * How many threads do each kind of work that can be shared out.
+     *
+     * @param clients for clients' connections: their signatures, receipts and deliveries
+     * @param peers for hashing and checking the proposals and relays that other nodes send
+     * @param readers for reading old batches from the disk
+     */
+    public record Threads(int clients, int peers, int readers) {
+        private static final int MAX = 256;
+
+        public static Threads forCores(int cores) {
+            return new Threads(Math.clamp(cores / 4, 1, 8), Math.clamp(cores / 4, 1, 6), Math.clamp(cores / 4, 2, 4));
+        }
+
+        private Threads overriddenBy(JsonSection in) {
+            return new Threads(
+                    in.integer("clients", 1, MAX, clients),
+                    in.integer("peers", 1, MAX, peers),
+                    in.integer("readers", 1, MAX, readers));
+        }
+    }
+
+    /** @throws ConfigException if this file, or one that it names, is missing or wrong */
+    public static NodeConfig read(Path file) {
+        return JsonFile.read(file, "node configuration", NodeConfig::parse);
+    }
+
+    private static NodeConfig parse(JsonSection in) {
+        Roster roster = RosterStore.latestOf(RosterFile.readSigned(in.path("roster")), in.path("data"));
+        // Without it, anyone could make up a roster around this node's public keys, and sign for every member.
+        if (!Digest.of(in.hex("exchange", Digest.BYTES)).equals(roster.exchange())) {
+            throw in.wrong(
+                    "exchange",
+                    "is not the fingerprint of the roster. If it is the one that your member signed, the roster has been"
+                            + " replaced: get the right one, and do not copy the fingerprint from this one");
+        }
+        int group = in.integer(
+                "group",
+                0,
+                in.has("charters") ? Integer.MAX_VALUE : roster.groups().size() - 1,
+                0);
+        Roster grown = in.has("charters") ? CharterFile.addTo(roster, in.path("charters"), group) : roster;
+        requireSeat(in, roster);
+        var seat = new Seat(grown, group, in.member("member", roster));
+        NodeEntry listed = seat.group().node(seat.member());
+        PrivateKeys keys = listedKeys(in, seat);
+        Address peerListen = in.has("peerListen") ? in.address("peerListen") : listed.peerAddress();
+        Address clientListen = in.has("clientListen") ? in.address("clientListen") : listed.clientAddress();
+        if (peerListen.equals(clientListen)) {
+            throw in.wrong("clientListen", "is " + clientListen + ", where peers connect too. A node needs two ports");
+        }
+        Address httpListen = parseHttpListen(in);
+        if (httpListen != null
+                && List.of(peerListen.port(), clientListen.port()).contains(httpListen.port())) {
+            throw in.wrong("httpListen", "is " + httpListen + ", and peers or clients use that port. Choose another");
+        }
+        Threads threads = Threads.forCores(Runtime.getRuntime().availableProcessors());
+        return new NodeConfig(
+                seat,
+                keys,
+                in.path("data"),
+                peerListen,
+                clientListen,
+                httpListen,
+                parseConsole(in),
+                in.integer("maxClients", 1, 1_000_000, 50_000),
+                in.integer("catchUpMibPerSecond", 1, 100_000, 32),
+                in.integer("diskMibPerSecond", 1, 100_000, KeepPolicy.DEFAULT_DISK_MIB_PER_SECOND),
+                Duration.ofSeconds(in.integer("handOverSeconds", 0, 600, 15)),
+                in.has("threads") ? in.section("threads", threads::overriddenBy) : threads,
+                in.has("scrub") ? in.section("scrub", NodeConfig::parseScrub) : Scrubber.Rate.DEFAULT,
+                in.has("tuning") ? in.section("tuning", NodeConfig::parseTuning) : Tuning.DEFAULT);
+    }
+
+    private static ConsoleAccess parseConsole(JsonSection in) {
+        return switch (in.has("console") ? in.text("console") : "headers") {
+            case "off" -> ConsoleAccess.OFF;
+            case "headers" -> ConsoleAccess.HEADERS;
+            case "messages" -> ConsoleAccess.MESSAGES;
+            default -> throw in.wrong("console", "must be \"off\", \"headers\" or \"messages\"");
+        };
+    }
+
+    private static @Nullable Address parseHttpListen(JsonSection in) {
+        if (!in.has("httpListen")) {
+            return USUAL_HTTP_LISTEN;
+        }
+        return in.text("httpListen").equals("off") ? null : in.address("httpListen");
+    }
+
+    private static void requireSeat(JsonSection in, Roster roster) {
+        String name = in.text("member");
+        for (int epoch = 0; epoch < roster.epoch(); epoch++) {
+            int seat = roster.seatHistory().membersIn(epoch).stream()
+                    .map(Member::name)
+                    .toList()
+                    .indexOf(name);
+            if (seat >= 0 && !roster.memberName(seat).equals(name)) {
+                throw new ConfigException(
+                        "The members have given the seat of " + name + " to " + roster.memberName(seat)
+                                + ", so this node has no part in the exchange. Its data is unchanged. Destroy its key files.");
+            }
+        }
+    }
+
+    /** Those of "keys" and "nextKeys" that the roster lists now. */
+    private static PrivateKeys listedKeys(JsonSection in, Seat seat) {
+        List<String> settings = in.has("nextKeys") ? List.of("keys", "nextKeys") : List.of("keys");
+        List<PrivateKeys> held = settings.stream()
+                // The old file is to be destroyed as soon as the next is in use.
+                .filter(setting -> settings.size() == 1 || setting.equals("nextKeys") || Files.exists(in.path(setting)))
+                .map(setting -> KeyFile.read(KeyFile.requirePrivate(in.path(setting))))
+                .toList();
+        String node = seat.roster().memberName(seat.member()) + " in group " + seat.groupId();
+        for (PrivateKeys keys : held) {
+            if (keys.publicKeys().equals(seat.group().node(seat.member()).keys())) {
+                return keys;
+            }
+        }
+        for (KeyPeriod keyPeriod : seat.roster().keyPeriods(seat.groupId(), seat.member())) {
+            if (!keyPeriod.isCurrent()
+                    && held.stream()
+                            .anyMatch(keys -> keys.signing().verifyingKey().equals(keyPeriod.key()))) {
+                throw new ConfigException(
+                        "The members retired this key of " + node + " in epoch " + (keyPeriod.through() + 1)
+                                + ", so this node cannot run with it. Its data is unchanged. If this machine is to go on, set \"nextKeys\""
+                                + " to the new key file and start it again. Destroy the old key file either way.");
+            }
+        }
+        throw in.wrong(
+                "keys",
+                "names a key file that is not the one the roster lists for " + node
+                        + ". Check \"member\", \"group\" and \"roster\". A new key needs the roster that `tally roster update`"
+                        + " writes once the change is enacted");
+    }
+
+    private static Scrubber.Rate parseScrub(JsonSection in) {
+        Scrubber.Rate usual = Scrubber.Rate.DEFAULT;
+        return new Scrubber.Rate(
+                in.integer("mibPerSecond", 1, 100_000, usual.mibPerSecond()),
+                Duration.ofSeconds(duration(in, "restSeconds", usual.rest().toSeconds())));
+    }
+
+    private static Tuning parseTuning(JsonSection in) {
+        Tuning usual = Tuning.DEFAULT;
+        var tuning = new Tuning(
+                duration(in, "paceMicros", usual.paceMicros()),
+                duration(in, "heartbeatMicros", usual.heartbeatMicros()),
+                duration(in, "silenceMicros", usual.silenceMicros()),
+                duration(in, "minPatienceMicros", usual.minPatienceMicros()),
+                duration(in, "probationMicros", usual.probationMicros()),
+                duration(in, "clockToleranceMillis", usual.clockToleranceMillis()),
+                usual.uncertifiedBytes());
+        if (tuning.silenceMicros() < 2 * tuning.heartbeatMicros()) {
+            throw in.wrong("silenceMicros", "must be at least two heartbeats, or healthy peers will be taken for dead");
+        }
+        return tuning;
+    }
+
+    private static long duration(JsonSection in, String name, long usual) {
+        return in.has(name) ? in.integer(name, 1, Integer.MAX_VALUE) : usual;
+    }
+}

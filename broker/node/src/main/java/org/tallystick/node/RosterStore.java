@@ -1,0 +1,92 @@
+package org.tallystick.node;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.tallystick.config.ConfigException;
+import org.tallystick.config.RosterFile;
+import org.tallystick.consensus.Seat;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.trust.LatestRoster;
+import org.tallystick.node.work.ReplicaInbox;
+import org.tallystick.node.work.Statistics;
+import org.tallystick.node.work.TaskScheduler;
+import org.tallystick.storage.device.StorageException;
+
+/** Stores each new roster in the data folder before the node acts on it, and notices when the node's own keys are retired. */
+final class RosterStore {
+    private static final Logger LOG = LoggerFactory.getLogger(RosterStore.class);
+    private static final String FILE = "roster.json";
+
+    private final NodeConfig config;
+    private final Thread.UncaughtExceptionHandler onFailure;
+    private final LatestRoster latest;
+    private final CountDownLatch retired = new CountDownLatch(1);
+    private final AtomicBoolean isAsking = new AtomicBoolean();
+
+    /** What the replica last said. Until it has, and while it is behind the roster, nothing counts as sealed. */
+    private record Count(int epoch, int unsealed) {}
+
+    private volatile Count count = new Count(0, 0);
+
+    RosterStore(NodeConfig config, Thread.UncaughtExceptionHandler onFailure) {
+        this.config = config;
+        this.onFailure = onFailure;
+        latest = new LatestRoster(config.seat().roster(), this::keep);
+    }
+
+    /** The later of the configured roster and the one in the data folder. */
+    static Roster latestOf(Roster configured, Path dataFolder) {
+        Path file = dataFolder.resolve(FILE);
+        Roster kept = Files.exists(file) ? RosterFile.read(file) : configured;
+        // The store refuses another exchange's folder, and says what to do.
+        return kept.exchange().equals(configured.exchange()) ? configured.mergedWith(kept) : configured;
+    }
+
+    LatestRoster latest() {
+        return latest;
+    }
+
+    void awaitRetirement() throws InterruptedException {
+        retired.await();
+    }
+
+    void report(TaskScheduler scheduler, ReplicaInbox inbox, Statistics statistics) {
+        statistics.gauge("roster.epoch", () -> latest.get().epoch());
+        statistics.gauge("roster.unsealed-partitions", () -> {
+            Count last = count;
+            return last.epoch < latest.get().epoch() ? Math.max(1, last.unsealed) : last.unsealed;
+        });
+        scheduler.every(Duration.ofMillis(500), () -> {
+            if (latest.get().epoch() > 0 && isAsking.compareAndSet(false, true)) {
+                inbox.add(replica -> {
+                    isAsking.set(false);
+                    count = new Count(replica.epoch(), replica.partitionsAwaitingRekeyCheckpoint());
+                });
+            }
+        });
+    }
+
+    /** Whichever thread learns of the change waits for this sync. That happens once for each epoch. */
+    private void keep(Roster roster) {
+        try {
+            RosterFile.write(config.dataFolder().resolve(FILE), roster);
+        } catch (ConfigException e) {
+            onFailure.uncaughtException(
+                    Thread.currentThread(),
+                    new StorageException(e.getMessage()
+                            + ". Nothing acknowledged is lost. Check the disk, and start the node again."));
+            throw e;
+        }
+        int member = roster.seatHistory().amendments().getLast().change().member();
+        LOG.info("The roster is in epoch {}, which changes the seat of {}.", roster.epoch(), roster.memberName(member));
+        Seat seat = config.seat();
+        if (roster.keyEpoch(seat.groupId(), seat.member()) > seat.roster().epoch()) {
+            retired.countDown();
+        }
+    }
+}

@@ -1,0 +1,121 @@
+package org.tallystick.node.clients;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import org.tallystick.consensus.Seat;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.wire.ToNode;
+import org.tallystick.node.Interceptors;
+import org.tallystick.node.work.RejectedConnections;
+import org.tallystick.node.work.Statistics;
+import org.tallystick.serving.Serving;
+import org.tallystick.serving.ShardThread;
+import org.tallystick.transport.Acceptor;
+import org.tallystick.transport.Connection;
+import org.tallystick.transport.ConnectionHandler;
+import org.tallystick.transport.LinkLimits;
+import org.tallystick.transport.Listener;
+import org.tallystick.transport.LocalIdentity;
+import org.tallystick.transport.Loop;
+import org.tallystick.transport.RemoteIdentity;
+import org.tallystick.transport.Transport;
+import org.tallystick.transport.TransportException;
+import org.tallystick.transport.TransportException.Reason;
+
+/** Accepts apps' connections, and gives each to the shard on its loop. */
+public final class ClientPort implements Acceptor {
+    /** Serving bounds what waits for a client, and drops the client rather than a frame. */
+    private static final LinkLimits LIMITS =
+            new LinkLimits(ToNode.MAX_FRAME_BYTES, 256 * Limits.KIB, Integer.MAX_VALUE, Duration.ofSeconds(20));
+
+    final Interceptors interceptors;
+    final ConnectionQuotas shares;
+    final RejectedConnections dropped;
+    final LongAdder bytesSent;
+    final LongAdder bytesReceived;
+    private final int maxConnections;
+    private final Transport transport;
+    private final Serving serving;
+    private final RejectedConnections rejectedConnections;
+
+    /** {@code serving} must have been made with {@link #shardThreads} of the same transport. */
+    public ClientPort(
+            Seat seat,
+            int maxClients,
+            Transport transport,
+            Serving serving,
+            Interceptors interceptors,
+            Statistics statistics) {
+        this.maxConnections = maxClients + ConnectionQuotas.reserved(seat.size());
+        this.shares = new ConnectionQuotas(seat, maxClients, statistics);
+        this.transport = transport;
+        this.serving = serving;
+        this.interceptors = interceptors;
+        rejectedConnections = new RejectedConnections(statistics.counter("clients.connections-refused"));
+        dropped = new RejectedConnections(statistics.counter("clients.connections-dropped"));
+        bytesSent = statistics.counter("clients.bytes-sent");
+        bytesReceived = statistics.counter("clients.bytes-received");
+    }
+
+    public static List<ShardThread> shardThreads(Transport transport) {
+        return transport.loops().stream()
+                .<ShardThread>map(LoopAsShardThread::new)
+                .toList();
+    }
+
+    /** @param handshakes threads that serve nobody, so that a crowd of newcomers does not hold up those who are here */
+    public Listener listen(Transport handshakes, InetSocketAddress address, LocalIdentity self) throws IOException {
+        return handshakes.listen(address, self, LIMITS, maxConnections, this);
+    }
+
+    @Override
+    public Loop loopFor(RemoteIdentity peer, int lane, Loop present) {
+        return transport.nextLoop();
+    }
+
+    @Override
+    public void check(RemoteIdentity peer, int lane) throws TransportException {
+        if (!(peer instanceof RemoteIdentity.App app)) {
+            throw new TransportException(Reason.WRONG_PEER, "this port is for apps. Nodes use the peer address.");
+        }
+        AppId id = app.credential().app();
+        String objection = shares.objectionTo(id, ConnectionQuotas.Kind.of(id, serving.isRevoked(id)));
+        if (objection != null) {
+            throw new TransportException(Reason.OVERLOADED, objection);
+        }
+    }
+
+    @Override
+    public ConnectionHandler accept(Connection connection) {
+        return new ClientConnection(
+                this, connection, serving.shard(connection.loop().index()));
+    }
+
+    @Override
+    public void onRefused(String remoteAddress, TransportException cause) {
+        rejectedConnections.record("Refused a client at " + remoteAddress, cause);
+    }
+
+    private record LoopAsShardThread(Loop loop) implements ShardThread {
+        private static final long START_NANOS = System.nanoTime();
+
+        @Override
+        public void execute(Runnable task) {
+            loop.execute(task);
+        }
+
+        @Override
+        public void schedule(long delayMicros, Runnable task) {
+            loop.schedule(task, delayMicros);
+        }
+
+        @Override
+        public long nowMicros() {
+            return (System.nanoTime() - START_NANOS) / 1000;
+        }
+    }
+}

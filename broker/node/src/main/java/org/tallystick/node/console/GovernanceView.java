@@ -1,0 +1,126 @@
+package org.tallystick.node.console;
+
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.Seat;
+import org.tallystick.consensus.durable.History;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Decision;
+import org.tallystick.ledger.governance.Difference;
+import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.log.Limits;
+
+/**
+ * The console's own replay of the governance log, read from the store when somebody asks. It shares nothing with the
+ * replica's thread. Thread-safe.
+ */
+final class GovernanceView {
+    /** The console has no credential. It may read what an app of this name, of the node's own member, may read. */
+    static final String APP = "console";
+
+    private static final int MAX_PROPOSALS_SHOWN = 200;
+
+    record TopicRow(
+            String name,
+            String owner,
+            int firstPartition,
+            int partitions,
+            List<Integer> groups,
+            long retentionMillis,
+            long retentionBytes,
+            String publishers,
+            String readers,
+            boolean mayRead) {}
+
+    record ProposalRow(
+            int number,
+            Decision.State state,
+            String proposer,
+            String reason,
+            long proposedAtMillis,
+            long expiresAtMillis,
+            List<String> approvals,
+            List<String> rejections,
+            List<Difference> differences,
+            @Nullable String objection) {}
+
+    /** @param proposals the pending ones first, and then the newest */
+    record Summary(long height, List<TopicRow> topics, List<ProposalRow> proposals, int proposalCount) {}
+
+    private final Seat seat;
+    private final History history;
+    private final Catalog catalog;
+
+    GovernanceView(Seat seat, History history) {
+        this.seat = seat;
+        this.history = history;
+        catalog = new Catalog(seat.roster());
+    }
+
+    synchronized Summary summary() {
+        catchUp();
+        long nowMillis = System.currentTimeMillis();
+        List<Decision> decisions = catalog.decisions().all();
+        return new Summary(
+                catalog.head().height(),
+                catalog.topics().stream().map(this::rowOf).toList(),
+                decisions.reversed().stream()
+                        .sorted(Comparator.comparing(
+                                decision -> !decision.stateAt(nowMillis).isPending()))
+                        .limit(MAX_PROPOSALS_SHOWN)
+                        .map(decision -> rowOf(decision, nowMillis))
+                        .toList(),
+                decisions.size());
+    }
+
+    /** By the latest rules that the store holds. */
+    synchronized boolean mayRead(int partition) {
+        catchUp();
+        return partition == Catalog.GOVERNANCE_PARTITION
+                || catalog.topicOf(partition).filter(this::mayRead).isPresent();
+    }
+
+    private boolean mayRead(Topic topic) {
+        String member = catalog.roster().memberName(seat.member());
+        return !topic.isDeleted() && topic.access().readers().includes(member, APP);
+    }
+
+    private void catchUp() {
+        long height = history.height(Catalog.GOVERNANCE_PARTITION);
+        while (catalog.head().height() < height) {
+            history.read(Catalog.GOVERNANCE_PARTITION, catalog.head().height(), Limits.MIB)
+                    .orElseThrow()
+                    .batches()
+                    .forEach(catalog::apply);
+        }
+    }
+
+    private TopicRow rowOf(Topic topic) {
+        return new TopicRow(
+                topic.name(),
+                topic.owner(),
+                topic.firstPartition(),
+                topic.partitionCount(),
+                topic.groups(),
+                topic.retention().millis(),
+                topic.retention().bytes(),
+                topic.access().publishers().toString(),
+                topic.access().readers().toString(),
+                mayRead(topic));
+    }
+
+    private ProposalRow rowOf(Decision decision, long nowMillis) {
+        return new ProposalRow(
+                decision.number(),
+                decision.stateAt(nowMillis),
+                decision.proposer(),
+                decision.motion().reason(),
+                decision.countedVotes().getFirst().timeMillis(),
+                decision.motion().expiresAtMillis(),
+                decision.side(true, catalog.roster()),
+                decision.side(false, catalog.roster()),
+                decision.differences(),
+                decision.objection());
+    }
+}

@@ -1,0 +1,84 @@
+package org.tallystick.node.doctor;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.config.ClientProfile;
+import org.tallystick.config.ConfigException;
+import org.tallystick.consensus.Seat;
+import org.tallystick.node.NodeConfig;
+import org.tallystick.node.clients.OpenFiles;
+
+/** Runs every check on one node's machine. It changes nothing, and is safe while the node runs. */
+public final class Doctor {
+    private Doctor() {}
+
+    /** @param profile any app's, with which to ask the other nodes who they are and what time it is */
+    public static List<Finding> examine(Path configFile, @Nullable ClientProfile profile) {
+        NodeConfig config;
+        try {
+            config = NodeConfig.read(configFile);
+        } catch (ConfigException e) {
+            return List.of(Finding.problem(
+                    "files",
+                    String.valueOf(e.getMessage()),
+                    "The node will not start. Mend that and run this again: the other checks need these files."));
+        }
+        Optional<RunningNode> running = RunningNode.find(config);
+        var findings = new ArrayList<>(keys(config, configFile));
+        running.map(RunningNode::finding).ifPresent(findings::add);
+        findings.addAll(PortChecks.ofOwn(config, running.isPresent()));
+        findings.addAll(PortChecks.ofPeers(config.seat()));
+        findings.add(ClockChecks.ofKernel());
+        findings.addAll(MemberChecks.run(config, profile));
+        findings.addAll(DiskChecks.run(config.dataFolder()));
+        findings.add(openFiles(
+                running.isPresent() ? "The node" : "A node started from this shell",
+                running.map(RunningNode::openFileLimit).orElseGet(OpenFiles::limit),
+                config.maxClients(),
+                config.seat().size()));
+        return findings;
+    }
+
+    /** Reading the configuration has checked them. */
+    private static List<Finding> keys(NodeConfig config, Path configFile) {
+        Seat seat = config.seat();
+        Finding good = Finding.ok(
+                "keys",
+                "The key file is private, and holds the keys of "
+                        + seat.roster().memberName(seat.member())
+                        + ". The roster is the one with your fingerprint, and every member has signed it.");
+        Path authority = configFile.resolveSibling("authority.key");
+        if (!Files.exists(authority)) {
+            return List.of(good);
+        }
+        return List.of(
+                good,
+                Finding.warning(
+                        "keys",
+                        authority + " lies beside the node. Whoever breaks in here could sign for your member.",
+                        "Move it to a machine with no network. No node needs it."));
+    }
+
+    static Finding openFiles(String whose, long limit, int maxClients, int members) {
+        long reserved = OpenFiles.besidesClients(members);
+        String text = whose + " may open " + limit + " files";
+        String advice = "Raise the limit to " + (reserved + maxClients)
+                + " (LimitNOFILE in its service, or `ulimit -n`), and restart it.";
+        if (limit <= reserved) {
+            return Finding.problem(
+                    "open files", text + ", and its data and peers alone may need " + reserved + ".", advice);
+        }
+        if (limit < reserved + maxClients) {
+            return Finding.warning(
+                    "open files",
+                    text + ", which leaves room for about " + (limit - reserved) + " of its " + maxClients
+                            + " clients.",
+                    advice + " If so many are enough, lower \"maxClients\".");
+        }
+        return Finding.ok("open files", text + ", which is enough for " + maxClients + " clients.");
+    }
+}

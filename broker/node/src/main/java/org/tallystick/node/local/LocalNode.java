@@ -1,0 +1,183 @@
+package org.tallystick.node.local;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.config.KeyFile;
+
+/** One member's node on this machine, through all its restarts. Thread-safe. */
+public final class LocalNode {
+    private static final Duration STOP_PATIENCE = Duration.ofSeconds(40);
+    private static final int EXIT_ON_SIGTERM = 143;
+    private static final int LOG_TAIL_LINES = 15;
+
+    private final ExchangeFolder folder;
+    private final int member;
+    private final int group;
+    private final List<String> unexpectedExits = new ArrayList<>();
+    private LaunchOptions launch;
+    private @Nullable ChildProcess running;
+    private @Nullable ChildProcess asked;
+
+    LocalNode(ExchangeFolder folder, int member, int group, LaunchOptions launch) {
+        this.group = group;
+        this.folder = folder;
+        this.member = member;
+        this.launch = launch;
+    }
+
+    public String name() {
+        return folder.roster().memberName(member) + (group == 0 ? "" : " in group " + group);
+    }
+
+    public int member() {
+        return member;
+    }
+
+    public int group() {
+        return group;
+    }
+
+    /** Starts it as it was last started. Returns without waiting for it to be ready. */
+    public synchronized void start() {
+        start(launch);
+    }
+
+    public synchronized void start(LaunchOptions how) {
+        if (isRunning()) {
+            throw new IllegalStateException("The node of " + name() + " is already running.");
+        }
+        launch = how;
+        try {
+            // A killed process leaves its unpacked native libraries behind.
+            Path temporary = folder.nodeFolder(member, group).resolve("tmp");
+            deleteTree(temporary);
+            Files.createDirectories(temporary);
+            KeyFile.makePrivate(folder.keyFile(member, group));
+            running = ChildProcess.start(
+                    how.command(
+                            folder.configFile(member, group),
+                            temporary,
+                            Math.max(folder.size(), folder.nodesOnMachineOf(member, group))),
+                    folder.logFile(member, group));
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot start the node of " + name(), e);
+        }
+    }
+
+    /** SIGTERM, without waiting. */
+    public synchronized void askToStop() {
+        if (running != null) {
+            asked = running;
+            running.askToStop();
+        }
+    }
+
+    /** SIGTERM, and waits. Returns the exit code, or nothing if it was not running. */
+    public synchronized OptionalInt stop() {
+        ChildProcess stopping = release();
+        if (stopping == null) {
+            return OptionalInt.empty();
+        }
+        stopping.askToStop();
+        return OptionalInt.of(stopping.awaitExit(STOP_PATIENCE));
+    }
+
+    /** kill -9, and waits. */
+    public synchronized void kill() {
+        ChildProcess dying = release();
+        if (dying != null) {
+            dying.kill();
+        }
+    }
+
+    /** Kills it and deletes its data. Its keys and configuration stay. */
+    public synchronized void wipe() {
+        kill();
+        try {
+            deleteTree(folder.dataFolder(member, group));
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot delete the data of " + name(), e);
+        }
+    }
+
+    /** Freezes it with its connections open. */
+    public synchronized void pause() {
+        if (running != null) {
+            running.pause();
+        }
+    }
+
+    public synchronized void resume() {
+        if (running != null) {
+            running.resume();
+        }
+    }
+
+    /** True also while it is paused. */
+    public synchronized boolean isRunning() {
+        if (running != null
+                && running.equals(asked)
+                && !running.process().isAlive()
+                && running.process().exitValue() == EXIT_ON_SIGTERM) {
+            running = null;
+        }
+        if (running != null && !running.process().isAlive()) {
+            unexpectedExits.add("The node of " + name() + " ended with code "
+                    + running.process().exitValue() + ". The end of " + folder.logFile(member, group) + ":\n"
+                    + logTail());
+            running = null;
+        }
+        return running != null;
+    }
+
+    public synchronized Optional<Process> process() {
+        return isRunning() ? Optional.ofNullable(running).map(ChildProcess::process) : Optional.empty();
+    }
+
+    /** Describes each time that it ended without being stopped or killed from here. */
+    public synchronized List<String> unexpectedExits() {
+        isRunning();
+        return List.copyOf(unexpectedExits);
+    }
+
+    /** All that its processes have printed. */
+    public String log() {
+        try {
+            return new String(Files.readAllBytes(folder.logFile(member, group)), StandardCharsets.UTF_8);
+        } catch (IOException e) {
+            return "(no log: " + e + ")";
+        }
+    }
+
+    private String logTail() {
+        List<String> lines = log().lines().toList();
+        return String.join("\n", lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINES), lines.size()));
+    }
+
+    private @Nullable ChildProcess release() {
+        ChildProcess released = isRunning() ? running : null;
+        running = null;
+        return released;
+    }
+
+    private static void deleteTree(Path root) throws IOException {
+        if (Files.exists(root)) {
+            try (Stream<Path> paths = Files.walk(root)) {
+                for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+                    Files.delete(path);
+                }
+            }
+        }
+    }
+}

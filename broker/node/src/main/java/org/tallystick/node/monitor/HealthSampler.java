@@ -1,0 +1,156 @@
+package org.tallystick.node.monitor;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import org.tallystick.consensus.MemberConduct;
+import org.tallystick.consensus.Replica;
+import org.tallystick.consensus.ReplicaStatus;
+import org.tallystick.consensus.Seat;
+import org.tallystick.ledger.wire.Standing;
+import org.tallystick.node.work.ReplicaInbox;
+import org.tallystick.node.work.Statistics;
+import org.tallystick.node.work.TaskScheduler;
+
+/**
+ * Looks at the replica once a second, and keeps what it saw. So however often others ask, the replica's thread does no more
+ * work, and they get an answer even when that thread is stuck. Thread-safe.
+ */
+public final class HealthSampler {
+    /** Far longer than any pause under load, since whoever polls the health may restart the node. */
+    static final long STUCK_MICROS = 30_000_000;
+
+    private record Sample(
+            long atNanos,
+            ReplicaStatus status,
+            List<MemberConduct> conduct,
+            int awaitedRecovery,
+            int unloggedRecovery) {}
+
+    private final int members;
+    private final int quorum;
+    private final ReplicaInbox inbox;
+    private final LongSupplier flushWaitingMicros;
+    private final BooleanSupplier isLeaving;
+    private final Statistics statistics;
+    private final AtomicBoolean isAsking = new AtomicBoolean();
+    private volatile Sample last;
+
+    public HealthSampler(
+            Seat seat,
+            ReplicaInbox inbox,
+            LongSupplier flushWaitingMicros,
+            BooleanSupplier isLeaving,
+            Statistics statistics) {
+        this.inbox = inbox;
+        this.flushWaitingMicros = flushWaitingMicros;
+        this.isLeaving = isLeaving;
+        this.statistics = statistics;
+        members = seat.size();
+        quorum = seat.quorum();
+        var starting = new ReplicaStatus(
+                Standing.CATCHING_UP,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                Collections.nCopies(members, false),
+                Collections.nCopies(members, 0),
+                Collections.nCopies(members, false),
+                0);
+        last = new Sample(System.nanoTime(), starting, Collections.nCopies(members, new MemberConduct(false, 0)), 0, 0);
+        statistics.gauge("recovery.awaited", () -> last.awaitedRecovery);
+        statistics.gauge("recovery.unlogged", () -> last.unloggedRecovery);
+        statistics.gauge("clock.millis", System::currentTimeMillis);
+        statistics.gauge("disk.flush-waiting-micros", flushWaitingMicros);
+        for (int member = 0; member < members; member++) {
+            int peer = member;
+            statistics.gauge(
+                    "peers.shunned." + peer, () -> last.conduct.get(peer).isShunned() ? 1 : 0);
+            statistics.total(
+                    "peers.equivocations." + peer, () -> last.conduct.get(peer).equivocations());
+        }
+    }
+
+    public void start(TaskScheduler scheduler) {
+        scheduler.every(Duration.ofSeconds(1), () -> {
+            if (isAsking.compareAndSet(false, true)) {
+                inbox.add(this::look);
+            }
+        });
+    }
+
+    public ReplicaStatus status() {
+        return last.status;
+    }
+
+    /** Only what is wrong with this process itself. The others' failures never make it unhealthy. */
+    Optional<String> whyUnhealthy() {
+        long silentMicros = (System.nanoTime() - last.atNanos) / 1000;
+        long waitingMicros = flushWaitingMicros.getAsLong();
+        if (silentMicros > STUCK_MICROS) {
+            return Optional.of("The replica's thread has not answered for " + silentMicros / 1_000_000 + " s.");
+        }
+        if (waitingMicros > STUCK_MICROS) {
+            return Optional.of("A write has waited " + waitingMicros / 1_000_000 + " s for the disk.");
+        }
+        return Optional.empty();
+    }
+
+    /** Empty unless this node sees that its group does not certify batches. One that is not current cannot tell. */
+    public Optional<String> whyHalted() {
+        ReplicaStatus status = status();
+        if (status.standing() != Standing.CURRENT) {
+            return Optional.empty();
+        }
+        if (status.voters() < quorum) {
+            return Optional.of("Only " + status.voters() + " of " + members + " members can vote, and publishing needs "
+                    + quorum + ". " + GroupHealth.IF_DISKS_ARE_LOST);
+        }
+        if (status.longestWaitMillis() >= GroupHealth.HALTED_MILLIS) {
+            return Optional.of("A publish has waited " + status.longestWaitMillis() / 1000 + " s for its certificate.");
+        }
+        return Optional.empty();
+    }
+
+    /** Empty if the node does its full part in a group that certifies, so that another member's may be stopped. */
+    public Optional<String> whyNotReady() {
+        return whyUnhealthy().or(() -> whyNotReady(status()));
+    }
+
+    private Optional<String> whyNotReady(ReplicaStatus status) {
+        if (isLeaving.getAsBoolean()) {
+            return Optional.of("It is stopping.");
+        }
+        if (status.standing() != Standing.CURRENT) {
+            return Optional.of(
+                    status.standing() == Standing.CUT_OFF ? "It cannot reach a quorum." : "It is catching up.");
+        }
+        Optional<String> halt = whyHalted();
+        if (halt.isPresent()) {
+            return halt.map(why -> "Its group is halted. " + why);
+        }
+        if (status.abstaining() > 0) {
+            return Optional.of("It does not vote yet in " + status.abstaining() + " of its partitions.");
+        }
+        if (statistics.snapshot().getOrDefault("disk.refusing", 0L) != 0) {
+            return Optional.of("Its disk is nearly full.");
+        }
+        return Optional.empty();
+    }
+
+    private void look(Replica replica) {
+        isAsking.set(false);
+        List<MemberConduct> conduct =
+                IntStream.range(0, members).mapToObj(replica::conduct).toList();
+        last = new Sample(
+                System.nanoTime(), replica.status(), conduct, replica.awaitedRecovery(), replica.unloggedRecovery());
+    }
+}

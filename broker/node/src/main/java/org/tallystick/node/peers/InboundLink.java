@@ -1,0 +1,100 @@
+package org.tallystick.node.peers;
+
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.inspect.InspectedMessage;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.node.work.ReplicaInbox;
+import org.tallystick.node.work.ReplicaThread;
+import org.tallystick.transport.Connection;
+import org.tallystick.transport.Loop;
+
+/**
+ * One lane from one peer: its connection, and its own inbox. It stops reading while the replica is behind with that
+ * inbox, or while the peer serves a penalty. Both outlast the connection, so connecting again gains nothing.
+ */
+final class InboundLink {
+    private static final long MAX_WAITING_BYTES = 4L * Limits.MIB;
+
+    /** A small message takes more memory than its bytes. */
+    private static final int MESSAGE_OVERHEAD_BYTES = 256;
+
+    private static final long PENALTY_MICROS = 200_000;
+
+    final Loop loop;
+    private final ReplicaInbox inbox;
+    private @Nullable Connection connection;
+    private long waitingBytes;
+    private boolean isPenalized;
+    private int asideTasks;
+
+    InboundLink(Loop loop, ReplicaThread replica) {
+        this.loop = loop;
+        inbox = replica.newInbox(this::onInboxEmpty);
+    }
+
+    /** A peer has one connection for each lane. The newer wins, because the older may be dead without our knowing. */
+    synchronized void attach(Connection newer) {
+        if (connection != null) {
+            connection.close();
+        }
+        connection = newer;
+        regulate();
+    }
+
+    void deliver(InspectedMessage message) {
+        inbox.add(replica -> replica.onPeerMessage(message));
+    }
+
+    /** Counts a frame that has been delivered, or dropped. */
+    synchronized void charge(int frameBytes) {
+        waitingBytes += frameBytes + MESSAGE_OVERHEAD_BYTES;
+        if (waitingBytes > MAX_WAITING_BYTES) {
+            regulate();
+            // The inbox may be empty already. This makes sure that it is emptied once more.
+            inbox.add(_ -> {});
+        }
+    }
+
+    /** Stops reading until the task has run on another thread. So it holds up this lane of this peer, and nothing else. */
+    void doAside(Executor threads, Runnable task) {
+        addAsideTasks(1);
+        threads.execute(() -> {
+            try {
+                task.run();
+            } finally {
+                addAsideTasks(-1);
+            }
+        });
+    }
+
+    private synchronized void addAsideTasks(int change) {
+        asideTasks += change;
+        regulate();
+    }
+
+    /** An honest peer never earns this. A liar gets to waste the checks of five messages a second. */
+    synchronized void penalize() {
+        if (!isPenalized) {
+            isPenalized = true;
+            regulate();
+            loop.schedule(this::pardon, PENALTY_MICROS);
+        }
+    }
+
+    private synchronized void pardon() {
+        isPenalized = false;
+        regulate();
+    }
+
+    private synchronized void onInboxEmpty() {
+        waitingBytes = 0;
+        regulate();
+    }
+
+    private void regulate() {
+        if (connection != null) {
+            connection.setReading(!isPenalized && asideTasks == 0 && waitingBytes <= MAX_WAITING_BYTES);
+        }
+    }
+}

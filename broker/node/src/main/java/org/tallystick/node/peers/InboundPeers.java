@@ -1,0 +1,257 @@
+package org.tallystick.node.peers;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.Seat;
+import org.tallystick.consensus.inspect.InspectedMessage;
+import org.tallystick.consensus.inspect.Inspector;
+import org.tallystick.consensus.message.HistoryReply;
+import org.tallystick.consensus.message.Lane;
+import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.roster.GroupTree;
+import org.tallystick.node.work.RejectedConnections;
+import org.tallystick.node.work.ReplicaThread;
+import org.tallystick.node.work.Statistics;
+import org.tallystick.node.work.ThrottledWarning;
+import org.tallystick.transport.Acceptor;
+import org.tallystick.transport.Connection;
+import org.tallystick.transport.ConnectionHandler;
+import org.tallystick.transport.LinkLimits;
+import org.tallystick.transport.Listener;
+import org.tallystick.transport.LocalIdentity;
+import org.tallystick.transport.Loop;
+import org.tallystick.transport.RemoteIdentity;
+import org.tallystick.transport.Transport;
+import org.tallystick.transport.TransportException;
+import org.tallystick.transport.TransportException.Reason;
+
+/** Accepts peers' connections, then decodes and inspects their messages on the network threads. */
+public final class InboundPeers implements Acceptor {
+    private static final LinkLimits LIMITS = new LinkLimits(Limits.MAX_FRAME_BYTES, 0, 0, Duration.ofSeconds(5));
+
+    /** Proposals come first in a turn, so that votes find the bundles that they are for. */
+    private static final List<Lane> LANES_IN_TURN =
+            List.of(Lane.PROPOSALS, Lane.VOTES, Lane.REQUESTS, Lane.VIEWS, Lane.HISTORY);
+
+    /** Twenty times what finding a bad signature costs. An honest peer passes on a few, until the doubt reaches it. */
+    private static final long PAUSE_PER_DOUBT_NANOS = 1_000_000;
+
+    private record Sender(Map<Lane, InboundLink> inlets, LongAdder rejected, ThrottledWarning warnings) {
+        InboundLink inlet(Lane lane) {
+            return Objects.requireNonNull(inlets.get(lane));
+        }
+    }
+
+    private final Seat seat;
+    private final Inspector inspector;
+    private final PeerLoops loops;
+    private final OutboundPeers outbound;
+    private final ChildLinks children;
+    private final BiConsumer<Integer, HistoryReply> repairReplies;
+    private final Map<Integer, Sender> senders = new TreeMap<>();
+    private final PeerReceiver receiver;
+    private final RejectedConnections rejectedConnections;
+    private final LongAdder bytesReceived;
+
+    /** Idle in steady state. Each inlet has at most one task here, which bounds the threads. */
+    private final Executor signatureThreads = Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("signatures-", 0).daemon().factory());
+
+    public InboundPeers(
+            Seat seat,
+            Inspector inspector,
+            PeerLoops loops,
+            OutboundPeers outbound,
+            ChildLinks children,
+            ReplicaThread replica,
+            BiConsumer<Integer, HistoryReply> repairReplies,
+            UnaryOperator<PeerReceiver> wiring,
+            Statistics statistics) {
+        this.seat = seat;
+        this.inspector = inspector;
+        this.loops = loops;
+        this.outbound = outbound;
+        this.children = children;
+        this.repairReplies = repairReplies;
+        rejectedConnections = new RejectedConnections(statistics.counter("peers.connections-refused"));
+        bytesReceived = statistics.counter("peers.bytes-received");
+        for (int member = 0; member < seat.size(); member++) {
+            if (member != seat.member()) {
+                LongAdder rejected = statistics.counter("peers.messages-rejected." + member);
+                senders.put(member, new Sender(new EnumMap<>(Lane.class), rejected, new ThrottledWarning()));
+            }
+        }
+        statistics.total(
+                "peers.messages-rejected",
+                () -> senders.values().stream()
+                        .mapToLong(sender -> sender.rejected.sum())
+                        .sum());
+        for (Lane lane : LANES_IN_TURN) {
+            senders.forEach((member, sender) ->
+                    sender.inlets.put(lane, new InboundLink(loops.forReceiving(member, lane), replica)));
+        }
+        receiver = wiring.apply(this::inspect);
+    }
+
+    /** Room for every lane of every peer, for the child groups' nodes, and for each one's replacement. */
+    public static int maxConnections(int members) {
+        return 2 * members * (Lane.values().length + GroupTree.MAX_CHILDREN);
+    }
+
+    public Listener listen(InetSocketAddress address, LocalIdentity self) throws IOException {
+        Transport handshakes = loops.forHandshakes();
+        Listener listener = handshakes.listen(address, self, LIMITS, maxConnections(seat.size()), this);
+        seat.group().nodes().forEach(node -> listener.expectCallsFrom(node.peerAddress(), handshakes.nextLoop()));
+        return listener;
+    }
+
+    @Override
+    public void check(RemoteIdentity peer, int lane) throws TransportException {
+        if (isChild(peer)) {
+            return;
+        }
+        if (!(peer instanceof RemoteIdentity.Node node)
+                || node.group() != seat.groupId()
+                || node.member() == seat.member()) {
+            throw new TransportException(
+                    Reason.WRONG_PEER,
+                    "this port is for the other nodes of the group, and of its children. Apps use the client address.");
+        }
+        if (lane >= Lane.values().length) {
+            throw new TransportException(Reason.MALFORMED, "there is no lane " + lane);
+        }
+    }
+
+    private boolean isChild(RemoteIdentity peer) {
+        return peer instanceof RemoteIdentity.Node node && GroupTree.isChild(node.group(), seat.groupId());
+    }
+
+    /** Peers are few, so their frames are bounded anyway, and a liar could use up a shared budget. */
+    @Override
+    public long frameBudgetBytes() {
+        return Long.MAX_VALUE;
+    }
+
+    @Override
+    public Loop loopFor(RemoteIdentity peer, int lane, Loop present) {
+        if (isChild(peer)) {
+            return present;
+        }
+        return sender(((RemoteIdentity.Node) peer).member()).inlet(Lane.values()[lane]).loop;
+    }
+
+    @Override
+    public ConnectionHandler accept(Connection connection) {
+        if (isChild(connection.peer())) {
+            return children.accept(connection);
+        }
+        int member = ((RemoteIdentity.Node) connection.peer()).member();
+        Lane lane = Lane.values()[connection.lane()];
+        sender(member).inlet(lane).attach(connection);
+        outbound.onHeardFrom(member, lane);
+        return new ConnectionHandler() {
+            @Override
+            public void onFrame(Connection from, ByteBuffer payload) {
+                decode(member, lane, payload);
+            }
+
+            @Override
+            public void onClose(Connection closed, TransportException cause) {
+                if (cause.reason() == Reason.MALFORMED) {
+                    reject(member, lane, cause.getMessage(), null);
+                }
+            }
+        };
+    }
+
+    @Override
+    public void onRefused(String remoteAddress, TransportException cause) {
+        rejectedConnections.record("Refused a connection to the peer port from " + remoteAddress, cause);
+    }
+
+    private void decode(int member, Lane lane, ByteBuffer payload) {
+        int frameBytes = payload.remaining();
+        bytesReceived.add(frameBytes);
+        try {
+            PeerMessage message = ByteReader.decode(payload, PeerMessage::read);
+            MalformedException.require(message.lane() == lane, "a message is in the wrong lane");
+            receiver.receive(member, message);
+        } catch (MalformedException e) {
+            reject(member, lane, e.getMessage(), null);
+        } catch (RuntimeException e) {
+            reject(member, lane, "checking it failed, which is a bug in this node", e);
+        }
+        sender(member).inlet(lane).charge(frameBytes);
+    }
+
+    private void inspect(int member, PeerMessage message) {
+        try {
+            InspectedMessage inspected = inspector.inspectByTags(member, message);
+            if (inspected == null) {
+                sender(member)
+                        .inlet(message.lane())
+                        .doAside(signatureThreads, () -> inspectBySignatures(member, message));
+                return;
+            }
+            // The replica numbers its queries from 1 up, and repairs count down.
+            if (message instanceof HistoryReply reply && reply.id() < 0) {
+                repairReplies.accept(member, reply);
+            } else {
+                sender(member).inlet(message.lane()).deliver(inspected);
+            }
+        } catch (InvalidProofException e) {
+            onInvalid(member, message, e);
+        }
+    }
+
+    private void inspectBySignatures(int member, PeerMessage message) {
+        try {
+            InspectedMessage inspected = inspector.inspect(member, message);
+            sender(member).inlet(message.lane()).deliver(inspected);
+            LockSupport.parkNanos(inspected.doubts().size() * PAUSE_PER_DOUBT_NANOS);
+        } catch (InvalidProofException e) {
+            onInvalid(member, message, e);
+        } catch (RuntimeException e) {
+            reject(member, message.lane(), "checking it failed, which is a bug in this node", e);
+        }
+    }
+
+    /** A peer that has yet to hear of a change of the roster is no liar. */
+    private void onInvalid(int member, PeerMessage message, InvalidProofException problem) {
+        if (!problem.isOutdated()) {
+            reject(member, message.lane(), problem.getMessage(), null);
+        }
+    }
+
+    private void reject(int member, Lane lane, @Nullable String problem, @Nullable Throwable cause) {
+        Sender sender = sender(member);
+        sender.rejected.increment();
+        sender.inlet(lane).penalize();
+        sender.warnings.warn(
+                "Rejected a message from " + inspector.roster().memberName(member) + ": " + problem
+                        + ". It had no effect. An honest node never sends this, so tell that member's operator.",
+                cause);
+    }
+
+    private Sender sender(int member) {
+        return Objects.requireNonNull(senders.get(member));
+    }
+}

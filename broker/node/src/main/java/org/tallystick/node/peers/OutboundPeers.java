@@ -1,0 +1,146 @@
+package org.tallystick.node.peers;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.tallystick.consensus.Seat;
+import org.tallystick.consensus.message.Lane;
+import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.roster.Address;
+import org.tallystick.node.work.Statistics;
+import org.tallystick.node.work.ThrottledWarning;
+import org.tallystick.transport.ConnectionHandler;
+import org.tallystick.transport.LinkLimits;
+import org.tallystick.transport.LocalIdentity;
+import org.tallystick.transport.Loop;
+import org.tallystick.transport.RemoteIdentity;
+import org.tallystick.transport.Transport;
+import org.tallystick.transport.WireFrame;
+
+/** Sends to peers. Each message is encoded once, on its lane's loop, so the caller pays only for the hand-over. */
+public final class OutboundPeers implements PeerSender {
+    private static final int EVERYONE = -1;
+    private static final int MAX_UNENCODED_MESSAGES = 16_384;
+    private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(5);
+
+    /** Where to connect to a member. */
+    public interface Directory {
+        Address addressOf(int member, Address listed);
+    }
+
+    /** @param unencoded how many messages wait for the loop */
+    private record Route(Loop loop, Map<Integer, OutboundLink> outlets, AtomicInteger unencoded) {}
+
+    private final List<Route> routes = new ArrayList<>();
+    private final LongAdder bytesSent;
+    private final LongAdder dropped;
+    private volatile long absent;
+
+    public OutboundPeers(Seat seat, LocalIdentity self, PeerLoops loops, Directory directory, Statistics statistics) {
+        bytesSent = statistics.counter("peers.bytes-sent");
+        dropped = statistics.counter("peers.messages-dropped");
+        List<ThrottledWarning> warnings =
+                Stream.generate(ThrottledWarning::new).limit(seat.size()).toList();
+        for (Lane lane : Lane.values()) {
+            Transport transport = loops.forSending(lane);
+            Loop loop = transport.nextLoop();
+            var limits = new LinkLimits(0, maxQueuedBytes(lane), maxQueuedBytes(lane), HANDSHAKE_TIMEOUT);
+            var outlets = new TreeMap<Integer, OutboundLink>();
+            IntStream.range(0, seat.size())
+                    .filter(member -> member != seat.member())
+                    .forEach(member -> {
+                        var peer = new RemoteIdentity.Node(seat.groupId(), member);
+                        Supplier<Address> listed = () ->
+                                self.roster().group(seat.groupId()).node(member).peerAddress();
+                        Consumer<ConnectionHandler> dial = handler -> transport.connect(
+                                loop,
+                                self,
+                                peer,
+                                directory.addressOf(member, listed.get()),
+                                lane.ordinal(),
+                                limits,
+                                handler);
+                        outlets.put(
+                                member,
+                                new OutboundLink(
+                                        lane,
+                                        () -> self.roster().memberName(member),
+                                        loop,
+                                        dial,
+                                        warnings.get(member)));
+                    });
+            routes.add(new Route(loop, outlets, new AtomicInteger()));
+        }
+    }
+
+    /** What may pile up for a peer that is not reading. Beyond it, catching up is cheaper than working through it. */
+    private static int maxQueuedBytes(Lane lane) {
+        return switch (lane) {
+            case VOTES, HISTORY -> 8 * Limits.MIB;
+            case REQUESTS, VIEWS -> 16 * Limits.MIB;
+            case PROPOSALS -> 32 * Limits.MIB;
+        };
+    }
+
+    public void start() {
+        routes.forEach(route -> route.outlets.values().forEach(OutboundLink::start));
+    }
+
+    /** Closes every connection, and so drops all that the peers have yet to read. Each is then made anew. */
+    public void hangUp() {
+        routes.forEach(route -> route.outlets.values().forEach(OutboundLink::hangUp));
+    }
+
+    /** See {@link org.tallystick.consensus.Effects#absent}. */
+    public void setAbsent(long members) {
+        absent = members;
+    }
+
+    /** The peer has connected to this node, so it is worth connecting to it now. */
+    void onHeardFrom(int member, Lane lane) {
+        Objects.requireNonNull(routes.get(lane.ordinal()).outlets.get(member)).hurry();
+    }
+
+    @Override
+    public void send(int member, PeerMessage message) {
+        Route route = routes.get(message.lane().ordinal());
+        if (route.unencoded.get() >= MAX_UNENCODED_MESSAGES) {
+            dropped.increment();
+            return;
+        }
+        route.unencoded.incrementAndGet();
+        route.loop.execute(() -> {
+            route.unencoded.decrementAndGet();
+            WireFrame frame = route.loop.encodeForNow(message);
+            long skipped = message.isPerishable() ? absent : 0;
+            route.outlets.forEach((peer, outboundLink) -> {
+                if ((member == EVERYONE || member == peer) && (skipped >> peer & 1) == 0) {
+                    write(outboundLink, frame);
+                }
+            });
+        });
+    }
+
+    @Override
+    public void broadcast(PeerMessage message) {
+        send(EVERYONE, message);
+    }
+
+    private void write(OutboundLink outboundLink, WireFrame frame) {
+        if (outboundLink.send(frame)) {
+            bytesSent.add(frame.sizeBytes());
+        } else {
+            dropped.increment();
+        }
+    }
+}

@@ -1,0 +1,133 @@
+package org.tallystick.node.peers;
+
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.Seat;
+import org.tallystick.consensus.inspect.InspectedMessage;
+import org.tallystick.consensus.inspect.Inspector;
+import org.tallystick.consensus.message.Lane;
+import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.roster.Address;
+import org.tallystick.ledger.roster.GroupTree;
+import org.tallystick.node.work.ReplicaInbox;
+import org.tallystick.node.work.Statistics;
+import org.tallystick.node.work.ThrottledWarning;
+import org.tallystick.transport.Connection;
+import org.tallystick.transport.ConnectionHandler;
+import org.tallystick.transport.LinkLimits;
+import org.tallystick.transport.LocalIdentity;
+import org.tallystick.transport.Loop;
+import org.tallystick.transport.RemoteIdentity;
+import org.tallystick.transport.Transport;
+import org.tallystick.transport.TransportException;
+import org.tallystick.transport.TransportException.Reason;
+
+/**
+ * Asks the nodes of the parent group for the governance log. A question is a height, and is answered on the same
+ * connection if that node has more. A connection is made when it is first needed.
+ */
+public final class ParentLinks {
+    private static final LinkLimits LIMITS = new LinkLimits(Limits.MAX_FRAME_BYTES, 0, 0, Duration.ofSeconds(5));
+    private static final long REDIAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /** An honest node never earns this. */
+    private static final long PENALTY_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private final Seat seat;
+    private final LocalIdentity self;
+    private final Inspector inspector;
+    private final Transport transport;
+    private final Loop loop;
+    private final ReplicaInbox replica;
+    private final LongAdder bytes;
+    private final LongAdder rejected;
+    private final List<Source> sources;
+
+    public ParentLinks(
+            Seat seat,
+            LocalIdentity self,
+            Inspector inspector,
+            PeerLoops loops,
+            ReplicaInbox replica,
+            Statistics statistics) {
+        this.seat = seat;
+        this.self = self;
+        this.inspector = inspector;
+        this.replica = replica;
+        transport = loops.forSending(Lane.HISTORY);
+        loop = transport.nextLoop();
+        bytes = statistics.counter("governance.bytes-fetched");
+        rejected = statistics.counter("governance.messages-rejected");
+        sources = IntStream.range(0, seat.size()).mapToObj(Source::new).toList();
+    }
+
+    /** Any thread may call this. */
+    public void ask(int member, long afterHeight) {
+        loop.execute(() -> sources.get(member).ask(afterHeight));
+    }
+
+    /** Its state belongs to the loop. */
+    private final class Source implements ConnectionHandler {
+        private final int member;
+        private final ThrottledWarning warning = new ThrottledWarning();
+        private @Nullable Connection connection;
+        private long redialAtNanos = System.nanoTime();
+
+        Source(int member) {
+            this.member = member;
+        }
+
+        void ask(long afterHeight) {
+            if (connection != null) {
+                connection.setReading(true);
+                connection.send(out -> out.i64(afterHeight));
+            } else if (System.nanoTime() - redialAtNanos >= 0) {
+                redialAtNanos = System.nanoTime() + REDIAL_NANOS;
+                var node = new RemoteIdentity.Node(GroupTree.parentOf(seat.groupId()), member);
+                Address address = self.roster().group(node.group()).node(member).peerAddress();
+                connection = transport.connect(loop, self, node, address, Lane.HISTORY.ordinal(), LIMITS, this);
+            }
+        }
+
+        @Override
+        public void onFrame(Connection from, ByteBuffer payload) {
+            // One answer is read for each question, so the replica sets the pace and a liar cannot flood it.
+            from.setReading(false);
+            bytes.add(payload.remaining());
+            try {
+                InspectedMessage answer =
+                        inspector.inspectFromParent(member, ByteReader.decode(payload, PeerMessage::read));
+                replica.add(owner -> owner.onGovernance(answer));
+            } catch (MalformedException | InvalidProofException e) {
+                if (e instanceof InvalidProofException invalid && invalid.isOutdated()) {
+                    return;
+                }
+                rejected.increment();
+                redialAtNanos = System.nanoTime() + PENALTY_NANOS;
+                from.close();
+                warning.warn("Rejected governance from " + name() + ": " + e.getMessage()
+                        + ". It had no effect. An honest node never sends this, so tell that member's operator.");
+            }
+        }
+
+        @Override
+        public void onClose(Connection closed, TransportException cause) {
+            connection = null;
+            if (cause.reason() != Reason.UNREACHABLE && cause.reason() != Reason.CLOSED) {
+                warning.warn("Cannot read the governance log from " + name() + ": " + cause.getMessage());
+            }
+        }
+
+        private String name() {
+            return self.roster().memberName(member) + " in group " + GroupTree.parentOf(seat.groupId());
+        }
+    }
+}

@@ -1,0 +1,128 @@
+package org.tallystick.node.recovery;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+import org.tallystick.config.ConfigException;
+import org.tallystick.consensus.Seat;
+import org.tallystick.consensus.durable.DamagedHistoryException;
+import org.tallystick.consensus.durable.Journal;
+import org.tallystick.consensus.recovery.NodeReport;
+import org.tallystick.consensus.recovery.RecoveryImport;
+import org.tallystick.consensus.recovery.RecoveryPlanner;
+import org.tallystick.consensus.recovery.RecoveryRefusedException;
+import org.tallystick.consensus.recovery.StoppedReplica;
+import org.tallystick.consensus.recovery.SuppliedRange;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.governance.RecoveryPlan;
+import org.tallystick.node.NodeConfig;
+import org.tallystick.storage.DataFolder;
+import org.tallystick.storage.Store;
+import org.tallystick.storage.device.StorageException;
+
+/** The steps of a recovery that a node's operator takes, while the node is stopped. Each throws {@link ConfigException} if refused. */
+public final class NodeRecovery {
+    private interface Step<T> {
+        T takeOn(StoppedReplica replica) throws IOException;
+    }
+
+    /** @param isExcused false if the recovery does not hold this disk's report, so that it excuses no forgotten vote */
+    public record Enacted(RecoveryPlan plan, boolean isExcused) {}
+
+    /** @param partitions how many hold any batch */
+    public record Reported(Digest hash, int partitions, int epoch) {}
+
+    private final NodeConfig config;
+    private final Seat seat;
+    private final RecoveryFolder folder;
+    private final Consumer<String> notes;
+
+    public NodeRecovery(NodeConfig config, Path folder, Consumer<String> notes) {
+        this.config = config;
+        this.seat = config.seat();
+        this.folder = new RecoveryFolder(folder, seat.roster());
+        this.notes = notes;
+    }
+
+    public Path reportFile() {
+        return folder.file(seat.member(), RecoveryFolder.Kind.REPORT);
+    }
+
+    public Path batchesFile() {
+        return folder.file(seat.member(), RecoveryFolder.Kind.BATCHES);
+    }
+
+    /** Halts the node and writes its report. */
+    public Reported report(int number) throws IOException {
+        return onStoppedNode(replica -> {
+            NodeReport.WithSignature signed =
+                    replica.report(number, config.keys().signing(), System.currentTimeMillis());
+            folder.write(seat.member(), RecoveryFolder.Kind.REPORT, out -> out.accept(signed));
+            return new Reported(
+                    signed.report().digest(),
+                    signed.report().claims().size(),
+                    seat.roster().epoch());
+        });
+    }
+
+    /** Writes the certified batches that too few of the folder's reports reach. Returns the size of the file. */
+    public long supply() throws IOException {
+        return onStoppedNode(replica -> {
+            if (!replica.status().isHalted()) {
+                throw new ConfigException("Nothing was done. Run `tally recover report` for this node first.");
+            }
+            var planner = new RecoveryPlanner(
+                    seat.roster(), seat.groupId(), replica.status().reportedFor());
+            folder.addReportsTo(planner).values().forEach(notes);
+            if (planner.reporters() < seat.quorum()) {
+                throw new ConfigException(
+                        "Nothing was done. What to supply follows from the reports, and " + folder.path()
+                                + " holds " + planner.reporters() + " valid ones for recovery "
+                                + replica.status().reportedFor()
+                                + ". Copy all members' reports there first.");
+            }
+            return Files.size(folder.write(
+                    seat.member(), RecoveryFolder.Kind.BATCHES, out -> replica.supply(planner, out::accept)));
+        });
+    }
+
+    public Enacted enact() throws IOException {
+        RecoveryFolder.Approved approved = folder.approved();
+        return onStoppedNode(replica -> {
+            RecoveryImport into = replica.enact(approved.recovery(), approved.bases());
+            for (int member : folder.membersWith(RecoveryFolder.Kind.BATCHES)) {
+                folder.read(member, RecoveryFolder.Kind.BATCHES, SuppliedRange::read, into::addSupplied)
+                        .ifPresent(notes);
+            }
+            for (int member : folder.membersWith(RecoveryFolder.Kind.REPORT)) {
+                folder.read(
+                                member,
+                                RecoveryFolder.Kind.REPORT,
+                                NodeReport.WithSignature::read,
+                                signed -> into.addLocks(signed.report()))
+                        .ifPresent(notes);
+            }
+            return new Enacted(approved.recovery().plan(), into.finish());
+        });
+    }
+
+    private <T> T onStoppedNode(Step<T> step) throws IOException {
+        try (Store store = DataFolder.open(config.dataFolder(), seat, notes)) {
+            Journal journal = records -> {
+                store.awaitRoom();
+                store.appendAndSync(records);
+                store.afterSync();
+            };
+            return step.takeOn(new StoppedReplica(seat, store.recovered(), journal, store));
+        } catch (StorageException | RecoveryRefusedException e) {
+            throw new ConfigException(String.valueOf(e.getMessage()), e);
+        } catch (DamagedHistoryException e) {
+            throw new ConfigException(
+                    "This node's history is damaged: " + e.getMessage()
+                            + ". If it has not reported yet, start it and let"
+                            + " it repair that from its peers. Otherwise move its data folder aside, and report from an empty one.",
+                    e);
+        }
+    }
+}

@@ -1,0 +1,226 @@
+package org.tallystick.node.recovery;
+
+import static org.tallystick.ledger.codec.MalformedException.require;
+import static org.tallystick.ledger.proof.InvalidProofException.check;
+
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.tallystick.config.ConfigException;
+import org.tallystick.consensus.message.RecoveryBases;
+import org.tallystick.consensus.recovery.NodeReport;
+import org.tallystick.consensus.recovery.RecoveryPlanner;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.governance.ApprovedRecovery;
+import org.tallystick.ledger.governance.RecoveryPlan;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.roster.Roster;
+
+/**
+ * The folder that the members pass around during one recovery of one group. Each adds files under its own name. Nothing in it
+ * is trusted: every file is signed or proves itself.
+ */
+public final class RecoveryFolder {
+    private static final int MAX_PART_BYTES = 1024 * Limits.MIB;
+    private static final String CUT_SHORT = "it has been cut short";
+
+    /** Each is its first line, and then parts that begin with their length. */
+    enum Kind {
+        REPORT,
+        BATCHES,
+        APPROVAL;
+
+        String extension() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+
+        byte[] firstLine() {
+            return ("tallystick-recovery-" + extension() + "-1\n").getBytes(StandardCharsets.US_ASCII);
+        }
+    }
+
+    /** What an authority hands back. It holds all that was signed, so that a node need not plan again. */
+    record SignedPlan(RecoveryPlan plan, RecoveryBases bases, ApprovedRecovery.Approval approval) implements Encodable {
+        static SignedPlan read(ByteReader in) {
+            return new SignedPlan(RecoveryPlan.read(in), RecoveryBases.read(in), ApprovedRecovery.Approval.read(in));
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.put(plan).put(bases).put(approval);
+        }
+    }
+
+    record Approved(ApprovedRecovery recovery, RecoveryBases bases) {}
+
+    interface PartReader<T> {
+        void accept(T part) throws InvalidProofException;
+    }
+
+    private final Path path;
+    private final Roster roster;
+
+    public RecoveryFolder(Path path, Roster roster) {
+        this.path = path;
+        this.roster = roster;
+    }
+
+    Path path() {
+        return path;
+    }
+
+    Path file(int member, Kind kind) {
+        return path.resolve(roster.memberName(member) + "." + kind.extension());
+    }
+
+    List<Integer> membersWith(Kind kind) {
+        return IntStream.range(0, roster.members().size())
+                .filter(member -> Files.exists(file(member, kind)))
+                .boxed()
+                .toList();
+    }
+
+    /** The file gets its name only once it is whole. */
+    Path write(int member, Kind kind, Consumer<Consumer<Encodable>> parts) throws IOException {
+        Files.createDirectories(path);
+        Path file = file(member, kind);
+        Path draft = file.resolveSibling(file.getFileName() + ".draft");
+        try (var out = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(draft)))) {
+            out.write(kind.firstLine());
+            parts.accept(part -> writePart(out, part.encode()));
+        }
+        return Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    private static void writePart(DataOutputStream out, byte[] part) {
+        try {
+            out.writeInt(part.length);
+            out.write(part);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Reads one part at a time, as supplied batches may be many. Returns what is wrong with the file, if anything is. */
+    <T> Optional<String> read(int member, Kind kind, Function<ByteReader, T> decode, PartReader<T> reader)
+            throws IOException {
+        if (!Files.isRegularFile(file(member, kind))) {
+            return Optional.of(file(member, kind).getFileName() + " is not a file");
+        }
+        try (var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file(member, kind))))) {
+            require(Arrays.equals(in.readNBytes(kind.firstLine().length), kind.firstLine()), "its first line is wrong");
+            byte[] prefix = in.readNBytes(Integer.BYTES);
+            require(prefix.length > 0 || kind == Kind.BATCHES, CUT_SHORT);
+            for (; prefix.length > 0; prefix = in.readNBytes(Integer.BYTES)) {
+                int length = ByteReader.decode(prefix, ByteReader::u32);
+                require(length <= MAX_PART_BYTES, "a part of it is too long");
+                byte[] part = in.readNBytes(length);
+                require(part.length == length, CUT_SHORT);
+                reader.accept(ByteReader.decode(part, decode));
+            }
+            return Optional.empty();
+        } catch (MalformedException | InvalidProofException e) {
+            return Optional.of(file(member, kind).getFileName() + " is not valid: " + e.getMessage());
+        }
+    }
+
+    /** Gives the planner every report that is valid. Returns what is wrong with the others, by member. */
+    Map<Integer, String> addReportsTo(RecoveryPlanner planner) throws IOException {
+        var problems = new TreeMap<Integer, String>();
+        for (int member : membersWith(Kind.REPORT)) {
+            read(member, Kind.REPORT, NodeReport.WithSignature::read, report -> planner.addReport(member, report))
+                    .ifPresent(problem -> problems.put(member, problem));
+        }
+        return problems;
+    }
+
+    /**
+     * The approvals whose signatures are right, by the plan that they are for.
+     *
+     * @param problems is told what is wrong with the others
+     */
+    Map<RecoveryPlan, List<SignedPlan>> approvals(Consumer<String> problems) throws IOException {
+        var byPlan = new LinkedHashMap<RecoveryPlan, List<SignedPlan>>();
+        for (int member : membersWith(Kind.APPROVAL)) {
+            var parts = new ArrayList<SignedPlan>();
+            read(member, Kind.APPROVAL, SignedPlan::read, signed -> {
+                        check(
+                                parts.isEmpty() && signed.approval().member() == member,
+                                "it is not one approval of this member");
+                        check(signed.approval().isValidFor(signed.plan(), roster), "its signature is wrong");
+                        check(
+                                signed.bases().digest().equals(signed.plan().bases()),
+                                "its bases are not those that were signed");
+                        parts.add(signed);
+                    })
+                    .ifPresent(problems);
+            parts.forEach(signed -> byPlan.computeIfAbsent(signed.plan(), _ -> new ArrayList<>())
+                    .add(signed));
+        }
+        return byPlan;
+    }
+
+    /**
+     * The recovery as it is put in the governance log. Keys and members may have changed since it was signed, so this looks for
+     * it under the latest epoch in which a quorum has.
+     *
+     * @throws ConfigException if there is no such epoch
+     */
+    public ApprovedRecovery approvedRecovery() throws IOException {
+        for (int epoch = roster.epoch(); epoch >= 0; epoch--) {
+            var then = new RecoveryFolder(path, roster.asOf(epoch));
+            if (then.mostApproved(_ -> {}).size() >= roster.group(0).quorum()) {
+                return then.approved().recovery();
+            }
+        }
+        return approved().recovery();
+    }
+
+    private List<SignedPlan> mostApproved(Consumer<String> problems) throws IOException {
+        return approvals(problems).values().stream()
+                .max(Comparator.comparingInt(List::size))
+                .orElse(List.of());
+    }
+
+    /** @throws ConfigException unless a quorum of the present authorities has signed one plan */
+    Approved approved() throws IOException {
+        var problems = new StringBuilder();
+        List<SignedPlan> most =
+                mostApproved(problem -> problems.append(' ').append(problem).append('.'));
+        int quorum = roster.group(0).quorum();
+        if (most.size() < quorum) {
+            throw new ConfigException(
+                    "Nothing was done. A recovery takes the approval of " + quorum + " members, and " + path
+                            + " holds " + most.size()
+                            + " for one plan that this roster's authority keys have signed. Collect the"
+                            + " files that `tally recover sign` writes." + problems);
+        }
+        var approvals = most.stream().map(SignedPlan::approval).toList();
+        return new Approved(
+                new ApprovedRecovery(most.getFirst().plan(), approvals),
+                most.getFirst().bases());
+    }
+}

@@ -1,0 +1,68 @@
+package org.tallystick.node.upkeep;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.ToLongFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.tallystick.consensus.PublisherIdsInUse;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.node.work.ReplicaInbox;
+import org.tallystick.node.work.Statistics;
+import org.tallystick.node.work.TaskScheduler;
+
+/** Shows how many publisher IDs each member's apps have here, and warns if their budgets together would not fit the heap. */
+public final class PublisherIdGauges {
+    private static final Logger LOG = LoggerFactory.getLogger(PublisherIdGauges.class);
+
+    /** The replica's row and the store's, and their copies in the newest blocks and in the state file that is being written. */
+    private static final int HEAP_BYTES_PER_ROW = 250;
+
+    private final ReplicaInbox inbox;
+    private final AtomicBoolean isAsking = new AtomicBoolean();
+    private volatile List<PublisherIdsInUse> latest = List.of();
+    private boolean hasWarned;
+
+    public PublisherIdGauges(int members, ReplicaInbox inbox, Statistics statistics) {
+        this.inbox = inbox;
+        for (int member = 0; member < members; member++) {
+            show(statistics, "used", member, PublisherIdsInUse::rows);
+            show(statistics, "limit", member, PublisherIdsInUse::budget);
+            show(statistics, "fullest-percent", member, PublisherIdsInUse::fullestPercent);
+        }
+    }
+
+    private void show(Statistics statistics, String name, int member, ToLongFunction<PublisherIdsInUse> value) {
+        statistics.gauge(
+                "shares.publisher-ids." + name + "." + member,
+                () -> latest.isEmpty() ? 0 : value.applyAsLong(latest.get(member)));
+    }
+
+    public void start(TaskScheduler scheduler) {
+        scheduler.every(Duration.ofSeconds(5), this::ask);
+    }
+
+    private void ask() {
+        warnIfTooLarge();
+        if (isAsking.compareAndSet(false, true)) {
+            inbox.add(replica -> {
+                isAsking.set(false);
+                latest = replica.publisherIdsInUse();
+            });
+        }
+    }
+
+    private void warnIfTooLarge() {
+        long bytes = latest.stream().mapToLong(PublisherIdsInUse::budget).sum() * HEAP_BYTES_PER_ROW;
+        long heapBytes = Runtime.getRuntime().maxMemory();
+        if (bytes > heapBytes / 2 && !hasWarned) {
+            hasWarned = true;
+            LOG.warn(
+                    "If all members used up their budgets of publisher IDs in this node's partitions, that would take {} MiB,"
+                            + " which is over half of its heap of {} MiB. Give it more, with -Xmx in TALLY_JAVA_OPTS.",
+                    bytes / Limits.MIB,
+                    heapBytes / Limits.MIB);
+        }
+    }
+}

@@ -1,0 +1,127 @@
+package org.tallystick.node.work;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.Replica;
+import org.tallystick.ledger.rate.TokenBucket;
+
+/** The one thread that touches the replica. It takes a fair share from each inbox in turn, and sleeps when all are empty. */
+public final class ReplicaThread implements AutoCloseable {
+    /** Waking costs both threads more than most inputs do, and what a turn sends is paced anyway. */
+    private static final long TURN_MICROS = 1_000;
+
+    /** A lone message takes about this many turns, and waits for none of them. */
+    private static final int BURST_TURNS = 24;
+
+    private final TokenBucket tokenBucket = new TokenBucket(() -> TURN_MICROS, BURST_TURNS);
+    private final long startNanos = System.nanoTime();
+    private final List<ReplicaInbox> inboxes = new ArrayList<>();
+    private final Thread.UncaughtExceptionHandler onFailure;
+    private final LongAdder turns;
+    private final LongAdder busyMicros;
+    private volatile @Nullable Thread thread;
+    private volatile boolean isAsleep;
+    private volatile boolean isStopping;
+
+    public ReplicaThread(Statistics statistics, Thread.UncaughtExceptionHandler onFailure) {
+        this.onFailure = onFailure;
+        turns = statistics.counter("replica.turns");
+        busyMicros = statistics.counter("replica.busy-micros");
+    }
+
+    /** Only before {@link #start}. Inboxes are served in the order of their making. */
+    public ReplicaInbox newInbox() {
+        return newInbox(() -> {});
+    }
+
+    /** @param whenEmpty runs on the replica's thread each time that it has emptied the inbox */
+    public ReplicaInbox newInbox(Runnable whenEmpty) {
+        var inbox = new ReplicaInbox(this::wake, whenEmpty);
+        inboxes.add(inbox);
+        return inbox;
+    }
+
+    public void start(Replica replica, Runnable afterEachTurn) {
+        Thread made = Thread.ofPlatform()
+                .name("replica")
+                .uncaughtExceptionHandler(onFailure)
+                .unstarted(() -> run(replica, afterEachTurn));
+        thread = made;
+        made.start();
+    }
+
+    /** Waits for the present turn to end. */
+    @Override
+    public void close() {
+        isStopping = true;
+        Thread running = thread;
+        if (running != null) {
+            LockSupport.unpark(running);
+            Threads.join(running);
+        }
+    }
+
+    private void run(Replica replica, Runnable afterEachTurn) {
+        while (!isStopping) {
+            long startMicros = nowMicros();
+            replica.setTime(startMicros, System.currentTimeMillis());
+            boolean isBehind = false;
+            for (ReplicaInbox inbox : inboxes) {
+                isBehind |= inbox.takeShare(replica);
+            }
+            long dueMicros = replica.finishTurn();
+            afterEachTurn.run();
+            turns.increment();
+            busyMicros.add(nowMicros() - startMicros);
+            if (!isBehind) {
+                letInputGather(dueMicros);
+                sleepUntil(dueMicros);
+            }
+        }
+    }
+
+    private void letInputGather(long dueMicros) {
+        long now = nowMicros();
+        long restMicros = Math.min(tokenBucket.nextAt(), dueMicros) - now;
+        // A turn that a timer cut short must not run up a debt.
+        if (tokenBucket.nextAt() <= now + TURN_MICROS) {
+            tokenBucket.spend(now);
+        }
+        if (restMicros > 0) {
+            LockSupport.parkNanos(TimeUnit.MICROSECONDS.toNanos(restMicros));
+        }
+    }
+
+    private void sleepUntil(long dueMicros) {
+        // The flag goes up before the inboxes are looked at, so whoever adds to one afterwards will see it.
+        isAsleep = true;
+        if (!hasInput()) {
+            LockSupport.parkNanos(TimeUnit.MICROSECONDS.toNanos(dueMicros - nowMicros()));
+        }
+        isAsleep = false;
+    }
+
+    private boolean hasInput() {
+        for (ReplicaInbox inbox : inboxes) {
+            if (!inbox.isEmpty()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void wake() {
+        if (isAsleep) {
+            isAsleep = false;
+            LockSupport.unpark(thread);
+        }
+    }
+
+    private long nowMicros() {
+        return (System.nanoTime() - startNanos) / 1000;
+    }
+}

@@ -1,0 +1,75 @@
+package org.tallystick.serving;
+
+import java.util.ArrayDeque;
+import org.tallystick.ledger.rate.TokenBucket;
+
+/**
+ * Decides when a shard writes its live deliveries. A write costs both ends far more than the delivery in it. While a
+ * shard writes little, each goes out at once. Beyond a budget of writes, subscribers queue for their turn and gather
+ * deliveries meanwhile. How long one may wait grows with the exchange's own queues: then processors are short, and the
+ * writes saved win back more time than the wait costs.
+ */
+final class WriteCoalescer {
+    static final long MIN_HOLD_MICROS = 3_000;
+    static final long MAX_HOLD_MICROS = 40_000;
+    /** The budget, which is a few percent of a core. */
+    static final long MICROS_PER_WRITE = 500;
+    /** Enough for one message to reach many subscribers at once. */
+    static final int BURST_WRITES = 256;
+
+    /** Those that fall due within this time share one waking of the thread. */
+    private static final long TICK_MICROS = 2_000;
+
+    private final Shard shard;
+    private final BaselineLatency delay;
+    private final ArrayDeque<Session> waiting = new ArrayDeque<>();
+    private final Runnable tick = this::onTick;
+    private final TokenBucket budget = new TokenBucket(() -> MICROS_PER_WRITE, BURST_WRITES);
+    private boolean isTickSet;
+
+    WriteCoalescer(Shard shard, BaselineLatency delay) {
+        this.delay = delay;
+        this.shard = shard;
+    }
+
+    /** The session has begun to gather deliveries. */
+    void add(Session session) {
+        if (!session.awaitsWrite) {
+            session.awaitsWrite = true;
+            session.awaitsWriteSinceMicros = shard.nowMicros;
+            waiting.add(session);
+        }
+    }
+
+    void writeWhatIsDue() {
+        if (waiting.isEmpty()) {
+            return;
+        }
+        long now = shard.nowMicros;
+
+        long holdMicros = Math.min(MIN_HOLD_MICROS + delay.excessMicros(now) / 3, MAX_HOLD_MICROS);
+        for (Session next; (next = waiting.peek()) != null; waiting.remove()) {
+            if (!budget.trySpend(now) && next.awaitsWriteSinceMicros + holdMicros >= now + TICK_MICROS) {
+                setTick();
+                return;
+            }
+
+            next.awaitsWrite = false;
+            next.sendGathered();
+        }
+    }
+
+    private void setTick() {
+        if (!isTickSet) {
+            isTickSet = true;
+            shard.thread.schedule(TICK_MICROS, tick);
+        }
+    }
+
+    private void onTick() {
+        isTickSet = false;
+        shard.readClock();
+        writeWhatIsDue();
+        shard.settle();
+    }
+}

@@ -1,0 +1,100 @@
+package org.tallystick.storage;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.storage.archive.Archive;
+import org.tallystick.storage.device.Disk;
+import org.tallystick.storage.device.ImmutableFile;
+import org.tallystick.storage.device.KeyValueStore;
+import org.tallystick.storage.device.SpareFiles;
+import org.tallystick.storage.journal.FolderStamp;
+import org.tallystick.storage.journal.FrameHeader;
+import org.tallystick.storage.journal.JournalFrame;
+import org.tallystick.storage.journal.JournalRepair;
+import org.tallystick.storage.journal.JournalReplay;
+import org.tallystick.storage.journal.JournalScanner;
+import org.tallystick.storage.journal.JournalWriter;
+import org.tallystick.storage.state.StateFiles;
+import org.tallystick.storage.state.StateImage;
+import org.tallystick.storage.state.StoreState;
+
+/** Brings a data folder, as any crash or damage left it, to the state after some whole append. */
+final class CrashRecovery {
+    private final Disk disk;
+    private final FolderStamp folderStamp;
+    private final StoreOptions options;
+    private final Consumer<String> notes;
+    private final JournalRepair repair;
+
+    /** @param unsavedBytes how much journal there is since the last state file */
+    record Outcome(
+            JournalWriter writer,
+            StoreState memory,
+            Archive archive,
+            StateFiles stateFiles,
+            SpareFiles spares,
+            long unsavedBytes) {}
+
+    CrashRecovery(Disk disk, FolderStamp folderStamp, StoreOptions options, Consumer<String> notes) {
+        this.disk = disk;
+        this.folderStamp = folderStamp;
+        this.options = options;
+        this.notes = notes;
+        this.repair = new JournalRepair(disk);
+    }
+
+    Outcome run(Roster roster, KeyValueStore index, Executor helpers) throws IOException {
+        ImmutableFile.deleteDrafts(disk);
+        repair.syncWhatIsThere();
+        var spareFiles = new SpareFiles(disk, options.spareBytes());
+        var stateFiles = new StateFiles(disk, spareFiles);
+        StateImage saved = stateFiles.loadNewest(notes);
+        var storeState = new StoreState(disk, roster, options.historyBlockBytes(), saved);
+        var journal = new JournalScanner(disk, folderStamp, storeState.appNumbers());
+        FrameHeader last = saved.lastFrame();
+        long unsavedBytes = 0;
+        var journalReplay = new JournalReplay(journal, last, helpers);
+        for (JournalFrame journalFrame = journalReplay.next();
+                journalFrame != null;
+                journalFrame = journalReplay.next()) {
+            last = journalFrame.header();
+            storeState.add(journalFrame);
+            storeState.applyQueued();
+            unsavedBytes += last.frameBytes();
+        }
+        Optional<String> loss = stateFiles.knowOfFramesAfter(last)
+                ? Optional.of("a state file is damaged, and the journal no longer has all that it covered")
+                : journal.lossAfter(last);
+        if (loss.isPresent()) {
+            admitLoss(loss.get());
+        }
+        stateFiles.deleteDamaged();
+        repair.cutAfter(last);
+        var writer =
+                new JournalWriter(disk, spareFiles, folderStamp, options.journalSizes(), storeState.appNumbers(), last);
+        Archive archive = Archive.open(
+                disk, storeState.appNumbers(), spareFiles, index, options.historyFileBytes(), options.keeping(), notes);
+        if (repair.isLossMarked()) {
+            storeState.add(writer.append(List.of(new JournalRecord.Amnesia(true))));
+            // So that no later start has to cross the damage. A crash before the marker is gone only repeats all this.
+            storeState.flush(archive, stateFiles);
+            repair.unmarkLoss();
+            unsavedBytes = 0;
+        }
+        return new Outcome(writer, storeState, archive, stateFiles, spareFiles, unsavedBytes);
+    }
+
+    private void admitLoss(String evidence) throws IOException {
+        repair.markLoss();
+        notes.accept("""
+                This node's journal has lost data that was on the disk: %s.
+                The node keeps what came before the damage and fetches the rest from the other members. It may have forgotten votes,
+                so it casts none until they have let it rejoin. Check the disk. Files named %s* may be deleted once it has caught up.\
+                """.formatted(evidence, JournalRepair.SET_ASIDE_PREFIX));
+    }
+}

@@ -1,0 +1,296 @@
+package org.tallystick.storage;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.DiskSpace;
+import org.tallystick.consensus.Seat;
+import org.tallystick.consensus.durable.EncodedRange;
+import org.tallystick.consensus.durable.History;
+import org.tallystick.consensus.durable.Journal;
+import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.consensus.durable.RecoveredState;
+import org.tallystick.consensus.message.Height;
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.crypto.InclusionProof;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.SequenceTable;
+import org.tallystick.ledger.proof.CertifiedCheckpoint;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.LogStart;
+import org.tallystick.storage.archive.BatchLocation;
+import org.tallystick.storage.device.Disk;
+import org.tallystick.storage.device.KeyValueStore;
+import org.tallystick.storage.device.StorageException;
+import org.tallystick.storage.history.BlockLocator;
+import org.tallystick.storage.history.HeightSearch;
+import org.tallystick.storage.history.HistoryProofs;
+import org.tallystick.storage.history.HistoryRepair;
+import org.tallystick.storage.history.HistoryScrub;
+import org.tallystick.storage.history.RangeReader;
+import org.tallystick.storage.history.ScrubProgress;
+import org.tallystick.storage.journal.FolderStamp;
+import org.tallystick.storage.journal.JournalFrame;
+import org.tallystick.storage.journal.JournalWriter;
+import org.tallystick.storage.state.StoreState;
+
+/**
+ * A node's journal and history. One thread appends; any number read. A read sees every append that has returned.
+ *
+ * <p>All but the append's own write and sync goes to the executor, which may run it at once or late. A host has to slow its
+ * publishers down by {@link #pressure}, to append no batches while {@link #isFull}, to call {@link #diskSpace} and {@link
+ * #historyScrub} now and then, and to answer {@link #damage} with {@link #repair}.
+ */
+public final class Store implements Journal, History, AutoCloseable {
+    private final Disk disk;
+    private final KeyValueStore index;
+    private final StoreOptions options;
+    private final Consumer<String> notes;
+    private final JournalWriter writer;
+    private final StoreState storeState;
+    private final RangeReader rangeReader;
+    private final HeightSearch heightSearch;
+    private final HistoryProofs historyProofs;
+    private final HistoryScrub historyScrub;
+    private final HistoryRepair historyRepair;
+    private final BackgroundWork backgroundWork;
+    private final WriteFailure writeFailure;
+    private @Nullable RecoveredState recovered;
+    private boolean isClosed;
+
+    private Store(
+            Disk disk,
+            Seat seat,
+            KeyValueStore index,
+            CrashRecovery.Outcome outcome,
+            StoreOptions options,
+            Executor background,
+            Consumer<String> notes) {
+        this.disk = disk;
+        this.index = index;
+        this.options = options;
+        this.notes = notes;
+        writeFailure = new WriteFailure(disk.describe(""));
+        writer = outcome.writer();
+        storeState = outcome.memory();
+        recovered = storeState.recovered();
+        var blockLocator = new BlockLocator(storeState, outcome.archive());
+        rangeReader = new RangeReader(blockLocator);
+        heightSearch = new HeightSearch(blockLocator);
+        historyProofs = new HistoryProofs(blockLocator);
+        historyScrub = new HistoryScrub(blockLocator);
+        historyRepair = new HistoryRepair(blockLocator);
+        backgroundWork = new BackgroundWork(disk, seat, outcome, options, background, writeFailure);
+    }
+
+    /**
+     * Recovers, or starts an empty store. For real files, use {@link DataFolder}.
+     *
+     * @param random gives a new store its secret salt
+     * @param notes takes what an operator should know, such as damage found
+     * @throws StorageException if the folder is another node's or version's, or cannot be written
+     */
+    public static Store open(
+            Disk disk,
+            KeyValueStore index,
+            Seat seat,
+            StoreOptions options,
+            Executor background,
+            RandomGenerator random,
+            Consumer<String> notes) {
+        try {
+            var crashRecovery = new CrashRecovery(disk, FolderStamp.claim(disk, seat, random), options, notes);
+            return new Store(
+                    disk, seat, index, crashRecovery.run(seat.roster(), index, background), options, background, notes);
+        } catch (IOException | MalformedException e) {
+            throw StorageException.cannotUse(disk.describe(""), e);
+        }
+    }
+
+    /** What the replica starts from. It is handed over once, so that the store does not keep it alive. */
+    public synchronized RecoveredState recovered() {
+        RecoveredState state = Objects.requireNonNull(recovered, "The recovered state was handed over already");
+        recovered = null;
+        return state;
+    }
+
+    /** The records must not change afterwards, as they are applied later. */
+    @Override
+    public synchronized void appendAndSync(List<JournalRecord> records) {
+        if (isClosed) {
+            throw new StorageException("The store in " + disk.describe("") + " is closed");
+        }
+        if (records.isEmpty()) {
+            return;
+        }
+        JournalFrame journalFrame = writeFailure.guard(() -> writer.append(records));
+        storeState.add(journalFrame);
+        backgroundWork.onAppended(journalFrame.header().frameBytes());
+        writeFailure.throwIfAny();
+    }
+
+    @Override
+    public void afterSync() {
+        backgroundWork.afterSync();
+    }
+
+    /** From 0 while background work keeps up, to 1 when nothing more should be let in. It never blocks. */
+    public double pressure() {
+        return backgroundWork.pressure();
+    }
+
+    /** True while the backlog is at its limit. Votes may still be appended, but no batches. It never blocks. */
+    public boolean isFull() {
+        return backgroundWork.isFull();
+    }
+
+    /** For a tool that appends as fast as it can, and has no votes to cast meanwhile. The executor must have its own threads. */
+    public void awaitRoom() {
+        while (pressure() > 0) {
+            writeFailure.throwIfAny();
+            backgroundWork.scheduleWhatIsDue();
+            LockSupport.parkNanos(1_000_000);
+        }
+    }
+
+    /** About how much journal a restart would replay. */
+    public long unsavedBytes() {
+        return backgroundWork.unsavedBytes();
+    }
+
+    /** For a host that calls once a second. */
+    public DiskSpace diskSpace() {
+        return diskSpace(1000);
+    }
+
+    /**
+     * Call it at least about once a second: it is all the clock that the store has. It also has the executor free space, which
+     * nothing else would on an idle node.
+     */
+    public DiskSpace diskSpace(long sinceLastCallMillis) {
+        long free = freeBytes();
+        boolean hasRoom = free >= 2 * options.reserveBytes();
+        backgroundWork.onTime(sinceLastCallMillis, hasRoom);
+        return free < options.reserveBytes() ? DiskSpace.EXHAUSTED : hasRoom ? DiskSpace.ENOUGH : DiskSpace.LOW;
+    }
+
+    public long freeBytes() {
+        return writeFailure.guard(disk::freeBytes);
+    }
+
+    /** Reads about this much more of the log, going on from last time, also across a restart. It adds to {@link #damage}. */
+    public ScrubProgress scrub(int maxBytes) {
+        return writeFailure.guard(() -> historyScrub.step(maxBytes, notes));
+    }
+
+    /** The heights after which to ask peers for a good copy. An item goes when it is repaired or trimmed. */
+    public List<Height> damage() {
+        return historyRepair.damage();
+    }
+
+    /**
+     * Stores a good copy of damaged batches. Returns false if they are not damaged, or cannot be placed yet.
+     *
+     * @param range which the caller has verified
+     * @param start the verified trim point that came with it, if any
+     */
+    public boolean repair(CertifiedRange range, @Nullable LogStart start) {
+        return writeFailure.guard(() -> historyRepair.repair(range, start));
+    }
+
+    /** Where a certified batch lies now. Empty if it is trimmed, or for the moment only in memory and the state file. */
+    public Optional<BatchLocation> locate(int partition, long height) {
+        return rangeReader.locate(partition, height);
+    }
+
+    @Override
+    public long height(int partition) {
+        return storeState.bounds(partition).head().height();
+    }
+
+    @Override
+    public long startHeight(int partition) {
+        return storeState.bounds(partition).start().height();
+    }
+
+    @Override
+    public Optional<CertifiedRange> read(int partition, long afterHeight, int softLimitBytes) {
+        return rangeReader.read(partition, afterHeight, softLimitBytes);
+    }
+
+    @Override
+    public Optional<EncodedRange> readEncoded(
+            Encodable prefix, int partition, long afterHeight, long untilHeight, int softLimitBytes) {
+        return rangeReader.readEncoded(prefix, partition, afterHeight, untilHeight, softLimitBytes);
+    }
+
+    @Override
+    public Optional<CertifiedCheckpoint> checkpoint(int partition) {
+        return historyProofs.checkpoint(partition);
+    }
+
+    @Override
+    public Optional<LogStart> logStart(int partition) {
+        return historyProofs.logStart(partition);
+    }
+
+    @Override
+    public Optional<InclusionProof> proveHistory(int partition, long height, long size) {
+        return historyProofs.proveHistory(partition, height, size);
+    }
+
+    @Override
+    public Optional<Long> heightOfTime(int partition, long timeMillis) {
+        return heightSearch.heightOfTime(partition, timeMillis);
+    }
+
+    @Override
+    public Optional<Long> heightOfOffset(int partition, long offset) {
+        return heightSearch.heightOfOffset(partition, offset);
+    }
+
+    @Override
+    public Optional<Long> heightOfSequence(int partition, PublisherId publisher, long sequence) {
+        return heightSearch.heightOfSequence(partition, publisher, sequence);
+    }
+
+    @Override
+    public Optional<Long> heightOfCheckpoint(int partition, long timeMillis) {
+        return heightSearch.heightOfCheckpoint(partition, timeMillis);
+    }
+
+    @Override
+    public Optional<SequenceTable> sequencesBefore(int partition, long height) {
+        return historyProofs.sequencesBefore(partition, height);
+    }
+
+    @Override
+    public Optional<Long> heightOfLatest(int partition, PublisherId publisher) {
+        return heightSearch.heightOfLatest(partition, publisher);
+    }
+
+    /** Empties the journal into the archive, and closes the disk and the index. To simulate a crash, just drop the store. */
+    @Override
+    public synchronized void close() {
+        if (isClosed) {
+            return;
+        }
+        isClosed = true;
+        backgroundWork.stop();
+        try (disk;
+                index) {
+            if (!writeFailure.hasHappened()) {
+                backgroundWork.lastFlush();
+            }
+        } catch (IOException e) {
+            throw StorageException.cannotUse(disk.describe(""), e);
+        }
+    }
+}

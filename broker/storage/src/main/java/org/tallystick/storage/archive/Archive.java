@@ -1,0 +1,227 @@
+package org.tallystick.storage.archive;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.storage.device.Disk;
+import org.tallystick.storage.device.KeyValueStore;
+import org.tallystick.storage.device.SpareFiles;
+import org.tallystick.storage.journal.AppNumbers;
+import org.tallystick.storage.journal.JournalRepair;
+
+/** The history files and their index. Any thread may read; those that change it take turns. */
+public final class Archive {
+    private final Disk disk;
+    private final AppNumbers apps;
+    private final SpareFiles spareFiles;
+    private final KeyValueStore store;
+    private final ArchiveIndex index;
+    private final SpaceReclaimer spaceReclaimer;
+    private final int fileBytes;
+    private final KeepPolicy keepPolicy;
+    private final DiskBudget budget;
+    private volatile @Nullable ArchiveWrite archiveWrite;
+    private long nextFile;
+
+    private Archive(
+            Disk disk,
+            AppNumbers apps,
+            SpareFiles spareFiles,
+            KeyValueStore store,
+            int fileBytes,
+            KeepPolicy keepPolicy) {
+        this.keepPolicy = keepPolicy;
+        this.budget = new DiskBudget(keepPolicy.diskBytesPerSecond(), 16L * fileBytes);
+        this.fileBytes = fileBytes;
+        this.disk = disk;
+        this.apps = apps;
+        this.spareFiles = spareFiles;
+        this.store = store;
+        this.index = new ArchiveIndex(store);
+        this.spaceReclaimer = new SpaceReclaimer(disk, index, this);
+    }
+
+    /** Indexes the files that the index does not know: the last few after a crash, or all if it was lost. */
+    public static Archive open(
+            Disk disk,
+            AppNumbers apps,
+            SpareFiles spareFiles,
+            KeyValueStore store,
+            int fileBytes,
+            KeepPolicy keepPolicy,
+            Consumer<String> notes)
+            throws IOException {
+        var archive = new Archive(disk, apps, spareFiles, store, fileBytes, keepPolicy);
+        try {
+            archive.nextFile = archive.index.nextFile();
+        } catch (IOException e) {
+            notes.accept("The index is damaged (" + e.getMessage() + "). It is being rebuilt, which loses nothing.");
+            store.clear();
+        }
+        long indexedUpTo = archive.nextFile;
+        for (long number : HistoryFile.NAMES.list(disk)) {
+            if (number >= indexedUpTo) {
+                archive.nextFile = number + 1;
+                try {
+                    archive.adopt(HistoryFile.read(disk, number));
+                } catch (MalformedException e) {
+                    archive.giveUpOn(number, e, notes);
+                }
+            }
+        }
+        KeptSegments.deleteOrphans(disk);
+        return archive;
+    }
+
+    private void giveUpOn(long number, MalformedException damage, Consumer<String> notes) throws IOException {
+        String file = HistoryFile.NAMES.name(number);
+        disk.rename(file, JournalRepair.SET_ASIDE_PREFIX + file);
+        notes.accept("""
+                The directory of %s is damaged (%s), so the file was set aside, and may be deleted.
+                No vote is affected. The scrub will find which batches it held, and they will be fetched from other members.\
+                """.formatted(disk.describe(file), damage.getMessage()));
+    }
+
+    /** Returns once the blocks are durable and can be read. Each partition's should be in order, to lie side by side. */
+    public synchronized void add(List<IncomingBlock> arrivals, JournalSpan span) throws IOException {
+        // A span is usually four files long. A long one shows that checkpoints do not keep up.
+        boolean isTight = budget.isTight() || span.bytes() >= 6L * fileBytes;
+        // A short one would pin whole segments for the sake of a little data.
+        List<IncomingBlock> staying =
+                span.bytes() < 2L * fileBytes ? List.of() : KeptSegments.choose(arrivals, span, keepPolicy, isTight);
+        var toCopy = new ArrayList<>(arrivals);
+        if (!staying.isEmpty() && KeptSegments.keep(disk, spareFiles, nextFile, span)) {
+            adopt(ArchiveWrite.writePlaces(newFile(), staying, span, KeptSegments.bytesIn(disk, span)));
+            Set<IncomingBlock> done = Collections.newSetFromMap(new IdentityHashMap<>());
+            done.addAll(staying);
+            toCopy.removeIf(done::contains);
+        }
+        try (Disk.Reader journal = disk.openBulkReader()) {
+            var files = new ArchiveWrite(disk, spareFiles, journal, apps, nextFile, toCopy, fileBytes);
+            nextFile += files.fileCount();
+            archiveWrite = files;
+            for (HistoryFile file : files.finish()) {
+                adopt(file);
+            }
+        } finally {
+            archiveWrite = null;
+        }
+        // Not needed for safety. It bounds the directories that a restart has to read.
+        store.flush();
+    }
+
+    /** Takes a share of the {@link #add} that is under way, if any. */
+    public void help() throws IOException {
+        ArchiveWrite files = archiveWrite;
+        if (files != null) {
+            files.work();
+        }
+    }
+
+    /** Up to {@code limit} blocks that hold a height, belong to the log as it stands, and end no later than its head. */
+    public List<Block> holding(int partition, long height, long skippedTo, long head, int limit) throws IOException {
+        return index
+                .holding(
+                        partition,
+                        height,
+                        entry -> entry.start().skippedTo() == skippedTo && entry.lastHeight() <= head,
+                        limit)
+                .stream()
+                .<Block>map(entry -> blockAt(entry))
+                .toList();
+    }
+
+    /**
+     * The blocks that a reader is about to want, as far as the index has them without a gap, from one look at it. Each lies
+     * in another file, so the disk is asked for them all at once.
+     */
+    public List<Block> fetch(int partition, long fromHeight, long toHeight, long bytes, long skippedTo, long head)
+            throws IOException {
+        var blocks = new ArrayList<Block>();
+        var parts = new ArrayList<Disk.Part>();
+        for (BlockEntry entry : index.run(
+                partition,
+                fromHeight,
+                toHeight,
+                bytes,
+                found -> found.start().skippedTo() == skippedTo && found.lastHeight() <= head)) {
+            blocks.add(blockAt(entry));
+            parts.add(new Disk.Part(HistoryFile.NAMES.name(entry.file()), entry.position(), entry.length()));
+        }
+        if (parts.size() > 1) {
+            disk.willRead(parts);
+        }
+        return blocks;
+    }
+
+    /** Frees what the trim points allow. They must be durable already. It also sorts a file, if one waits and there is time. */
+    public synchronized void reclaim(TrimState trimmed) throws IOException {
+        spareFiles.deleteUnwanted();
+        spaceReclaimer.run(trimmed, nextFile);
+        spaceReclaimer.sortNext(trimmed, budget);
+    }
+
+    /** It rises quickly and falls slowly. */
+    public long journalBytesPerSecond() {
+        return budget.journalBytesPerSecond();
+    }
+
+    public boolean isDiskTight() {
+        return budget.isTight();
+    }
+
+    /** Tells it how fast the journal has grown for a while, and whether there is room for a sorted copy. */
+    public void onTime(long millis, long journalBytesPerSecond, boolean hasRoom) {
+        budget.onTime(millis, journalBytesPerSecond, hasRoom, disk.isStrained());
+    }
+
+    /** Checks, and if need be mends, one file's directory. Returns false once it has been round all files. */
+    public synchronized boolean checkNextDirectory(Consumer<String> notes) throws IOException {
+        return spaceReclaimer.checkNextDirectory(notes);
+    }
+
+    public <T> Optional<T> scrubPosition(Function<ByteReader, T> read) throws IOException {
+        return index.scrubPosition(read);
+    }
+
+    /** It may be lost, which only makes the scrub repeat itself. */
+    public void saveScrubPosition(Encodable position) throws IOException {
+        index.saveScrubPosition(position);
+    }
+
+    ArchivedBlock blockAt(BlockEntry entry) {
+        return new ArchivedBlock(disk, apps, entry);
+    }
+
+    HistoryFile.Writer newFile() throws IOException {
+        return new HistoryFile.Writer(disk, null, nextFile++);
+    }
+
+    /** Removes a file, which may be gone already, and the segments that were kept for it. */
+    void retire(long number) throws IOException {
+        String file = HistoryFile.NAMES.name(number);
+        if (disk.exists(file) && disk.size(file) >= fileBytes / 2) {
+            spareFiles.retire(file, SpareFiles.Kind.HISTORY);
+        } else if (disk.exists(file)) {
+            disk.delete(file);
+            disk.syncFolder();
+        }
+        KeptSegments.retire(disk, spareFiles, number);
+    }
+
+    void adopt(HistoryFile file) throws IOException {
+        long bytes = file.blocks().stream().mapToLong(BlockEntry::batchBytes).sum();
+        long batches = file.blocks().stream().mapToLong(BlockEntry::batchCount).sum();
+        index.add(file, file.keptBytes() > 0 && bytes < batches * keepPolicy.batchBytes());
+    }
+}

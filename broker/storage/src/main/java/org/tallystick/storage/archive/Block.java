@@ -1,0 +1,49 @@
+package org.tallystick.storage.archive;
+
+import java.io.IOException;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Consecutive batches of one partition that end in a certificate, in the journal or in the archive. It fits one range. */
+public interface Block {
+    BlockStart start();
+
+    long lastHeight();
+
+    default long firstHeight() {
+        return start().parent().height() + 1;
+    }
+
+    default int partition() {
+        return start().parent().partition();
+    }
+
+    /**
+     * The batches above {@code afterHeight}, up to the last certificate within the room, or null if none is. Damage throws
+     * {@link MalformedException}, which names the file and position.
+     */
+    @Nullable
+    RawRange read(long afterHeight, Room room) throws IOException;
+
+    default RawRange readAll() throws IOException {
+        return Objects.requireNonNull(read(firstHeight() - 1, Room.ANY));
+    }
+
+    /** Empty if the batch is only in memory and in the state file. */
+    Optional<BatchLocation> locate(long height) throws IOException;
+
+    /**
+     * How much a reader wants.
+     *
+     * @param untilHeight it needs nothing past the first certificate at or above this
+     * @param needsSome true if the first certificate will do however far away it is
+     */
+    record Room(long bytes, int batches, long untilHeight, boolean needsSome) {
+        public static final Room ANY = new Room(Long.MAX_VALUE, Integer.MAX_VALUE, Long.MAX_VALUE, true);
+
+        public boolean holds(long batchBytes, long batchCount) {
+            return batchBytes <= bytes && batchCount <= batches;
+        }
+    }
+}

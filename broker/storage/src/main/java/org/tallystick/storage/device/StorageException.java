@@ -1,0 +1,23 @@
+package org.tallystick.storage.device;
+
+/** The store cannot be opened or written. The message is for the operator, and the node must stop. */
+public final class StorageException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    public StorageException(String description) {
+        super(description);
+    }
+
+    public StorageException(String description, Throwable cause) {
+        super(description, cause);
+    }
+
+    public static StorageException cannotUse(String folder, Exception cause) {
+        return new StorageException("""
+                Cannot write or read the data folder %s (%s).
+                The node stops. Nothing that it acknowledged or voted for is lost, and the other members carry on.
+                Free some space, or check the disk and its permissions, and start the node again.
+                Do not delete journal or state files: they hold the votes that this node has cast.\
+                """.formatted(folder, cause), cause);
+    }
+}

@@ -1,0 +1,109 @@
+package org.tallystick.storage.history;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.durable.DamagedHistoryException;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.storage.archive.Block;
+import org.tallystick.storage.state.LogBounds;
+
+/** Reads the whole log, a step at a time, so that rot is found while the other members still have their copies. */
+public final class HistoryScrub {
+    /** What a history file's directory counts as, in a step's bytes. */
+    private static final int DIRECTORY_BYTES = 16 * Limits.KIB;
+
+    private final BlockLocator blockLocator;
+    private @Nullable Position position;
+
+    private record Position(long rounds, int partition, long afterHeight, long bytesChecked) implements Encodable {
+        static Position read(ByteReader in) {
+            return new Position(in.u64(), in.u32(), in.u64(), in.u64());
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.i64(rounds).u32(partition).i64(afterHeight).i64(bytesChecked);
+        }
+    }
+
+    private record Checked(long lastHeight, int bytes) {}
+
+    public HistoryScrub(BlockLocator blockLocator) {
+        this.blockLocator = blockLocator;
+    }
+
+    /** Checks about this many bytes, or up to the end of the round. */
+    public synchronized ScrubProgress step(int maxBytes, Consumer<String> notes) throws IOException {
+        Position from = position != null
+                ? position
+                : blockLocator.archive.scrubPosition(Position::read).orElse(new Position(0, 0, 0, 0));
+        List<Integer> partitions = blockLocator.storeState.partitions();
+        int done = (int) partitions.stream().filter(id -> id < from.partition()).count();
+        long after = done < partitions.size() && partitions.get(done) == from.partition() ? from.afterHeight() : 0;
+        long bytes = 0;
+        while (done < partitions.size() && bytes < maxBytes) {
+            LogBounds bounds = blockLocator.storeState.bounds(partitions.get(done));
+            after = Math.max(after, bounds.start().height());
+            if (bounds.holds(after + 1)) {
+                Checked checked = check(bounds, after + 1, notes);
+                after = checked.lastHeight();
+                bytes += checked.bytes();
+            }
+            // The head as it was a moment ago, or a busy partition would hold the scrub for ever.
+            if (after >= bounds.head().height()) {
+                done++;
+                after = 0;
+            }
+        }
+        boolean isRoundOver = false;
+        for (long spent = bytes;
+                done == partitions.size() && !isRoundOver && spent < maxBytes;
+                spent += DIRECTORY_BYTES) {
+            isRoundOver = !blockLocator.archive.checkNextDirectory(notes);
+        }
+        int nextPartition = done < partitions.size() ? partitions.get(done) : Integer.MAX_VALUE;
+        position = new Position(
+                from.rounds() + (isRoundOver ? 1 : 0),
+                isRoundOver ? 0 : nextPartition,
+                after,
+                from.bytesChecked() + bytes);
+        blockLocator.archive.saveScrubPosition(position);
+        return new ScrubProgress(position.rounds(), isRoundOver ? 0 : done, partitions.size(), position.bytesChecked());
+    }
+
+    private Checked check(LogBounds bounds, long height, Consumer<String> notes) {
+        int partition = bounds.head().partition();
+        int known = blockLocator.damage.size();
+        try {
+            return blockLocator.use(
+                    partition,
+                    height,
+                    block -> new Checked(block.lastHeight(), block.readAll().batchBytes()),
+                    height > bounds.start().height() + 1);
+        } catch (BlockLocator.TrimmedException e) {
+            return new Checked(height, 0);
+        } catch (DamagedHistoryException e) {
+            if (blockLocator.damage.size() > known) {
+                notes.accept("The scrub found damage. " + e.getMessage());
+            }
+            return new Checked(endOfDamage(partition, height), Limits.KIB);
+        }
+    }
+
+    /** Where the index knows nothing, it steps on by a range. Repairs find their own way through such a hole. */
+    private long endOfDamage(int partition, long height) {
+        try {
+            return blockLocator.holding(partition, height, 1).stream()
+                    .mapToLong(Block::lastHeight)
+                    .findFirst()
+                    .orElse(height + Limits.MAX_RANGE_BATCHES);
+        } catch (IOException e) {
+            return height + Limits.MAX_RANGE_BATCHES;
+        }
+    }
+}

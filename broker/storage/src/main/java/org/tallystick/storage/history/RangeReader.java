@@ -1,0 +1,135 @@
+package org.tallystick.storage.history;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Optional;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.durable.DamagedHistoryException;
+import org.tallystick.consensus.durable.EncodedRange;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.log.BatchHeader;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.storage.archive.BatchLocation;
+import org.tallystick.storage.archive.Block;
+import org.tallystick.storage.archive.RawRange;
+import org.tallystick.storage.state.LogBounds;
+
+/** Puts ranges together from blocks. Nothing that fails a check is returned. */
+public final class RangeReader {
+    private final BlockLocator blockLocator;
+
+    public RangeReader(BlockLocator blockLocator) {
+        this.blockLocator = blockLocator;
+    }
+
+    public Optional<CertifiedRange> read(int partition, long afterHeight, int softLimitBytes) {
+        try {
+            return gather(partition, afterHeight, Long.MAX_VALUE, softLimitBytes)
+                    .map(RawRange::decode);
+        } catch (MalformedException e) {
+            throw BlockLocator.damaged(partition, afterHeight + 1, e);
+        }
+    }
+
+    public Optional<EncodedRange> readEncoded(
+            Encodable prefix, int partition, long afterHeight, long untilHeight, int softLimitBytes) {
+        return gather(partition, afterHeight, untilHeight, softLimitBytes).map(rawRange -> {
+            int batchBytes = rawRange.batchBytes();
+            byte[] start = prefix.encode();
+            var out = new ByteWriter(start.length
+                    + Integer.BYTES
+                    + batchBytes
+                    + rawRange.certificate().remaining());
+            rawRange.writeTo(out.raw(start).u32(rawRange.batches().size()));
+            return new EncodedRange(
+                    out.array(), afterHeight + rawRange.batches().size(), batchBytes);
+        });
+    }
+
+    public Optional<BatchLocation> locate(int partition, long height) {
+        try {
+            return blockLocator.storeState.bounds(partition).holds(height)
+                    ? blockLocator.use(partition, height, block -> block.locate(height))
+                    : Optional.empty();
+        } catch (BlockLocator.TrimmedException e) {
+            return Optional.empty();
+        }
+    }
+
+    private Optional<RawRange> gather(int partition, long afterHeight, long untilHeight, int softLimitBytes) {
+        LogBounds bounds = blockLocator.storeState.bounds(partition);
+        var batches = new ArrayList<ByteBuffer>();
+        long bytesLeft = Math.min(softLimitBytes, Limits.MAX_RANGE_BYTES);
+        RawRange last = null;
+        Queue<Block> ahead = fetch(bounds, afterHeight, untilHeight, bytesLeft);
+        for (long reached = afterHeight; bounds.holds(reached + 1); reached = afterHeight + batches.size()) {
+            var room = new Block.Room(bytesLeft, Limits.MAX_RANGE_BATCHES - batches.size(), untilHeight, last == null);
+            RawRange next = last == null || (reached < untilHeight && room.holds(BatchHeader.BYTES, 1))
+                    ? piece(partition, reached, room, ahead)
+                    : null;
+            if (next == null) {
+                break;
+            }
+            batches.addAll(next.batches());
+            bytesLeft -= next.batchBytes();
+            last = next;
+        }
+        return last == null ? Optional.empty() : Optional.of(new RawRange(batches, last.certificate()));
+    }
+
+    /** It looks twice as far as this range can go, so that the next one is on its way from the disk as well. */
+    private Queue<Block> fetch(LogBounds bounds, long afterHeight, long untilHeight, long bytes) {
+        var ahead = new ArrayDeque<Block>();
+        int partition = bounds.head().partition();
+        if (bounds.holds(afterHeight + 1)
+                && blockLocator
+                        .storeState
+                        .recentBlockHolding(partition, afterHeight + 1)
+                        .isEmpty()) {
+            long toHeight = Math.min(untilHeight, afterHeight + 2 * Limits.MAX_RANGE_BATCHES);
+            try {
+                ahead.addAll(blockLocator.archive.fetch(
+                        partition,
+                        afterHeight + 1,
+                        toHeight,
+                        2 * bytes,
+                        bounds.skippedTo(),
+                        bounds.head().height()));
+            } catch (IOException e) {
+                // Looking up each block by itself reports it.
+            }
+        }
+        return ahead;
+    }
+
+    private @Nullable RawRange piece(int partition, long afterHeight, Block.Room room, Queue<Block> ahead) {
+        Block likely = ahead.poll();
+        try {
+            if (likely != null) {
+                return likely.read(afterHeight, room);
+            }
+        } catch (IOException | MalformedException e) {
+            // It may have been moved, or there may be another copy.
+            ahead.clear();
+        }
+        try {
+            return blockLocator
+                    .use(partition, afterHeight + 1, block -> Optional.ofNullable(block.read(afterHeight, room)))
+                    .orElse(null);
+        } catch (BlockLocator.TrimmedException e) {
+            return null;
+        } catch (DamagedHistoryException e) {
+            if (room.needsSome()) {
+                throw e;
+            }
+            // What came before is good. The reader hears of the damage when it asks for more.
+            return null;
+        }
+    }
+}

@@ -1,0 +1,129 @@
+package org.tallystick.storage.journal;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.NavigableMap;
+import java.util.random.RandomGenerator;
+import org.tallystick.consensus.Seat;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.storage.device.Disk;
+import org.tallystick.storage.device.StorageException;
+
+/**
+ * Says whose data folder this is, and in which format.
+ *
+ * @param salt opens every frame. It never leaves the folder, so no publisher can send bytes that pass for a frame
+ */
+public record FolderStamp(Digest exchange, int group, int member, long salt) {
+    public static final String FILE = "stamp";
+    private static final int VERSION = 8;
+    private static final long MAGIC = 0x54414c4c5953544bL; // "TALLYSTK"
+    private static final int COPY_BYTES = 4096;
+    private static final int USED_BYTES = 128;
+
+    /** Reads the stamp and checks that it is this node's, or stamps a folder that has no data yet. */
+    public static FolderStamp claim(Disk disk, Seat seat, RandomGenerator random) throws IOException {
+        if (!disk.list().contains(FILE)) {
+            return create(
+                    disk, new FolderStamp(seat.roster().exchange(), seat.groupId(), seat.member(), random.nextLong()));
+        }
+        FolderStamp folderStamp = read(disk);
+        folderStamp.requireOwner(disk, seat);
+        if (!Arrays.equals(bytesOn(disk), folderStamp.encode())) {
+            folderStamp.writeTo(disk);
+        }
+        return folderStamp;
+    }
+
+    private static byte[] bytesOn(Disk disk) throws IOException {
+        byte[] bytes = new byte[2 * COPY_BYTES];
+        disk.read(FILE, 0, ByteBuffer.wrap(bytes));
+        return bytes;
+    }
+
+    /** Whoever's it is. */
+    public static FolderStamp read(Disk disk) throws IOException {
+        byte[] bytes = bytesOn(disk);
+        int from = Checksums.holds(bytes, 0, USED_BYTES) ? 0 : COPY_BYTES;
+        var in = new ByteReader(ByteBuffer.wrap(bytes, from, USED_BYTES));
+        if (!Checksums.holds(bytes, from, from + USED_BYTES) || in.i64() != MAGIC) {
+            throw unknownOwner(disk, "is damaged");
+        }
+        int version = in.u16();
+        if (version != VERSION) {
+            throw new StorageException("""
+                    %s says that the data is in format %d, and this release reads format %d.
+                    Nothing was changed. Start the release that wrote it. Do not delete the folder: it holds this node's votes.\
+                    """.formatted(disk.describe(FILE), version, VERSION));
+        }
+        return new FolderStamp(Digest.read(in), in.u16(), in.u8(), in.i64());
+    }
+
+    private static FolderStamp create(Disk disk, FolderStamp folderStamp) throws IOException {
+        NavigableMap<Integer, Long> segments = Segments.sizes(disk);
+        if (segments.values().stream().anyMatch(size -> size > 0)) {
+            throw unknownOwner(disk, "is missing");
+        }
+        // The first segment comes first, so a stamped folder with no segment has lost it.
+        if (segments.isEmpty()) {
+            disk.create(Segments.name(0));
+        }
+        folderStamp.writeTo(disk);
+        return folderStamp;
+    }
+
+    private void requireOwner(Disk disk, Seat seat) {
+        if (!exchange.equals(seat.roster().exchange()) || group != seat.groupId() || member != seat.member()) {
+            throw new StorageException("""
+                    %s says that this data folder belongs to member %d in group %d of exchange %s,
+                    but this node is member %d in group %d of exchange %s.
+                    Nothing was changed. Give this node its own folder. Do not empty this one: it holds another node's votes.\
+                    """.formatted(
+                            disk.describe(FILE),
+                            member,
+                            group,
+                            exchange,
+                            seat.member(),
+                            seat.groupId(),
+                            seat.roster().exchange()));
+        }
+    }
+
+    private static StorageException unknownOwner(Disk disk, String problem) {
+        return new StorageException("""
+                %s %s, so the journal beside it cannot be read. Nothing was changed.
+                Restore that file from any backup of this folder; it never changes. Or move the folder away and start with an empty
+                one: the node then fetches the log from the other members, and votes only once it is safe.\
+                """.formatted(disk.describe(FILE), problem));
+    }
+
+    private void writeTo(Disk disk) throws IOException {
+        String draft = FILE + ".new";
+        if (!disk.list().contains(draft)) {
+            disk.create(draft);
+        }
+        disk.write(draft, 0, ByteBuffer.wrap(encode()));
+        disk.sync(draft);
+        disk.syncFolder();
+        disk.rename(draft, FILE);
+        disk.syncFolder();
+    }
+
+    /** Two copies, in separate blocks, because the whole journal depends on the salt. */
+    private byte[] encode() {
+        var copy = new ByteWriter()
+                .i64(MAGIC)
+                .u16(VERSION)
+                .put(exchange)
+                .u16(group)
+                .u8(member)
+                .i64(salt);
+        copy.raw(new byte[USED_BYTES - Checksums.BYTES - copy.size()]);
+        Checksums.append(copy, 0);
+        byte[] block = Arrays.copyOf(copy.toArray(), COPY_BYTES);
+        return new ByteWriter().raw(block).raw(block).toArray();
+    }
+}

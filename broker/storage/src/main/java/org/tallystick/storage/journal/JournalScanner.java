@@ -1,0 +1,128 @@
+package org.tallystick.storage.journal;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.storage.device.Disk;
+import org.tallystick.storage.device.StorageException;
+
+/** Reads the journal as a start finds it, and tells a torn end from lost data. It changes nothing. */
+public final class JournalScanner {
+    private static final int SEARCH_BYTES = 64 * Limits.KIB;
+
+    /** A frame that has passed its checksums. */
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+    record Intact(FrameHeader header, byte[] body) {}
+
+    private final Disk disk;
+    private final long salt;
+    private final AppNumbers apps;
+    private final NavigableMap<Integer, Long> sizes;
+
+    /** @param apps as of the frame before the one that is decoded */
+    public JournalScanner(Disk disk, FolderStamp folderStamp, AppNumbers apps) throws IOException {
+        this.apps = apps;
+        this.disk = disk;
+        this.salt = folderStamp.salt();
+        this.sizes = Segments.sizes(disk);
+    }
+
+    /** The intact frame that follows {@code previous}, if there is one. */
+    @Nullable
+    Intact next(FrameHeader previous) throws IOException {
+        FrameHeader header = headerAt(previous.end());
+        if (header == null) {
+            header = headerAt(Segments.position(Segments.segmentOf(previous.end()) + 1, 0));
+        }
+        if (header == null
+                || header.sequence() != previous.sequence() + 1
+                || !exists(header.position(), header.frameBytes())) {
+            return null;
+        }
+        byte[] body = Segments.read(disk, header.position() + FrameHeader.BYTES, header.bodyBytes());
+        return Checksums.of(body, 0, body.length) == header.bodyChecksum() ? new Intact(header, body) : null;
+    }
+
+    /** Describes the evidence, if there is any, that something after {@code last} was synced and is gone. */
+    public Optional<String> lossAfter(FrameHeader last) throws IOException {
+        int missing = Segments.segmentOf(last.end());
+        while (sizes.containsKey(missing)) {
+            missing++;
+        }
+        if (missing == Segments.segmentOf(last.end())
+                || missing < sizes.lastKey()
+                || headerAt(Segments.position(missing - 1, 0)) != null) {
+            return Optional.of(disk.describe(Segments.name(missing)) + " is missing");
+        }
+        if (last.sequence() > 0
+                && !(last.equals(headerAt(last.position())) && exists(last.position(), last.frameBytes()))) {
+            return Optional.of("the frame at " + Segments.describe(disk, last.position())
+                    + " is gone, although the state file names it");
+        }
+        // A frame is written only once the one before is synced. So even a header proves that all before it were whole.
+        for (var segment : sizes.tailMap(Segments.segmentOf(last.end())).entrySet()) {
+            long from = Math.max(last.end(), Segments.position(segment.getKey(), 0));
+            long to = Segments.position(segment.getKey(), (int) Math.min(segment.getValue(), Integer.MAX_VALUE));
+            if (hasHeaderAbove(last.sequence() + 1, from, to)) {
+                return Optional.of("the frame that should follow " + Segments.describe(disk, last.end())
+                        + " fails its checks, although later ones were written");
+            }
+        }
+        return Optional.empty();
+    }
+
+    private boolean hasHeaderAbove(long sequence, long from, long to) throws IOException {
+        for (long start = from; start < to; start += SEARCH_BYTES) {
+            int length = (int) Math.min(SEARCH_BYTES, to - start);
+            byte[] bytes = Segments.read(disk, start, length);
+            for (int at = 0; at + FrameHeader.BYTES <= length; at += Disk.SECTOR_BYTES) {
+                FrameHeader header = FrameHeader.decodeSalted(bytes, at, salt, start + at);
+                if (header != null && header.sequence() > sequence) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private boolean exists(long position, int length) {
+        long end = (long) Segments.offsetOf(position) + length;
+        return Segments.offsetOf(position) >= 0 && end <= sizes.getOrDefault(Segments.segmentOf(position), 0L);
+    }
+
+    private @Nullable FrameHeader headerAt(long position) throws IOException {
+        return exists(position, FrameHeader.BYTES)
+                ? FrameHeader.decodeSalted(Segments.read(disk, position, FrameHeader.BYTES), 0, salt, position)
+                : null;
+    }
+
+    /** Any thread may call this. */
+    JournalFrame decode(Intact frame) {
+        FrameHeader header = frame.header;
+        byte[] body = frame.body;
+        var in = new ByteReader(body);
+        var codec = new RecordCodec(apps);
+        var records = new ArrayList<JournalRecord>();
+        IntStream.Builder bounds = IntStream.builder().add(FrameHeader.BYTES);
+        try {
+            while (in.remaining() > 0) {
+                records.add(codec.read(body, in));
+                bounds.add(FrameHeader.BYTES + in.position());
+            }
+        } catch (MalformedException e) {
+            // The checksum holds, so the disk is not at fault, and cutting the journal here would destroy good data.
+            throw new StorageException("""
+                    The journal frame at %s is intact, but this release cannot read it: %s.
+                    No data was dropped. Start the release that wrote it, or keep the folder and report this as a bug.\
+                    """.formatted(Segments.describe(disk, header.position()), e.getMessage()), e);
+        }
+        return new JournalFrame(header, records, bounds.build().toArray());
+    }
+}

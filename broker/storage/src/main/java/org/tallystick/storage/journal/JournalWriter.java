@@ -1,0 +1,163 @@
+package org.tallystick.storage.journal;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.storage.device.Disk;
+import org.tallystick.storage.device.SpareFiles;
+
+/** Appends frames, each with one write and one sync. One thread appends, and not again after a failure. */
+public final class JournalWriter {
+    private static final int BUFFER_BYTES = 64 * Limits.KIB;
+    /**
+     * A larger frame is written in pieces. A node that is behind has frames of a hundred megabytes, and fresh memory for one
+     * takes so long to get that the next would be larger still.
+     */
+    private static final int PIECE_BYTES = 2 * Limits.MIB;
+
+    /** Zeros pay only if this many frames share the slow sync that writes them. */
+    private static final int MIN_FRAMES_PER_PREWRITE = 8;
+
+    /** An offset must fit an int. Only an executor that has stopped lets a segment get this long. */
+    private static final int MAX_SEGMENT_BYTES = 7 << 28;
+
+    /** The store's options say what each means. */
+    public record Sizes(int blockBytes, int segmentBytes, int prewriteBytes, int usualSegments) {}
+
+    private final Disk disk;
+    private final long salt;
+    private final Sizes sizes;
+    private final AppNumbers apps;
+    private final byte[] zeros;
+    private final SegmentSupply supply;
+    private final CRC32C checksum = new CRC32C();
+    private final ByteWriter buffer = new ByteWriter(BUFFER_BYTES);
+    private long sequence;
+    private volatile int segment;
+    private int offset;
+    private long fileBytes;
+    private int usualFrameBytes;
+    /** How much of the present frame has left the buffer. */
+    private int writtenBytes;
+
+    /** Goes on after {@code last}, where {@link JournalRepair#cutAfter} has made the journal end. */
+    public JournalWriter(
+            Disk disk, SpareFiles spareFiles, FolderStamp folderStamp, Sizes sizes, AppNumbers apps, FrameHeader last)
+            throws IOException {
+        this.disk = disk;
+        this.salt = folderStamp.salt();
+        this.sizes = sizes;
+        this.apps = apps;
+        this.zeros = new byte[Math.max(sizes.prewriteBytes() + sizes.blockBytes(), FrameHeader.BYTES)];
+        this.sequence = last.sequence();
+        this.segment = Segments.segmentOf(last.end());
+        this.offset = Segments.offsetOf(last.end());
+        this.supply = new SegmentSupply(disk, spareFiles, salt, segment, sizes.usualSegments());
+        this.fileBytes = supply.ready().fileBytes();
+        // After a loss, the file may not even reach the last frame that the state file names.
+        // And history may point into a part of it that was cut off, which must not come to hold anything else.
+        if (fileBytes < offset || disk.hasOtherName(Segments.name(segment))) {
+            supply.prepareAfter(segment, 0);
+        }
+    }
+
+    /** For the appending thread. If so, another should call {@link #prepareSegment}; until then this segment grows. */
+    public boolean needsSegment() {
+        return offset >= sizes.segmentBytes() && supply.ready().segment() == segment;
+    }
+
+    /** @param saved the last frame that a durable state file covers. Segments before its own may be reused */
+    public void prepareSegment(FrameHeader saved) throws IOException {
+        supply.prepareAfter(segment, Segments.segmentOf(saved.position()));
+    }
+
+    public JournalFrame append(List<JournalRecord> records) throws IOException {
+        if (offset >= MAX_SEGMENT_BYTES) {
+            supply.prepareAfter(segment, 0);
+        }
+        SegmentSupply.Ready ready = supply.ready();
+        if (ready.segment() > segment) {
+            segment = ready.segment();
+            offset = 0;
+            fileBytes = ready.fileBytes();
+        }
+        String file = Segments.name(segment);
+        JournalFrame journalFrame;
+        try {
+            journalFrame = write(file, records);
+            // A crash before this returns leaves at most this frame torn: no earlier frame shares a block with it.
+            disk.sync(file);
+        } catch (IOException failure) {
+            // The kernel may keep the frame readable and never write it, and the next start would then build on it.
+            try {
+                disk.truncate(file, offset);
+            } catch (IOException e) {
+                failure.addSuppressed(e);
+            }
+            throw failure;
+        }
+        fileBytes = Math.max(fileBytes, (long) offset + writtenBytes);
+        offset += journalFrame.header().frameBytes();
+        sequence++;
+        return journalFrame;
+    }
+
+    private JournalFrame write(String file, List<JournalRecord> records) throws IOException {
+        buffer.clear().raw(zeros, 0, FrameHeader.BYTES);
+        checksum.reset();
+        writtenBytes = 0;
+        int[] bounds = new int[records.size() + 1];
+        bounds[0] = buffer.size();
+        byte[] firstBlock = null;
+        var codec = new RecordCodec(apps);
+        for (int i = 0; i < records.size(); i++) {
+            if (buffer.size() >= PIECE_BYTES) {
+                firstBlock = firstBlock == null ? Arrays.copyOf(buffer.array(), sizes.blockBytes()) : firstBlock;
+                writeWholeBlocks(file);
+            }
+            int from = buffer.size();
+            codec.write(buffer, records.get(i));
+            checksum.update(buffer.array(), from, buffer.size() - from);
+            bounds[i + 1] = writtenBytes + buffer.size();
+        }
+        int end = bounds[records.size()];
+        int frameBytes = end + Math.floorMod(-end, sizes.blockBytes());
+        buffer.raw(zeros, 0, frameBytes - end);
+        var header = new FrameHeader(
+                sequence + 1, Segments.position(segment, offset), end - FrameHeader.BYTES, frameBytes, (int)
+                        checksum.getValue());
+        System.arraycopy(
+                header.encodeSalted(salt), 0, firstBlock == null ? buffer.array() : firstBlock, 0, FrameHeader.BYTES);
+        if (firstBlock != null) {
+            disk.write(file, offset, ByteBuffer.wrap(firstBlock));
+        }
+        prewriteAfter(frameBytes);
+        writeWholeBlocks(file);
+        return new JournalFrame(header, records, bounds);
+    }
+
+    /** A sync that grows the file also commits the file system's own journal, and takes about twice as long. */
+    private void prewriteAfter(int frameBytes) {
+        usualFrameBytes += (frameBytes - usualFrameBytes) / 16;
+        if (offset + frameBytes > fileBytes
+                && usualFrameBytes <= sizes.prewriteBytes() / MIN_FRAMES_PER_PREWRITE
+                && !disk.isStrained()) {
+            buffer.raw(zeros, 0, sizes.prewriteBytes());
+        }
+    }
+
+    /** The rest stays in the buffer. */
+    private void writeWholeBlocks(String file) throws IOException {
+        int restBytes = buffer.size() % sizes.blockBytes();
+        int wholeBytes = buffer.size() - restBytes;
+        byte[] bytes = buffer.array();
+        disk.write(file, (long) offset + writtenBytes, ByteBuffer.wrap(bytes, 0, wholeBytes));
+        writtenBytes += wholeBytes;
+        buffer.clear().raw(bytes, wholeBytes, restBytes);
+    }
+}

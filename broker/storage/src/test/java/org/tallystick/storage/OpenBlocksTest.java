@@ -1,0 +1,227 @@
+package org.tallystick.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.consensus.durable.RetainedBytes;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.Retention;
+import org.tallystick.storage.archive.BatchLocation;
+import org.tallystick.storage.archive.KeepPolicy;
+
+/** Partitions that get less between two of the store's checkpoints than a block of history costs. */
+class OpenBlocksTest {
+    private static final int QUIET = 1;
+    private static final int FILLER = 1000;
+    private static final int PARTITIONS = 40;
+    private static final int ROWS = 128;
+
+    private final TestStore testStore = new TestStore(1);
+    private final List<List<JournalRecord>> script = new ArrayList<>();
+    private BatchSource batchSource = new BatchSource(_ -> Retention.FOREVER);
+
+    OpenBlocksTest() {
+        testStore.options = new StoreOptions(512, 64 * Limits.KIB, 0, 256 * Limits.KIB).with(KeepPolicy.NEVER);
+    }
+
+    @Test
+    void tinyBatchesInManyPartitionsTakeAboutTwiceTheirCharge() throws IOException {
+        Store store = testStore.start();
+        for (int publisher = 0; publisher < ROWS; publisher++) {
+            sendToEach(store, publisher);
+        }
+        archiveRound(store);
+        long before = testStore.bytesIn("history-") + testStore.index.bytes();
+        long charged = 0;
+        long largestState = 0;
+        for (int round = 0; round < 100; round++) {
+            charged += sendToEach(store, round);
+            archiveRound(store);
+            largestState = Math.max(
+                    largestState, testStore.disk.size(testStore.files("state-").getLast()));
+        }
+        long taken = testStore.bytesIn("history-") + testStore.index.bytes() - before;
+
+        assertThat((double) taken / charged).isLessThan(2.1);
+        assertThat(largestState / PARTITIONS).isLessThan(32 * Limits.KIB);
+        testStore.losePower();
+        Store restarted = testStore.start();
+        assertThat(TestStore.scrubAll(restarted)).isEmpty();
+        assertThat(restarted.height(PARTITIONS)).isEqualTo(ROWS + 100);
+    }
+
+    @Test
+    void anOpenBlockIsServedFromTheStateFileOnceTheJournalIsWrittenOver() {
+        Store store = testStore.start();
+        // With this many rows, a block costs more than all the messages below.
+        IntStream.range(0, ROWS)
+                .forEach(publisher ->
+                        script.add(batchSource.certified(List.of(batchSource.batch(QUIET, publisher, new byte[0])))));
+        script.forEach(store::appendAndSync);
+        archiveRound(store);
+        List<String> archived = testStore.files("history-");
+        for (int round = 0; round < 5; round++) {
+            send(store, "message " + round);
+            archiveRound(store);
+            archiveRound(store);
+            ModelStore.of(script).assertHistory(store, testStore.random);
+            testStore.losePower();
+            store = testStore.start();
+            ModelStore.of(script).assertHistory(store, testStore.random);
+        }
+
+        assertThat(testStore.files("history-")).isEqualTo(archived);
+        assertThat(store.locate(QUIET, ROWS + 5)).isEmpty();
+        assertThat(TestStore.scrubAll(store)).isEmpty();
+    }
+
+    @Test
+    void theOlderStateFileServesWhetherOrNotItsOpenBlockHasBeenArchivedSince() throws IOException {
+        for (int round = 0; round < 8; round++) {
+            Store store = testStore.start();
+            send(store, "message " + round);
+            archiveRound(store);
+            send(store, "x".repeat(round % 2 * 400));
+            archiveRound(store);
+            testStore.disk.flipBit(testStore.files("state-").getLast(), 70);
+
+            Store restarted = testStore.start();
+
+            assertThat(restarted.recovered().hasAmnesia()).isFalse();
+            ModelStore.of(script).assertHistory(restarted, testStore.random);
+        }
+        assertThat(testStore.files("history-")).isNotEmpty();
+    }
+
+    @Test
+    void trimmedBatchesLeaveAnOpenBlockAndTheDisk() throws IOException {
+        batchSource = new BatchSource();
+        Store store = testStore.start();
+        append(store, batchSource.createTopics());
+        send(store, "kept for a second");
+        archiveRound(store);
+        assertThat(filesWith("kept for a second")).anyMatch(file -> file.startsWith("state-"));
+
+        for (int i = 0; i < 3; i++) {
+            batchSource.clockMillis += 60_000;
+            append(
+                    store,
+                    batchSource.certified(
+                            batchSource.checkpointIfDue(QUIET).stream().toList()));
+        }
+        for (int round = 0; round < 6; round++) {
+            archiveRound(store);
+        }
+
+        assertThat(store.startHeight(QUIET)).isPositive();
+        assertThat(filesWith("kept for a second")).isEmpty();
+        ModelStore.of(script).assertHistory(testStore.start(), testStore.random);
+    }
+
+    @Test
+    void rotInTheJournalClosesTheBlockAsDamageThatAPeerMends() throws IOException {
+        Store store = testStore.start();
+        send(store, "first");
+        archiveRound(store);
+        send(store, "second");
+        var good = store.read(QUIET, 0, Limits.MIB).orElseThrow();
+        BatchLocation place = store.locate(QUIET, 2).orElseThrow();
+        testStore.disk.flipBit(place.file(), place.position() + 150);
+        archiveRound(store);
+
+        assertThat(TestStore.scrubAll(store)).hasSize(1);
+        assertThat(store.repair(good, null)).isTrue();
+        ModelStore.of(script).assertHistory(testStore.start(), testStore.random);
+    }
+
+    @Test
+    void anOpenBlockIsNotJoinedToMoreBatchesThanARangeHolds() {
+        testStore.options = new StoreOptions(512, Limits.MIB, 0, 4 * Limits.MIB);
+        Store store = testStore.start();
+        send(store, "first");
+        archiveRound(store);
+        append(
+                store,
+                batchSource.certified(IntStream.range(0, Limits.MAX_RANGE_BATCHES)
+                        .mapToObj(_ -> batchSource.batch(QUIET, 0, new byte[0]))
+                        .toList()));
+        archiveRound(store);
+
+        assertThat(store.locate(QUIET, 1).orElseThrow().file()).startsWith("history-");
+        assertThat(TestStore.scrubAll(testStore.start())).isEmpty();
+    }
+
+    @Test
+    void allOpenBlocksTogetherAreBounded() {
+        testStore.options = new StoreOptions(512, 64 * Limits.KIB, 0, Limits.KIB);
+        Store store = testStore.start();
+        for (int first = 1; first <= 600; first += 10) {
+            append(
+                    store,
+                    batchSource.certified(IntStream.range(first, first + 10)
+                            .mapToObj(partition -> batchSource.batch(partition, 0, new byte[0]))
+                            .toList()));
+        }
+
+        long openBytes = 0;
+        for (int partition = 1; partition <= 600; partition++) {
+            if (store.locate(partition, 1).isEmpty()) {
+                openBytes += store.read(partition, 0, 1).orElseThrow().encode().length;
+            }
+        }
+        assertThat(openBytes).isBetween(128L * Limits.KIB, 256L * Limits.KIB);
+        ModelStore.of(script).assertHistory(testStore.start(), testStore.random);
+    }
+
+    private void send(Store store, String value) {
+        append(
+                store,
+                batchSource.certified(List.of(batchSource.batch(QUIET, 0, value.getBytes(StandardCharsets.UTF_8)))));
+    }
+
+    /** Sends an empty message to each partition, and returns what they are charged. */
+    private long sendToEach(Store store, int publisher) {
+        List<Batch> batches = IntStream.rangeClosed(1, PARTITIONS)
+                .mapToObj(partition -> batchSource.batch(partition, publisher, new byte[0]))
+                .toList();
+        append(store, batchSource.certified(batches));
+        return batches.stream()
+                .mapToLong(batch -> RetainedBytes.costOf(batch.slices().getFirst()))
+                .sum();
+    }
+
+    private void append(Store store, List<JournalRecord> records) {
+        script.add(records);
+        store.appendAndSync(records);
+        testStore.runBackground();
+    }
+
+    /** Fills the journal until the store takes a checkpoint, with batches that are never certified and so leave no history. */
+    private void archiveRound(Store store) {
+        List<String> states = testStore.files("state-");
+        Batch filler = new BatchSource().batch(FILLER, 0, new byte[16 * Limits.KIB]);
+        while (testStore.files("state-").equals(states)) {
+            append(store, List.of(new JournalRecord.Held(filler), new JournalRecord.Released(FILLER, filler.hash())));
+        }
+    }
+
+    private List<String> filesWith(String value) throws IOException {
+        var found = new ArrayList<String>();
+        for (String file : testStore.disk.list()) {
+            var content = ByteBuffer.allocate(Math.toIntExact(testStore.disk.size(file)));
+            testStore.disk.read(file, 0, content);
+            if (new String(content.array(), StandardCharsets.ISO_8859_1).contains(value)) {
+                found.add(file);
+            }
+        }
+        return found;
+    }
+}

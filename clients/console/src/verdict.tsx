@@ -1,0 +1,87 @@
+// Says in words what the verifier found.
+
+import type { ComponentChildren } from "preact";
+import type { EvidenceVerdict, Examination, ExportVerdict, ReceiptVerdict } from "../../verifier-js/src/index.js";
+import type { ReceiptContents } from "../../verifier-js/src/verdict.js";
+import { moment, whole } from "./format.js";
+import { Payload, visible } from "./payload.js";
+
+const OFFENCES = {
+  fork: "attested two batches that cannot both be in the log",
+  "double-vote": "voted for two different batches in one place",
+  "two-proposals": "as leader, backed two different batches in one place",
+};
+
+function Facts({ of }: { of: Record<string, ComponentChildren> }) {
+  return (
+    <dl>
+      {Object.entries(of).map(([name, value]) => (
+        <>
+          <dt>{name}</dt>
+          <dd>{value}</dd>
+        </>
+      ))}
+    </dl>
+  );
+}
+
+function receiptFacts(verdict: ReceiptVerdict, { record, signers }: ReceiptContents) {
+  return {
+    Message: <Payload start={record} length={record.length} isCommand={false} />,
+    Topic: verdict.topic,
+    "Published by": `${verdict.publisher.member}/${verdict.publisher.app}, as its message ${verdict.sequence}`,
+    "Logged at": `offset ${verdict.offset} of partition ${verdict.partition}, in group ${verdict.group}`,
+    Time: moment(verdict.timeMillis),
+    "Signed by": signers.join(", "),
+    "Chain hash": <code>{verdict.chainHash}</code>,
+  };
+}
+
+function exportFacts(verdict: ExportVerdict) {
+  return {
+    Topic: verdict.topic,
+    Messages: `${whole(BigInt(verdict.nextOffset) - BigInt(verdict.firstOffset))}, from offset ${verdict.firstOffset}`,
+    Batches: `heights ${verdict.firstHeight} to ${verdict.lastHeight} of partition ${verdict.partition}, in group ${verdict.group}`,
+    "Chain hash": <code>{verdict.chainHash}</code>,
+  };
+}
+
+function evidenceFacts(verdict: EvidenceVerdict) {
+  return {
+    Names: verdict.culprits.map(({ name, retired }) => name + (retired ? " (by a retired key)" : "")).join(", "),
+    Offence: OFFENCES[verdict.offence],
+    Where: `height ${verdict.height} of the partition with ID ${verdict.partitionId}, in group ${verdict.group}`,
+  };
+}
+
+export function VerdictCard({ file, examination }: { file: string; examination: Examination }) {
+  const { verdict, contents } = examination;
+  const heading = (words: string) => (
+    <h3>
+      {words} <bdi class="faint">{visible(file)}</bdi>
+    </h3>
+  );
+  if (!verdict.valid) {
+    return (
+      <article class="verdict bad">
+        {heading("✗ Not valid")}
+        <p>It is damaged, forged or of another exchange, and proves nothing: {verdict.reason}.</p>
+      </article>
+    );
+  }
+  const facts =
+    verdict.kind === "receipt"
+      ? receiptFacts(verdict, contents!)
+      : verdict.kind === "export"
+        ? exportFacts(verdict)
+        : evidenceFacts(verdict);
+  const hasUnsigned = verdict.kind === "export" && verdict.unsigned !== "0";
+  return (
+    <article class={`verdict ${verdict.conclusive && !hasUnsigned ? "good" : "warn"}`}>
+      {heading(`✓ Valid ${verdict.kind}${verdict.conclusive ? "" : ", but not conclusive"}`)}
+      {!verdict.conclusive && <p>It rests on retired keys. Anybody who has obtained them since could have made it.</p>}
+      {hasUnsigned && <p>{verdict.unsigned} of its messages are in the log without a right signature by their app.</p>}
+      <Facts of={facts} />
+    </article>
+  );
+}

@@ -1,0 +1,296 @@
+package org.tallystick.client;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.tallystick.client.audit.Auditor;
+import org.tallystick.client.engine.Identity;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.ExtensionProof;
+import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.LogSpan;
+import org.tallystick.client.model.MemberStatus;
+import org.tallystick.client.model.MessageHandler;
+import org.tallystick.client.model.Position;
+import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.client.model.Receipt;
+import org.tallystick.client.model.TopicCreation;
+import org.tallystick.client.model.TopicList;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.config.ClientProfile;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.evidence.ProvenOffence;
+import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.governance.PlacementProof;
+import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.proof.Anchor;
+import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.Charter;
+import org.tallystick.ledger.roster.Roster;
+
+/** One app's access to an exchange. Thread-safe. Futures complete on the client's thread, so do not block in them. */
+public final class TallyClient implements AutoCloseable {
+    private final ClientRuntime runtime;
+    private final boolean ownsRuntime;
+    private final Identity identity;
+    private final EngineDriver engineDriver;
+
+    /** Its publishers and subscribers, to be told when it closes. */
+    private final Set<Runnable> closers = ConcurrentHashMap.newKeySet(2);
+
+    private final CompletableFuture<Void> closed = new CompletableFuture<>();
+    private volatile boolean isClosing;
+
+    TallyClient(ClientRuntime runtime, boolean ownsRuntime, Identity identity, EngineDriver engineDriver) {
+        this.runtime = runtime;
+        this.ownsRuntime = ownsRuntime;
+        this.identity = identity;
+        this.engineDriver = engineDriver;
+    }
+
+    /** A client with threads of its own. To run many, share a {@link ClientRuntime}. */
+    public static TallyClient connect(Identity identity, ClientOptions options) {
+        var runtime = ClientRuntime.forOneClient();
+        try {
+            return runtime.connect(identity, options, true);
+        } catch (RuntimeException e) {
+            runtime.close();
+            throw e;
+        }
+    }
+
+    public static TallyClient connect(ClientProfile profile, ClientOptions options) {
+        return connect(ClientRuntime.identityOf(profile), ClientRuntime.homedBy(profile, options));
+    }
+
+    /** @throws ConfigException if the profile or its roster is missing or wrong */
+    public static TallyClient connect(Path profile, ClientOptions options) {
+        return connect(ClientProfile.read(profile), options);
+    }
+
+    /** With the added groups that the client has come across so far. {@link #listTopics} finds them all. */
+    public Roster roster() {
+        return engineDriver.network.roster();
+    }
+
+    public Publisher newPublisher(PublisherOptions options) {
+        requireOpen();
+        return new Publisher(this, engineDriver, identity.credential().app(), options);
+    }
+
+    /** A subscriber to {@link Subscriber#poll}. */
+    public Subscriber newSubscriber() {
+        requireOpen();
+        return new Subscriber(this, engineDriver, null);
+    }
+
+    /** A subscriber that needs no thread. */
+    public Subscriber newSubscriber(MessageHandler handler) {
+        requireOpen();
+        return new Subscriber(this, engineDriver, handler);
+    }
+
+    /** A topic that keeps its messages for 30 days. */
+    public CompletableFuture<TopicCreation> createTopic(String name, int partitionCount) {
+        return createTopic(name, partitionCount, Retention.DEFAULT);
+    }
+
+    /** @throws IllegalArgumentException if the name or the count is not allowed */
+    public CompletableFuture<TopicCreation> createTopic(String name, int partitionCount, Retention retention) {
+        CreateTopic command;
+        try {
+            command = new CreateTopic(name, partitionCount, retention);
+        } catch (MalformedException e) {
+            throw new IllegalArgumentException("Cannot create topic '" + name + "': " + e.getMessage() + ".", e);
+        }
+        return createTopic(command);
+    }
+
+    /** For a topic with any option, such as {@link CreateTopic#checksSignatures}. */
+    public CompletableFuture<TopicCreation> createTopic(CreateTopic command) {
+        return call(() -> engineDriver.engine.createTopic(command));
+    }
+
+    /** Gets a logarithmic proof that the partition's latest checkpoint extends a saved position, reading nothing between. */
+    public CompletableFuture<ExtensionProof> proveExtension(Position saved) {
+        return call(() -> engineDriver.engine.proveExtension(saved));
+    }
+
+    /** Which offsets a partition holds. */
+    public CompletableFuture<LogSpan> span(TopicPartition partition) {
+        return call(() -> engineDriver.engine.queries().span(partition));
+    }
+
+    /** The receipt of any message that the app may read. Empty if the log has not reached the offset, or has trimmed it. */
+    public CompletableFuture<Optional<Receipt>> receiptAt(TopicPartition partition, long offset) {
+        return call(() -> engineDriver.engine.queries().receiptAt(partition, offset));
+    }
+
+    /** The offset of the first kept message whose certified time is not before this, or else the end of the log. */
+    public CompletableFuture<Long> offsetAt(TopicPartition partition, long timeMillis) {
+        return call(() -> engineDriver.engine.queries().offsetAt(partition, timeMillis));
+    }
+
+    CompletableFuture<Optional<Receipt>> lastOf(TopicPartition partition, long instance) {
+        return call(() -> engineDriver.engine.queries().lastOf(partition, instance));
+    }
+
+    CompletableFuture<Optional<Receipt>> receiptOfLogged(TopicPartition partition, long offset) {
+        return call(() -> engineDriver.engine.queries().receiptOfLogged(partition, offset));
+    }
+
+    /** A value of this app's own, kept in the exchange. */
+    public Register register(String name) {
+        AppId app = identity.credential().app();
+        return new Register(this, roster().memberName(app.member()), app.name(), name);
+    }
+
+    /** Where a reader, or the Kafka consumer group, of this name goes on. */
+    public SavedPositions savedPositions(String group) {
+        return new SavedPositions(this, group);
+    }
+
+    /** Ties a receipt to the latest checkpoint, and so to the present keys. Its batch must not have been trimmed. */
+    public CompletableFuture<Receipt> anchor(Receipt receipt) {
+        ChainHead certified = ChainHead.at(receipt.proof()
+                .batch()
+                .chain()
+                .get(receipt.proof().batch().chain().size() - 1));
+        return proveExtension(Position.after(receipt.topicPartition(), certified))
+                .thenCombine(
+                        placementOf(receipt.topicPartition()),
+                        (proof, placement) ->
+                                receipt.anchoredBy(new Anchor(proof.path(), proof.checkpoint()), placement, roster()));
+    }
+
+    /** Proves to anybody with the roster which topic a partition is of, and which group hosts it. An export needs that. */
+    public CompletableFuture<PlacementProof> placementOf(TopicPartition partition) {
+        return call(() -> engineDriver.engine.queries().placementOf(partition));
+    }
+
+    /** Finds a topic. Doing so early spares the first message the wait for the connection and the governance log. */
+    public CompletableFuture<Topic> topic(String name) {
+        return call(() -> engineDriver.engine.topic(name));
+    }
+
+    /** Exports logs with their proofs, and compares the members' copies. */
+    public Auditor auditor() {
+        return new Auditor(
+                this::roster,
+                (group, member, question) -> call(() -> engineDriver.engine.ask(group, member, question)));
+    }
+
+    /** Hands evidence to every member of its group, and says how many have taken it. */
+    public CompletableFuture<Integer> report(ProvenOffence evidence) {
+        return call(() -> engineDriver.engine.report(evidence));
+    }
+
+    public Governance governance() {
+        return new Governance(this, engineDriver);
+    }
+
+    public CompletableFuture<TopicList> listTopics() {
+        return call(engineDriver.engine::listTopics);
+    }
+
+    /** Adds a group to the exchange, unless this very charter has already. Its nodes should be running: it takes the next topics. */
+    public CompletableFuture<Roster> addGroup(Charter charter) {
+        return call(() -> engineDriver.engine.addGroup(charter));
+    }
+
+    /** Asks every node in the {@link #roster} about itself. */
+    public CompletableFuture<List<MemberStatus>> status(boolean withViews) {
+        return call(() -> engineDriver.engine.status(withViews));
+    }
+
+    /** Asks the nodes of one group. */
+    public CompletableFuture<List<MemberStatus>> statusOf(int group, boolean withViews) {
+        Objects.checkIndex(group, roster().groups().size());
+        return call(() -> engineDriver.engine.statusOf(group, withViews));
+    }
+
+    /** Closes every connection, and keeps all positions and unacknowledged messages until {@link #reconnect}. */
+    public void disconnect() {
+        engineDriver.submit(engineDriver.engine::disconnect);
+    }
+
+    public void reconnect() {
+        engineDriver.submit(engineDriver.engine::reconnect);
+    }
+
+    /** A call that is still unanswered when the client closes fails, even if its thread has ended by then. */
+    <T> CompletableFuture<T> call(Supplier<CompletableFuture<T>> input) {
+        if (isClosing) {
+            return CompletableFuture.failedFuture(closedError());
+        }
+        CompletableFuture<T> result = engineDriver.call(input);
+        Runnable closer = () -> result.completeExceptionally(closedError());
+        whenClosed(closer);
+        result.whenComplete((value, error) -> forget(closer));
+        return result;
+    }
+
+    void whenClosed(Runnable closer) {
+        closers.add(closer);
+        if (closed.isDone()) {
+            closer.run();
+        }
+    }
+
+    void forget(Runnable closer) {
+        closers.remove(closer);
+    }
+
+    boolean isClosing() {
+        return isClosing;
+    }
+
+    /** Whether the calling thread may wait. A client's thread may not, as it does the work that would be waited for. */
+    boolean mayBlock() {
+        return !runtime.isOwnThread();
+    }
+
+    private void requireOpen() {
+        if (isClosing) {
+            throw closedError();
+        }
+    }
+
+    static ClientException closedError() {
+        return new ClientException(Failure.CLOSED, "The client, publisher or subscriber has been closed.");
+    }
+
+    CompletableFuture<Void> shutDown() {
+        if (!isClosing) {
+            isClosing = true;
+            engineDriver.submit(() -> {
+                engineDriver.engine.close();
+                engineDriver.execute(() -> {
+                    runtime.forget(this);
+                    closed.complete(null);
+                    closers.forEach(Runnable::run);
+                });
+            });
+        }
+        return closed;
+    }
+
+    /** Does not wait for acknowledgements: close the publishers first. */
+    @Override
+    public void close() {
+        CompletableFuture<Void> done = shutDown();
+        if (ownsRuntime) {
+            runtime.close();
+        } else if (mayBlock()) {
+            CloseWait.atMost(done, CloseWait.CLOSE_WAIT);
+        }
+    }
+}

@@ -1,0 +1,193 @@
+package org.tallystick.client.audit;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.audit.AuditReport;
+import org.tallystick.ledger.audit.AuditedLog;
+import org.tallystick.ledger.audit.ChainAudit;
+import org.tallystick.ledger.crypto.SignatureCache;
+import org.tallystick.ledger.governance.PlacementProof;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.proof.CertifiedHeader;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.ProofCache;
+import org.tallystick.ledger.proof.Verifier;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
+
+/** For one export or one audit. Its methods block, so do not call them on a client's thread. */
+public final class Auditor {
+    private static final Duration PATIENCE = Duration.ofSeconds(5);
+    private static final int REMEMBERED_SIGNATURES = 1 << 18;
+    private static final int LOGS_AT_ONCE = 8;
+
+    private record Node(int group, int member) {}
+
+    private final Supplier<Roster> rosters;
+    private final MemberQueries memberQueries;
+    private final SignatureCache signatures = new SignatureCache(REMEMBERED_SIGNATURES);
+    private final ProofCache proofs = new ProofCache(signatures);
+
+    // So that one node's trouble is not waited for again in each of thousands of partitions.
+    private final Set<Node> late = ConcurrentHashMap.newKeySet();
+    private final Map<Node, String> silent = new ConcurrentHashMap<>();
+
+    public Auditor(Supplier<Roster> rosters, MemberQueries memberQueries) {
+        this.rosters = rosters;
+        this.memberQueries = memberQueries;
+    }
+
+    /** Checks that every member holds the same logs, as far as any of them could prove when the audit began. */
+    public void compare(List<AuditedLog> logs, AuditReport report) throws InterruptedException {
+        var ends = new ConcurrentHashMap<AuditedLog, Long>();
+        forEach(logs, log -> ends.put(log, provenHeight(log, report)));
+        ends.values().forEach(report::expect);
+        forEach(logs, log -> new CopyComparison(this, log, report).run(Objects.requireNonNull(ends.get(log))));
+        silent.forEach((node, why) -> report.onProblem(nameOf(node.member()) + " in group " + node.group()
+                + " could not be audited to the end: " + why + "."));
+    }
+
+    /**
+     * Writes the batches that hold these offsets, as far as the log has come and has not expired.
+     *
+     * @param placement the proof of the log's topic, from {@code TallyClient.placementOf}
+     * @param report hears of the members that were passed over
+     * @return what the file proves, or null if the log holds none of these offsets and nothing was written
+     * @throws ClientException if no member serves it
+     */
+    public ChainAudit.@Nullable Extent export(
+            AuditedLog log,
+            PlacementProof placement,
+            long fromOffset,
+            long endOffset,
+            OutputStream out,
+            AuditReport report)
+            throws IOException, InterruptedException {
+        return new Exporter(this, log, placement, fromOffset, endOffset, report)
+                .writeTo(out, provenHeight(log, report));
+    }
+
+    private interface Task {
+        void run(AuditedLog log) throws InterruptedException;
+    }
+
+    private static void forEach(List<AuditedLog> logs, Task task) throws InterruptedException {
+        ExecutorService threads = Executors.newFixedThreadPool(LOGS_AT_ONCE);
+        try {
+            List<Callable<AuditedLog>> tasks = logs.stream()
+                    .<Callable<AuditedLog>>map(log -> () -> {
+                        task.run(log);
+                        return log;
+                    })
+                    .toList();
+            for (Future<AuditedLog> done : threads.invokeAll(tasks)) {
+                done.get();
+            }
+        } catch (ExecutionException e) {
+            throw new CompletionException(e.getCause());
+        } finally {
+            threads.shutdownNow();
+        }
+    }
+
+    /** The highest that any member proves. Only a quorum's answers show that nothing acknowledged lies above it. */
+    private long provenHeight(AuditedLog log, AuditReport report) {
+        long height = 0;
+        int answers = 0;
+        String refusal = "no answer";
+        for (int member : membersFor(log)) {
+            try {
+                ToClient answer = await(log, member, id -> new ToNode.HeadProofQuery(id, log.partition()));
+                if (answer instanceof ToClient.HeadProof head) {
+                    height = Math.max(height, heightIn(log, head.proof()));
+                    answers++;
+                } else if (answer instanceof ToClient.Failed failed) {
+                    refusal = failed.problem().toString();
+                }
+            } catch (MemberCopy.Flaw flaw) {
+                onFlaw(log, member, flaw, report);
+            }
+        }
+        if (answers < roster().group(log.group()).quorum()) {
+            report.onProblem("In " + log.name() + ", only " + answers + " members say how far it has come (others: "
+                    + refusal + "), so it may go on beyond height " + height + ".");
+        }
+        return height;
+    }
+
+    private long heightIn(AuditedLog log, @Nullable CertifiedHeader proof) throws MemberCopy.Flaw {
+        try {
+            if (proof != null) {
+                verifierOf(log).verify(proof);
+            }
+            return proof == null ? 0 : proof.header().height();
+        } catch (InvalidProofException e) {
+            throw new MemberCopy.Flaw("claims a head that it cannot prove: " + e.getMessage(), false);
+        }
+    }
+
+    ToClient await(AuditedLog log, int member, LongFunction<ToNode> question) throws MemberCopy.Flaw {
+        try {
+            return memberQueries.ask(log.group(), member, question).join();
+        } catch (CompletionException e) {
+            String why =
+                    String.valueOf(Objects.requireNonNullElse(e.getCause(), e).getMessage());
+            silent.putIfAbsent(new Node(log.group(), member), "asked about " + log.name() + ", " + why);
+            throw new MemberCopy.Flaw("gave no usable answer: " + why, true);
+        }
+    }
+
+    void onFlaw(AuditedLog log, int member, MemberCopy.Flaw flaw, AuditReport report) {
+        var node = new Node(log.group(), member);
+        if (flaw.isAbsence) {
+            late.add(node);
+        }
+        if (!silent.containsKey(node)) {
+            report.onProblem("In " + log.name() + ", " + nameOf(member) + " " + flaw.getMessage() + ".");
+        }
+    }
+
+    Duration patienceWith(AuditedLog log, int member) {
+        return late.contains(new Node(log.group(), member)) ? Duration.ZERO : PATIENCE;
+    }
+
+    List<Integer> membersFor(AuditedLog log) {
+        return IntStream.range(0, roster().members().size())
+                .filter(member -> !silent.containsKey(new Node(log.group(), member)))
+                .boxed()
+                .toList();
+    }
+
+    ChainAudit chainOf(AuditedLog log, @Nullable ChainHead after) {
+        return new ChainAudit(() -> verifierOf(log), signatures, after);
+    }
+
+    Verifier verifierOf(AuditedLog log) {
+        return log.verifier(roster(), proofs);
+    }
+
+    Roster roster() {
+        return rosters.get();
+    }
+
+    String nameOf(int member) {
+        return roster().memberName(member);
+    }
+}

@@ -1,0 +1,140 @@
+package org.tallystick.client.audit;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Failure;
+import org.tallystick.client.offline.ExportWriter;
+import org.tallystick.ledger.audit.AuditReport;
+import org.tallystick.ledger.audit.AuditedLog;
+import org.tallystick.ledger.audit.ChainAudit;
+import org.tallystick.ledger.governance.PlacementProof;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.trust.Provenance;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
+
+/** Copies a stretch of one log into a file, from one member for as long as that one serves it well. */
+final class Exporter {
+    private final Auditor auditor;
+    private final AuditedLog log;
+    private final PlacementProof placement;
+    private final long fromOffset;
+    private final long endOffset;
+    private final AuditReport report;
+
+    private @Nullable ExportWriter writer;
+    private int epoch;
+    /** Of what has been written. */
+    private final ChainAudit written;
+
+    Exporter(
+            Auditor auditor,
+            AuditedLog log,
+            PlacementProof placement,
+            long fromOffset,
+            long endOffset,
+            AuditReport report) {
+        this.auditor = auditor;
+        this.log = log;
+        this.placement = placement;
+        this.fromOffset = fromOffset;
+        this.endOffset = endOffset;
+        this.report = report;
+        written = auditor.chainOf(log, null);
+    }
+
+    ChainAudit.@Nullable Extent writeTo(OutputStream out, long endHeight) throws IOException, InterruptedException {
+        for (int member : auditor.membersFor(log)) {
+            try {
+                copyFrom(member, out, endHeight);
+                if (writer != null) {
+                    writer.finish();
+                }
+                return written.extent();
+            } catch (MemberCopy.Flaw flaw) {
+                auditor.onFlaw(log, member, flaw, report);
+            }
+        }
+        throw new ClientException(Failure.TIMED_OUT, "No member serves " + log.name() + ", so it was not exported.");
+    }
+
+    private void copyFrom(int member, OutputStream out, long endHeight)
+            throws MemberCopy.Flaw, IOException, InterruptedException {
+        ChainAudit.Extent soFar = written.extent();
+        // One batch early. That batch, or the proof that it has expired, shows that nothing wanted was skipped.
+        long start = soFar == null
+                ? Math.max(0, heightBefore(member, fromOffset, endHeight) - 1)
+                : soFar.last().height();
+        var memberCopy = new MemberCopy(auditor, log, member, start, soFar == null ? null : soFar.last());
+        // Only a guess, so that the last range need not go far past the end.
+        long lastWanted = heightBefore(member, Math.max(0, endOffset - 1), endHeight) + 1;
+        report.expect(lastWanted - start);
+        for (boolean isDone = false; !isDone && memberCopy.height() < endHeight; ) {
+            long before = memberCopy.height();
+            CertifiedRange range =
+                    memberCopy.next(before < lastWanted ? lastWanted : endHeight, auditor.patienceWith(log, member));
+            report.advance(memberCopy.height() - before);
+            if (range == null) {
+                requireNothingWritten();
+                isDone = Objects.requireNonNull(memberCopy.trimPoint()).nextOffset() >= endOffset;
+            } else {
+                if (writer == null && before == start && range.first().header().firstOffset() > fromOffset) {
+                    throw new MemberCopy.Flaw(
+                            "skips offset " + fromOffset + " without proof that it has expired", false);
+                }
+                write(range, out);
+                isDone = range.last().header().nextOffset() >= endOffset;
+            }
+        }
+    }
+
+    /** It is only the member's word. */
+    private long heightBefore(int member, long offset, long endHeight) throws MemberCopy.Flaw {
+        long height = offset < Retention.UNLIMITED
+                        && auditor.await(log, member, id -> new ToNode.Locate(id, log.partition(), offset))
+                                instanceof ToClient.Located located
+                ? located.height()
+                : 0;
+        return height == 0 || height > endHeight ? Math.max(0, endHeight - 1) : height - 1;
+    }
+
+    private void requireNothingWritten() {
+        if (writer != null) {
+            throw new ClientException(
+                    Failure.GAP,
+                    "Part of " + log.name() + " expired while it was being exported. Start from a later offset.");
+        }
+    }
+
+    private void write(CertifiedRange range, OutputStream out) throws IOException, MemberCopy.Flaw {
+        List<Batch> wanted = range.batches().stream()
+                .dropWhile(batch -> writer == null && batch.header().nextOffset() <= fromOffset)
+                .toList();
+        if (wanted.isEmpty()) {
+            return;
+        }
+        if (writer == null) {
+            Roster roster = auditor.roster();
+            epoch = roster.epoch();
+            writer = new ExportWriter(out, Provenance.of(roster, placement, log.partition()));
+        }
+        if (auditor.roster().epoch() != epoch) {
+            throw new ClientException(Failure.TIMED_OUT, "The roster changed during the export. Run it again.");
+        }
+        var part = new CertifiedRange(wanted, range.certificate());
+        try {
+            written.add(part);
+        } catch (InvalidProofException e) {
+            throw new MemberCopy.Flaw("serves false data: " + e.getMessage(), false);
+        }
+        writer.add(part);
+    }
+}

@@ -1,0 +1,334 @@
+package org.tallystick.client.engine;
+
+import static org.tallystick.ledger.proof.InvalidProofException.check;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Content;
+import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.Header;
+import org.tallystick.client.model.LogSpan;
+import org.tallystick.client.model.OutgoingMessage;
+import org.tallystick.client.model.Position;
+import org.tallystick.client.model.Receipt;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.ledger.crypto.MerkleTree;
+import org.tallystick.ledger.governance.PlacementProof;
+import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.Records;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.SliceProof;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
+
+/** Single questions about a partition's log. Every answer is proven, and "there is nothing newer" takes a quorum. */
+public final class LogQueries {
+    private final ClientContext clientContext;
+    private final Routes routes;
+    private final TopicDirectory topicDirectory;
+
+    private record Place(TopicPartition name, int partition, int group) {}
+
+    LogQueries(ClientContext clientContext, Routes routes, TopicDirectory topicDirectory) {
+        this.clientContext = clientContext;
+        this.routes = routes;
+        this.topicDirectory = topicDirectory;
+    }
+
+    public CompletableFuture<LogSpan> span(TopicPartition name) {
+        return in(name, this::span);
+    }
+
+    private CompletableFuture<LogSpan> span(Place place) {
+        var checkpoint = new ProvenCheckpoint(clientContext, place.partition, null);
+        var end = new ProvenHead(clientContext, place.partition);
+        return survey(place, checkpoint).thenCombine(survey(place, end), (some, heads) -> {
+            if (some == 0 || heads == 0) {
+                throw tooFew(place);
+            }
+            // The two are asked side by side, so the checkpoint may be the newer.
+            var newest = checkpoint.head().height() > end.head().height() ? checkpoint.head() : end.head();
+            return new LogSpan(
+                    Position.after(place.name, checkpoint.trimPoint()),
+                    Position.after(place.name, newest),
+                    heads < clientContext.quorum());
+        });
+    }
+
+    /** Empty if the log has not reached the offset, or has trimmed it. */
+    public CompletableFuture<Optional<Receipt>> receiptAt(TopicPartition name, long offset) {
+        return in(
+                name,
+                place -> span(place).thenCompose(span -> {
+                    if (span.holds(offset)) {
+                        return receiptAt(place, offset).thenApply(Optional::of);
+                    }
+                    if (span.possiblyStale() && offset >= span.end().nextOffset()) {
+                        throw tooFew(place);
+                    }
+                    return CompletableFuture.completedFuture(Optional.empty());
+                }));
+    }
+
+    private CompletableFuture<Receipt> receiptAt(Place place, long offset) {
+        var proven = new CompletableFuture<Topic>();
+        topicDirectory.findProven(
+                place.name.topic(), clientContext.requestDeadline(), proven::complete, proven::completeExceptionally);
+        return proven.thenCompose(topic -> rangeAt(place, offset)).thenApply(range -> {
+            Batch batch = range.first();
+            int index = (int) (offset - batch.header().firstOffset());
+            int slice = 0;
+            while (index >= batch.slices().get(slice).header().count()) {
+                index -= batch.slices().get(slice++).header().count();
+            }
+            Records records = batch.slices().get(slice).records();
+            return topicDirectory.receiptFactory.make(
+                    records.toList().get(index),
+                    new MerkleTree(records.hashes()).path(index),
+                    SliceProof.of(range, 0, slice));
+        });
+    }
+
+    /** The proof of the partition's topic and group, under the present keys of group 0. */
+    public CompletableFuture<PlacementProof> placementOf(TopicPartition name) {
+        return in(name, place -> {
+            var proof = new CompletableFuture<PlacementProof>();
+            topicDirectory.findProven(
+                    name.topic(),
+                    topicDirectory.receiptFactory.lastRekeying(),
+                    clientContext.requestDeadline(),
+                    topic -> proof.complete(
+                            Objects.requireNonNull(topicDirectory.receiptFactory.proofOf(place.partition))),
+                    proof::completeExceptionally);
+            return proof;
+        });
+    }
+
+    private CompletableFuture<CertifiedRange> rangeAt(Place place, long offset) {
+        return new BatchLookup(
+                        clientContext,
+                        routes.main(place.group),
+                        place.partition,
+                        id -> new ToNode.Locate(id, place.partition, offset),
+                        range -> range.first().header().firstOffset() <= offset
+                                && offset < range.first().header().nextOffset())
+                .start();
+    }
+
+    /** The offset of the first kept message whose certified time is not before this, or else the end of the log. */
+    public CompletableFuture<Long> offsetAt(TopicPartition name, long timeMillis) {
+        return in(
+                name,
+                place -> span(place).thenCompose(span -> {
+                    var search = new TimeSearch(place, timeMillis, span);
+                    if (search.low == search.high || span.end().batch().timeMillis() < timeMillis) {
+                        return CompletableFuture.completedFuture(search.high);
+                    }
+                    long asked = Math.max(0, timeMillis);
+                    return new BatchLookup(
+                                    clientContext,
+                                    routes.main(place.group),
+                                    place.partition,
+                                    id -> new ToNode.LocateTime(id, place.partition, asked),
+                                    range -> true)
+                            .start()
+                            .thenCompose(claimed -> search.narrow(claimed, true));
+                }));
+    }
+
+    /** A binary search. An honest member's claim and a look at the message before it settle it at once. */
+    private final class TimeSearch {
+        private final Place place;
+        private final long timeMillis;
+        private long low;
+        private long high;
+
+        TimeSearch(Place place, long timeMillis, LogSpan span) {
+            this.place = place;
+            this.timeMillis = timeMillis;
+            this.low = span.start().nextOffset();
+            this.high = span.end().nextOffset();
+        }
+
+        CompletableFuture<Long> narrow(CertifiedRange seen, boolean isClaim) {
+            for (Batch batch : seen.batches()) {
+                if (batch.header().timeMillis() < timeMillis) {
+                    low = Math.max(low, batch.header().nextOffset());
+                } else {
+                    high = Math.min(high, batch.header().firstOffset());
+                }
+            }
+            return low >= high
+                    ? CompletableFuture.completedFuture(low)
+                    : rangeAt(place, isClaim ? high - 1 : (low + high) >>> 1).thenCompose(next -> narrow(next, false));
+        }
+    }
+
+    /** The last message of one of this app's publishers. Empty if it has none that is still kept. */
+    public CompletableFuture<Optional<Receipt>> lastOf(TopicPartition name, long instance) {
+        return lastOf(name, new PublisherId(clientContext.identity.credential().app(), instance));
+    }
+
+    private CompletableFuture<Optional<Receipt>> lastOf(TopicPartition name, PublisherId publisher) {
+        return in(name, place -> {
+            var latest = new LatestSlice(publisher, place.partition);
+            return survey(place, latest).thenCompose(answers -> {
+                if (answers < clientContext.quorum()) {
+                    throw tooFew(place);
+                }
+                return latest.lastOffset < 0
+                        ? CompletableFuture.completedFuture(Optional.empty())
+                        : unlessTrimmed(place, latest.lastOffset);
+            });
+        });
+    }
+
+    /** For an offset that the log is known to have reached. Empty if it has been trimmed. */
+    public CompletableFuture<Optional<Receipt>> receiptOfLogged(TopicPartition name, long offset) {
+        return in(name, place -> unlessTrimmed(place, offset));
+    }
+
+    /** The offset is proven, so heads that lag behind it are no reason to say that nothing is there. */
+    private CompletableFuture<Optional<Receipt>> unlessTrimmed(Place place, long offset) {
+        return span(place)
+                .thenCompose(span -> offset < span.start().nextOffset()
+                        ? CompletableFuture.completedFuture(Optional.empty())
+                        : receiptAt(place, offset).thenApply(Optional::of));
+    }
+
+    /**
+     * Like {@link #lastOf}, but certain. Liars can keep a certificate from every member that answers, so this publishes the last
+     * message again under the next number. The log takes that only if nothing lies between, and then fences earlier processes.
+     *
+     * @param ifNone what to publish if there is no last message
+     */
+    public CompletableFuture<Optional<Receipt>> takeOver(
+            TopicPartition name, PublisherEngine publisher, Content ifNone) {
+        return in(
+                name,
+                place -> lastOf(name, publisher.id())
+                        .thenCompose(last -> new TakeOver(place, publisher, ifNone)
+                                .attempt(
+                                        last,
+                                        last.map(known -> known.sequence() + 1).orElse(0L))));
+    }
+
+    private final class TakeOver {
+        private static final int MAX_ATTEMPTS = 16;
+
+        private final Place place;
+        private final PublisherEngine publisher;
+        private final Content ifNone;
+        private int attempts;
+
+        TakeOver(Place place, PublisherEngine publisher, Content ifNone) {
+            this.place = place;
+            this.publisher = publisher;
+            this.ifNone = ifNone;
+        }
+
+        CompletableFuture<Optional<Receipt>> attempt(Optional<Receipt> last, long sequence) {
+            if (++attempts > MAX_ATTEMPTS) {
+                throw new ClientException(
+                        Failure.UNAVAILABLE,
+                        "Another process keeps writing under this publisher ID. Stop it, then try again.");
+            }
+            Content same = last.map(Receipt::content).orElse(ifNone);
+            // Without the mark, an earlier message with the same bytes would pass for this one.
+            var marked = new Content(
+                    same.key(),
+                    same.value(),
+                    List.of(Header.of("taken-over", Long.toHexString(clientContext.random.nextLong()))),
+                    null);
+            return publisher
+                    .send(new OutgoingMessage(place.name.topic(), place.name.partition(), sequence, marked))
+                    .thenApply(logged -> last)
+                    .exceptionallyCompose(this::learnFrom);
+        }
+
+        private CompletableFuture<Optional<Receipt>> learnFrom(Throwable error) {
+            if (error.getCause() instanceof ClientException refusal) {
+                SliceProof later = refusal.evidence().orElse(null);
+                if (later != null) {
+                    return unlessTrimmed(
+                                    place, later.firstOffset() + later.header().count() - 1)
+                            .thenCompose(last -> attempt(last, later.header().nextSequence()));
+                }
+                if (refusal.expiredEvidence().isPresent()) {
+                    return attempt(
+                            Optional.empty(),
+                            refusal.expiredEvidence().orElseThrow().entry().nextSequence());
+                }
+            }
+            return CompletableFuture.failedFuture(error);
+        }
+    }
+
+    private final class LatestSlice implements QuorumQuery.Inquiry {
+        private final PublisherId publisher;
+        private final int partition;
+        private long lastOffset = -1;
+
+        LatestSlice(PublisherId publisher, int partition) {
+            this.publisher = publisher;
+            this.partition = partition;
+        }
+
+        @Override
+        public ToNode question(long id) {
+            return new ToNode.SequenceQuery(id, publisher, partition);
+        }
+
+        @Override
+        public boolean accept(int member, ToClient answer) throws InvalidProofException {
+            SliceProof slice = answer instanceof ToClient.Latest latest ? latest.proof() : null;
+            if (slice != null && slice.firstOffset() > lastOffset) {
+                check(
+                        slice.header().publisher().equals(publisher)
+                                && slice.header().partition() == partition,
+                        "the proof is for another publisher or partition");
+                clientContext.verifier.verify(slice);
+                lastOffset = slice.firstOffset() + slice.header().count() - 1;
+            }
+            return answer instanceof ToClient.Latest;
+        }
+    }
+
+    private <T> CompletableFuture<T> in(TopicPartition name, Function<Place, CompletableFuture<T>> question) {
+        var found = new CompletableFuture<Place>();
+        int index = name.partition();
+        topicDirectory.find(
+                name.topic(),
+                clientContext.requestDeadline(),
+                topic -> {
+                    if (index < topic.partitionCount()) {
+                        found.complete(new Place(name, topic.partitionId(index), topic.groupOf(index)));
+                    } else {
+                        found.completeExceptionally(TopicDirectory.noSuchPartition(topic, index));
+                    }
+                },
+                found::completeExceptionally);
+        return found.thenCompose(question);
+    }
+
+    /** Completes with the number of members that answered. */
+    private CompletableFuture<Integer> survey(Place place, QuorumQuery.Inquiry inquiry) {
+        var answers = new CompletableFuture<Integer>();
+        QuorumQuery.run(clientContext, routes.main(place.group), inquiry, answers::complete);
+        return answers;
+    }
+
+    private static ClientException tooFew(Place place) {
+        return new ClientException(
+                Failure.UNAVAILABLE,
+                "Too few members answered to be sure of what " + place.name
+                        + " holds. Check their status, then try again.");
+    }
+}

@@ -1,0 +1,218 @@
+package org.tallystick.client.model;
+
+import static org.tallystick.ledger.proof.InvalidProofException.check;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.MerklePath;
+import org.tallystick.ledger.crypto.SignatureCache;
+import org.tallystick.ledger.governance.PlacementProof;
+import org.tallystick.ledger.log.Authorship;
+import org.tallystick.ledger.log.BatchHeader;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.Records;
+import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.proof.Anchor;
+import org.tallystick.ledger.proof.CertifiedHeader;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.SignedVote;
+import org.tallystick.ledger.proof.SliceProof;
+import org.tallystick.ledger.proof.Verifier;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.trust.EpochProof;
+import org.tallystick.ledger.trust.Provenance;
+
+/**
+ * The proof that one message is in a topic, and of who published it. It stands alone: whoever has the roster can {@link #verify}
+ * it offline. The publisher hands out only receipts that it has checked; one from {@link #decode} proves nothing until verified.
+ *
+ * @param record the bytes that the log holds
+ * @param path from the record to the root in the slice's header
+ */
+public record Receipt(Provenance provenance, byte[] record, MerklePath path, SliceProof proof) implements Encodable {
+    private static final byte[] MAGIC = "tallystick-receipt-1\n".getBytes(StandardCharsets.US_ASCII);
+
+    public TopicPartition topicPartition() {
+        return new TopicPartition(topic(), partition());
+    }
+
+    public String topic() {
+        return provenance.placement().topic();
+    }
+
+    /** The partition's index in the topic. */
+    public int partition() {
+        return provenance.placement().indexOf(partitionId());
+    }
+
+    public int group() {
+        return proof.batch().header().group();
+    }
+
+    public long offset() {
+        return proof.firstOffset() + path.index();
+    }
+
+    public long sequence() {
+        return proof.header().firstSequence() + path.index();
+    }
+
+    public PublisherId publisher() {
+        return proof.header().publisher();
+    }
+
+    /**
+     * The name of the member that issued the publisher's credential. Its seat may have gone to another since.
+     *
+     * @param latest a roster that is no older than the receipt, such as the client's or {@link #latestRoster}
+     */
+    public String publisherMember(Roster latest) {
+        return latest.memberNameAt(
+                proof.batch().header().governanceHeight(), publisher().app().member());
+    }
+
+    /** The exchange-wide ID of its partition. */
+    public int partitionId() {
+        return proof.header().partition();
+    }
+
+    public Digest chainHash() {
+        return proof.batch().header().hash();
+    }
+
+    /** The certified time of its batch. */
+    public long timeMillis() {
+        return proof.batch().header().timeMillis();
+    }
+
+    /** The members whose attestations certify it. */
+    public List<Integer> signers() {
+        return proof.batch().certificate().votes().stream()
+                .map(SignedVote::signer)
+                .toList();
+    }
+
+    /** @throws MalformedException if the publisher logged bytes that are not a record */
+    public Content content() {
+        return Content.decode(record);
+    }
+
+    /** The later of that roster and the one that the receipt proves. */
+    public Roster latestRoster(Roster known) throws InvalidProofException {
+        return EpochProof.extend(known, provenance.setting().changes());
+    }
+
+    /**
+     * Checks that a member issued the publisher's credential, that the publisher signed this record, and that the group which
+     * hosts this partition of this topic certified it at this offset. The keys may have been retired since: see {@link #isConclusive}.
+     */
+    public void verify(Roster roster) throws InvalidProofException {
+        verifiedBy(roster);
+    }
+
+    /**
+     * False if so many of its keys are retired that whoever has stolen those could have made it afterwards. It is then only
+     * as good as the way in which it was kept.
+     *
+     * @throws InvalidProofException if it does not verify at all
+     */
+    public boolean isConclusive(Roster roster) throws InvalidProofException {
+        Verifier verifier = verifiedBy(roster);
+        try {
+            verifier.verify(proof);
+            return provenance.isConclusive(verifier);
+        } catch (InvalidProofException outdated) {
+            return false;
+        }
+    }
+
+    /** The names of the members whose node keys certify it. A successor may have certified a batch from before its time. */
+    public List<String> signerNames(Roster roster) throws InvalidProofException {
+        return verifiedBy(roster).signersOf(group(), proof.batch().certificate());
+    }
+
+    /** The same receipt, tied to later checkpoints of its partition and of the governance log, and so to their keys. */
+    public Receipt anchoredBy(Anchor anchor, PlacementProof placement, Roster roster) {
+        CertifiedHeader batch = proof.batch();
+        var anchored = new SliceProof(
+                proof.header(),
+                proof.authorship(),
+                proof.recordsBefore(),
+                proof.path(),
+                new CertifiedHeader(batch.chain(), batch.certificate().with(anchor)));
+        return new Receipt(Provenance.of(roster, placement, partitionId()), record, path, anchored);
+    }
+
+    /** Returns a verifier that knows every key in it. */
+    private Verifier verifiedBy(Roster known) throws InvalidProofException {
+        SliceHeader header = proof.header();
+        BatchHeader batch = proof.batch().header();
+        check(
+                path.size() == header.count()
+                        && path.rootFrom(Records.hashOf(record)).equals(header.recordsRoot()),
+                "the message is not the one that was logged");
+        Verifier verifier = provenance.verify(known, batch);
+        verifier.trustingRetiredKeys().verify(proof);
+        Roster roster = verifier.roster();
+        Authorship authorship = proof.authorship();
+        check(
+                authorship.credential(header).wasValidAt(batch.governanceHeight(), roster, new SignatureCache(1)),
+                "the publisher's credential is not from the member that then held its seat");
+        check(
+                header.publisher()
+                        .app()
+                        .keys()
+                        .signing()
+                        .verifies(authorship.signedMessage(roster.exchange(), header), authorship.signature()),
+                "the publisher's signature is wrong");
+        return verifier;
+    }
+
+    /** Reads and verifies a receipt file. Every kind of damage is an exception that says what is wrong. */
+    public static Receipt verified(byte[] file, Roster roster) throws InvalidProofException {
+        try {
+            Receipt receipt = decode(file);
+            receipt.verify(roster);
+            return receipt;
+        } catch (MalformedException e) {
+            throw new InvalidProofException("the file is damaged or is not a receipt: " + e.getMessage());
+        }
+    }
+
+    /** Reads what {@link #encode} wrote, without verifying it. */
+    public static Receipt decode(byte[] file) {
+        return ByteReader.decode(file, in -> {
+            MalformedException.require(Arrays.equals(in.raw(MAGIC.length), MAGIC), "its first line is wrong");
+            return new Receipt(
+                    Provenance.read(in), in.bytes(Limits.MAX_RECORD_BYTES), MerklePath.read(in), SliceProof.read(in));
+        });
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+        out.raw(MAGIC).put(provenance).bytes(record).put(path).put(proof);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Receipt that && Arrays.equals(encode(), that.encode());
+    }
+
+    @Override
+    public int hashCode() {
+        return chainHash().hashCode() + Long.hashCode(offset());
+    }
+
+    @Override
+    public String toString() {
+        return "Receipt for offset " + offset() + " of " + topicPartition() + ", sequence " + sequence();
+    }
+}

@@ -1,0 +1,276 @@
+package org.tallystick.client.engine;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.crypto.Accumulator;
+import org.tallystick.ledger.crypto.InclusionProof;
+import org.tallystick.ledger.crypto.MerkleTree;
+import org.tallystick.ledger.crypto.PrivateKeys;
+import org.tallystick.ledger.crypto.Signature;
+import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Checkpoint;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.log.RowRemoval;
+import org.tallystick.ledger.log.SequenceEntry;
+import org.tallystick.ledger.log.SequenceTable;
+import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.log.Snapshot;
+import org.tallystick.ledger.proof.Bundle;
+import org.tallystick.ledger.proof.CertifiedCheckpoint;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.KeptHead;
+import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.LeafSet;
+import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.proof.QuorumProof;
+import org.tallystick.ledger.proof.SequenceProof;
+import org.tallystick.ledger.proof.SignedVote;
+import org.tallystick.ledger.proof.StatementProof;
+import org.tallystick.ledger.proof.WaitReport;
+import org.tallystick.ledger.roster.Address;
+import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.Credential;
+import org.tallystick.ledger.roster.Group;
+import org.tallystick.ledger.roster.LeaderSchedule;
+import org.tallystick.ledger.roster.Member;
+import org.tallystick.ledger.roster.NodeEntry;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.trust.Provenance;
+import org.tallystick.ledger.wire.ToClient;
+
+/** The exchange's true log. It certifies at once whatever the sequence rule lets in, with real keys. */
+final class CertifiedLog {
+    static final int MEMBERS = 7;
+
+    final Roster roster;
+    final Catalog catalog;
+
+    private final RandomGenerator random = new SplittableRandom(1);
+    private final List<SigningKey> authorities = new ArrayList<>();
+    private final List<PrivateKeys> nodeKeys = new ArrayList<>();
+    private final Map<Integer, List<CertifiedRange>> ranges = new TreeMap<>();
+
+    private final Map<Integer, CertifiedCheckpoint> checkpoints = new TreeMap<>();
+
+    private final Map<Integer, KeptHead> kept = new TreeMap<>();
+
+    private long view;
+
+    CertifiedLog() {
+        var members = new ArrayList<Member>();
+        var nodes = new ArrayList<NodeEntry>();
+        for (int member = 0; member < MEMBERS; member++) {
+            authorities.add(SigningKey.generate(random));
+            nodeKeys.add(PrivateKeys.generate(random));
+            members.add(new Member("member-" + member, authorities.get(member).verifyingKey()));
+            var address = new Address("localhost", 1 + member);
+            nodes.add(new NodeEntry(nodeKeys.get(member).publicKeys(), address, address));
+        }
+        roster = Roster.founding("test", members, List.of(new Group(nodes)));
+        catalog = new Catalog(roster);
+    }
+
+    Identity newApp(String name) {
+        PrivateKeys keys = PrivateKeys.generate(random);
+        var app = new AppId(0, name, keys.publicKeys());
+        return new Identity(roster, Credential.issue(roster.exchange(), authorities.get(0), app), keys);
+    }
+
+    WaitReport reportOf(int member, long timeMillis, int waitMillis) {
+        return WaitReport.sign(roster, 0, member, nodeKeys.get(member).signing(), timeMillis, waitMillis);
+    }
+
+    /** A recovery keeps so many of the partition's batches. */
+    void recover(int partition, int keptHeight) {
+        view = LeaderSchedule.firstViewOf((int) LeaderSchedule.recoveryOf(view) + 1, MEMBERS);
+        of(partition).subList(keptHeight, of(partition).size()).clear();
+        checkpoints.remove(partition);
+        noteKept(partition);
+    }
+
+    /** A further recovery brings back batches that the last one gave up. */
+    void recoverWith(int partition, List<CertifiedRange> found) {
+        recover(partition, of(partition).size());
+        of(partition).addAll(found);
+        noteKept(partition);
+    }
+
+    private void noteKept(int partition) {
+        ChainHead head = headAt(partition, of(partition).size());
+        kept.put(partition, new KeptHead((int) LeaderSchedule.recoveryOf(view), head.height(), head.hash()));
+    }
+
+    @Nullable
+    KeptHead keptOf(int partition) {
+        return kept.get(partition);
+    }
+
+    /** One range for each batch. */
+    List<CertifiedRange> of(int partition) {
+        return ranges.computeIfAbsent(partition, ignored -> new ArrayList<>());
+    }
+
+    List<Slice> slices(int partition) {
+        return of(partition).stream()
+                .flatMap(range -> range.first().slices().stream())
+                .toList();
+    }
+
+    Optional<ToClient.Logged> lastLogged(SliceHeader like, Predicate<SliceHeader> wanted) {
+        return lastLogged(
+                like.partition(), header -> header.publisher().equals(like.publisher()) && wanted.test(header));
+    }
+
+    Optional<ToClient.Logged> lastLogged(int partition, Predicate<SliceHeader> wanted) {
+        return of(partition).stream()
+                .filter(range ->
+                        range.first().slices().stream().map(Slice::header).anyMatch(wanted))
+                .reduce((earlier, later) -> later)
+                .map(range -> ToClient.Logged.of(range, 0, 0));
+    }
+
+    CertifiedRange append(Slice slice, long timeMillis) {
+        CertifiedRange range = certify(slice, timeMillis, roster.group(0).quorum());
+        of(range.partition()).add(range);
+        if (range.partition() == Catalog.GOVERNANCE_PARTITION) {
+            catalog.apply(range.first());
+        }
+        return range;
+    }
+
+    /** Appends the governance log's checkpoint. */
+    CertifiedRange statePlacements(long timeMillis) {
+        int log = Catalog.GOVERNANCE_PARTITION;
+        int height = of(log).size();
+        var bare = new Checkpoint(snapshotAt(log, height), snapshotAt(log, 0), Retention.FOREVER);
+        CertifiedRange range = certify(
+                Batch.checkpointAfter(
+                        catalog.head(),
+                        0,
+                        0,
+                        timeMillis,
+                        height,
+                        catalog.placements().stateIn(bare, height)),
+                roster.group(0).quorum());
+        of(log).add(range);
+        catalog.apply(range.first());
+        assertThatCode(() -> catalog.placements().learn(range)).doesNotThrowAnyException();
+        return range;
+    }
+
+    Provenance provenanceOf(int partition) {
+        return Provenance.of(roster, catalog.placements().prove(partition).orElseThrow(), partition);
+    }
+
+    /** The batch that would come next, signed by so many members. */
+    CertifiedRange certify(Slice slice, long timeMillis, int signers) {
+        int partition = slice.header().partition();
+        return certify(
+                Batch.after(headAt(partition, of(partition).size()), 0, 0, timeMillis, 0, List.of(slice)), signers);
+    }
+
+    ChainHead headAt(int partition, long height) {
+        return height == 0
+                ? ChainHead.genesis(roster.exchange(), partition)
+                : of(partition).get((int) height - 1).last().head();
+    }
+
+    /** Appends a checkpoint whose trim point is at this height. */
+    CertifiedRange checkpoint(int partition, int trimHeight, long timeMillis) {
+        return checkpoint(partition, trimHeight, timeMillis, RowRemoval.NONE);
+    }
+
+    CertifiedRange checkpoint(int partition, int trimHeight, long timeMillis, RowRemoval removal) {
+        int height = of(partition).size();
+        var checkpoint = new Checkpoint(
+                snapshotAt(partition, height), snapshotAt(partition, trimHeight), Retention.DEFAULT, removal);
+        CertifiedRange range = certify(
+                Batch.checkpointAfter(headAt(partition, height), 0, 0, timeMillis, 0, checkpoint),
+                roster.group(0).quorum());
+        of(partition).add(range);
+        checkpoints.put(partition, CertifiedCheckpoint.of(range, 0));
+        return range;
+    }
+
+    Optional<CertifiedCheckpoint> latestCheckpoint(int partition) {
+        return Optional.ofNullable(checkpoints.get(partition));
+    }
+
+    long trimHeight(int partition) {
+        return latestCheckpoint(partition)
+                .map(proof -> proof.checkpoint().start().height())
+                .orElse(0L);
+    }
+
+    InclusionProof proveHistory(int partition, long height, long size) {
+        return InclusionProof.of(
+                height - 1,
+                size,
+                (level, index) -> level == 0 ? headAt(partition, index + 1).hash() : null);
+    }
+
+    /** What a node can still show of a logged slice. */
+    ToClient shown(ToClient.Logged logged) {
+        SliceHeader header = logged.proof().header();
+        long trimHeight = trimHeight(header.partition());
+        if (logged.proof().batch().header().height() > trimHeight) {
+            return logged;
+        }
+        Map<PublisherId, SequenceEntry> entries = entriesAt(header.partition(), trimHeight);
+        SequenceEntry entry = Objects.requireNonNull(entries.get(header.publisher()));
+        return new ToClient.Expired(new SequenceProof(
+                entry,
+                new SequenceTable(entries.values()).prove(entry.key()),
+                latestCheckpoint(header.partition()).orElseThrow()));
+    }
+
+    private Snapshot snapshotAt(int partition, int height) {
+        var history = new Accumulator();
+        of(partition)
+                .subList(0, height)
+                .forEach(range -> history.append(range.first().hash(), subtree -> {}));
+        var sequences = new SequenceTable(entriesAt(partition, height).values());
+        return new Snapshot(headAt(partition, height), 0, history.root(), sequences.size(), sequences.root());
+    }
+
+    private Map<PublisherId, SequenceEntry> entriesAt(int partition, long height) {
+        var entries = new HashMap<PublisherId, SequenceEntry>();
+        of(partition).stream()
+                .limit(height)
+                .flatMap(range -> range.first().slices().stream())
+                .map(Slice::header)
+                .forEach(header -> entries.put(
+                        header.publisher(),
+                        new SequenceEntry(header.publisher(), header.session(), header.nextSequence())));
+        return entries;
+    }
+
+    private CertifiedRange certify(Batch batch, int signers) {
+        var bundle = new Bundle(List.of(Leaf.of(view, batch)));
+        var envelope = new MerkleTree(List.of(MerkleTree.leafHash(Phase.ATTEST.statement(bundle.id(), LeafSet.ALL))));
+        var votes = new ArrayList<SignedVote>();
+        for (int signer = 0; signer < signers; signer++) {
+            Signature signature =
+                    nodeKeys.get(signer).signing().sign(StatementProof.message(roster, 0, signer, 1, envelope.root()));
+            votes.add(new SignedVote(LeafSet.ALL, new StatementProof(signer, envelope.path(0), signature)));
+        }
+        return new CertifiedRange(
+                List.of(batch), new QuorumProof(Phase.ATTEST, Leaf.of(view, batch), bundle.pathOf(0), votes));
+    }
+}

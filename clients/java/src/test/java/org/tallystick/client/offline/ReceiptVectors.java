@@ -1,0 +1,413 @@
+package org.tallystick.client.offline;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.model.Receipt;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.InclusionProof;
+import org.tallystick.ledger.crypto.MerklePath;
+import org.tallystick.ledger.crypto.MerkleTree;
+import org.tallystick.ledger.crypto.PrivateKeys;
+import org.tallystick.ledger.crypto.PublicKeys;
+import org.tallystick.ledger.crypto.Signature;
+import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.crypto.VerifyingKey;
+import org.tallystick.ledger.governance.Placement;
+import org.tallystick.ledger.governance.PlacementProof;
+import org.tallystick.ledger.log.Authorship;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.Records;
+import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.proof.BundleId;
+import org.tallystick.ledger.proof.CertifiedCheckpoint;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.LeafSet;
+import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.proof.QuorumProof;
+import org.tallystick.ledger.proof.SignedVote;
+import org.tallystick.ledger.proof.SliceProof;
+import org.tallystick.ledger.proof.StatementProof;
+import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.Charter;
+import org.tallystick.ledger.roster.Credential;
+import org.tallystick.ledger.roster.Member;
+import org.tallystick.ledger.roster.SeatChange;
+import org.tallystick.ledger.trust.EpochProof;
+import org.tallystick.ledger.trust.Provenance;
+import org.tallystick.ledger.trust.RosterProof;
+
+/** These also cover certificates, charters and roster changes, which the other kinds share. */
+final class ReceiptVectors extends ProofVector.Maker {
+    private final Receipt receipt = proofFactory.receipt(proofFactory.certified(first));
+
+    List<ProofVector> make() throws InvalidProofException {
+        addPlain();
+        addCertificates();
+        addCraftedSignatures();
+        addCharters();
+        addRosterChanges();
+        addAnchors();
+        addPlacements();
+        addGroups();
+        addCredentials();
+        return vectors;
+    }
+
+    private void addPlain() {
+        byte[] good = receipt.encode();
+        valid(
+                "plain",
+                good,
+                "'topic':'customs.releases','partition':1,'group':0,'publisher':{'member':'customs','app':'release-desk'},'offset':'4'");
+        valid(
+                "through-descendants",
+                proofFactory
+                        .receipt(proofFactory.certified(first, second, third))
+                        .encode(),
+                "'sequence':'4'");
+        var far = new ChainHead(ProofFactory.PARTITION, (1L << 61) + 1, (1L << 60) + 1, 1L << 55, 0, first.hash());
+        valid(
+                "huge-numbers",
+                proofFactory
+                        .receipt(proofFactory.certified(proofFactory.batch(far, "far")))
+                        .encode(),
+                "'1152921504606846977'");
+        var small = new ProofFactory("four", 4);
+        Batch lone = small.batch(small.genesis(ProofFactory.PARTITION), "Three of four");
+        valid(
+                "four-members",
+                with(small, lone, small.votes(Phase.ATTEST, 0, lone, 3, 1, 0)),
+                small.roster,
+                "'offset':'0'");
+        invalid("another-exchange", good, small.roster, "signer");
+        invalid("same-size-exchange", good, new ProofFactory("rival", 7).roster, "signature is wrong");
+        invalid("altered-record", replace(good, "4711", "6666"), "not the one that was logged");
+        invalid("altered-publisher", replace(good, "release-desk", "release-disk"), "not in the batch");
+        invalid("cut-short", resized(good, -1), "ends too early");
+        invalid("bytes-left-over", resized(good, 1), "left over");
+        invalid("unknown-version", replace(good, "receipt-1", "receipt-9"), "first line");
+        invalid("empty-file", new byte[0], "does not begin like");
+        SliceProof proof = receipt.proof();
+        var moved = new SliceProof(proof.header(), proof.authorship(), 3, proof.path(), proof.batch());
+        invalid(
+                "altered-offset",
+                new Receipt(receipt.provenance(), receipt.record(), receipt.path(), moved).encode(),
+                "not in the batch");
+        invalid(
+                "broken-chain",
+                proofFactory.receipt(proofFactory.certified(first, third)).encode(),
+                "chain is broken");
+    }
+
+    private void addCertificates() {
+        Leaf leaf = Leaf.of(1, first);
+        valid("all-seven", with(proofFactory.votes(Phase.ATTEST, 1, first, 6, 5, 4, 3, 2, 1, 0)), "'conclusive':true");
+        valid(
+                "other-leaf-left-out",
+                with(proofFactory.votes(Phase.ATTEST, leaf, leavingOut(2), ProofFactory.QUORUM)),
+                "'offset':'4'");
+        invalid(
+                "own-leaf-left-out",
+                with(proofFactory.votes(Phase.ATTEST, leaf, leavingOut(1), ProofFactory.QUORUM)),
+                "leaves this batch out");
+        invalid("four-votes", with(proofFactory.votes(Phase.ATTEST, 1, first, 0, 1, 2, 3)), "too few");
+        invalid("signer-twice", with(proofFactory.votes(Phase.ATTEST, 1, first, 0, 1, 2, 3, 4, 4)), "twice");
+        invalid("commits", with(proofFactory.votes(Phase.COMMIT, 1, first, ProofFactory.QUORUM)), "not attestations");
+        invalid(
+                "another-batchs-certificate",
+                with(proofFactory.votes(Phase.ATTEST, 1, second, ProofFactory.QUORUM)),
+                "another batch");
+        QuorumProof good = receipt.proof().batch().certificate();
+        var resized = new MerklePath(1, 4, good.path().siblings());
+        invalid(
+                "resized-bundle",
+                with(new QuorumProof(Phase.ATTEST, leaf, resized, good.votes())),
+                "signature is wrong");
+        var extra = new ArrayList<>(good.votes());
+        extra.add(proofFactory.votes(Phase.ATTEST, 2, first, 5).votes().get(0));
+        invalid("bad-sixth-vote", with(new QuorumProof(Phase.ATTEST, leaf, good.path(), extra)), "signature is wrong");
+    }
+
+    private void addCraftedSignatures() {
+        QuorumProof good = receipt.proof().batch().certificate();
+        var bundle = new BundleId(good.path().rootFrom(good.leaf().hashAt(1)), 3);
+        MerklePath path = good.votes().get(0).statementProof().path();
+        Digest root = path.rootFrom(MerkleTree.leafHash(Phase.ATTEST.statement(bundle, LeafSet.ALL)));
+        byte[] message = StatementProof.message(founding, 0, 0, 2, root);
+        Function<Signature, byte[]> signedWith = signature -> {
+            var votes = new ArrayList<>(good.votes());
+            votes.set(0, new SignedVote(LeafSet.ALL, new StatementProof(0, path, signature)));
+            return with(new QuorumProof(Phase.ATTEST, good.leaf(), good.path(), votes));
+        };
+        valid(
+                "vote-with-nonce-one",
+                signedWith.apply(CraftedSignatures.withNonceOne(proofFactory.keyOf(0), message)),
+                "'offset':'4'");
+        CraftedSignatures.under(proofFactory.keyOf(0), message)
+                .forEach((name, crafted) -> invalid("vote-" + name, signedWith.apply(crafted), "member's signature"));
+        CraftedSignatures.badKeys(proofFactory.app.signing()).forEach((name, key) -> {
+            Batch batch = proofFactory.batch(genesis, underBadKey(proofFactory, key));
+            invalid(
+                    "publisher-" + name,
+                    proofFactory.receipt(proofFactory.certified(batch)).encode(),
+                    "publisher's signature");
+        });
+    }
+
+    static Slice underBadKey(ProofFactory proofFactory, VerifyingKey key) {
+        Records records = proofFactory.slice(0, "Disowned", "twice").records();
+        var app = new AppId(
+                1, "rogue", new PublicKeys(key, proofFactory.app.publicKeys().agreement()));
+        var header =
+                new SliceHeader(new PublisherId(app, 0), ProofFactory.PARTITION, 0, 0, records.count(), records.root());
+        Credential credential = Credential.issue(proofFactory.roster.exchange(), proofFactory.authorities.get(1), app);
+        Authorship proper = Authorship.sign(
+                        proofFactory.roster.exchange(), credential, proofFactory.app.signing(), List.of(header))
+                .get(0);
+        byte[] message = proper.signedMessage(proofFactory.roster.exchange(), header);
+        return new Slice(
+                header,
+                new Authorship(
+                        proper.path(),
+                        CraftedSignatures.underBadKey(proofFactory.app.signing(), key, message),
+                        proper.issuerSignature()),
+                records);
+    }
+
+    private void addCharters() {
+        ProofFactory grown = ProofFactory.ofSeven();
+        grown.addGroup();
+        Receipt added = grown.receipt(grown.certified(grown.batch(genesis, "From group 1")));
+        Charter charter = Objects.requireNonNull(added.provenance().setting().charter());
+        valid("added-group", added.encode(), "'offset':'0'");
+        invalid("charter-missing", with(added, null, List.of()), "no such group");
+        invalid("charter-of-another-group", with(receipt, charter, List.of()), "another group");
+        var unsigned = new Charter(1, charter.group(), charter.signatures().subList(0, 6));
+        invalid("charter-lacks-a-signature", with(added, unsigned, List.of()), "not every member");
+        invalid(
+                "governance-by-group-1",
+                with(added, grown.prove(grown.placements(), 1, 0, 1, ProofFactory.QUORUM)),
+                "only group 0");
+    }
+
+    private void addRosterChanges() throws InvalidProofException {
+        ProofFactory later = rotated(2);
+        later.changeSeat(3, "ferry-line");
+        Receipt fresh = later.receipt(later.certified(later.batch(genesis, "In epoch 3")));
+        List<EpochProof> chain = fresh.provenance().setting().changes();
+        valid("after-changes", fresh.encode(), "'conclusive':true");
+        valid("changes-known-already", fresh.encode(), later.roster, "'conclusive':true");
+        valid("older-than-the-roster", receipt.encode(), later.roster, "'conclusive':true");
+        invalid("changes-missing", with(fresh, null, List.of()), "later epoch");
+        invalid("change-skipped", with(fresh, null, List.of(chain.get(0), chain.get(2))), "missing");
+        Batch ofEpochThree = later.batch(genesis, "Signed by a thief");
+        invalid(
+                "key-retired-before",
+                with(later, ofEpochThree, proofFactory.votes(Phase.ATTEST, 1, ofEpochThree, ProofFactory.QUORUM)),
+                "retired before");
+        Batch backdated = Batch.after(genesis, 0, 0, ProofFactory.TIME_MILLIS, 3, first.slices());
+        invalid(
+                "epoch-backdated",
+                with(later, backdated, proofFactory.certified(backdated).certificate()),
+                "governance height");
+
+        Member holder = founding.members().get(1);
+        SeatChange change = proofFactory.change(1, holder, true, PrivateKeys.generate(proofFactory.random));
+        long expiry = ProofFactory.TIME_MILLIS;
+        valid(
+                "change-at-its-expiry",
+                with(proofFactory.link(change, expiry, ProofFactory.QUORUM)),
+                "'conclusive':true");
+        invalid("change-expired", with(proofFactory.link(change, expiry - 1, ProofFactory.QUORUM)), "expired");
+        invalid("change-with-four-approvals", with(proofFactory.link(change, expiry, 0, 1, 2, 3)), "approval");
+        invalid("change-approved-twice", with(proofFactory.link(change, expiry, 0, 1, 2, 3, 3)), "approval");
+        var borrowed = new PrivateKeys(proofFactory.keyOf(2), proofFactory.app.agreement());
+        invalid(
+                "change-reuses-a-key",
+                with(proofFactory.link(proofFactory.change(1, holder, true, borrowed), expiry, ProofFactory.QUORUM)),
+                "not new");
+        var namesake =
+                new Member("customs", SigningKey.generate(proofFactory.random).verifyingKey());
+        invalid(
+                "change-reuses-a-name",
+                with(proofFactory.link(
+                        proofFactory.change(1, namesake, false, proofFactory.app), expiry, ProofFactory.QUORUM)),
+                "named");
+    }
+
+    private void addAnchors() throws InvalidProofException {
+        ProofFactory later = rotated(4);
+        List<Batch> log = List.of(first, second, third);
+        valid("keys-retired", receipt.encode(), later.roster, "'conclusive':false");
+        valid(
+                "anchored",
+                receipt.anchoredBy(later.anchor(log, 1, 1), later.placement(), later.roster)
+                        .encode(),
+                "'conclusive':true");
+        valid(
+                "anchor-retired-too",
+                receipt.anchoredBy(proofFactory.anchor(log, 1, 1), later.placement(), later.roster)
+                        .encode(),
+                "'conclusive':false");
+        valid(
+                "placement-keys-retired",
+                receipt.anchoredBy(later.anchor(log, 1, 1), proofFactory.placement(), later.roster)
+                        .encode(),
+                "'conclusive':false");
+        invalid(
+                "anchor-for-another-height",
+                receipt.anchoredBy(later.anchor(log, 2, 1), later.placement(), later.roster)
+                        .encode(),
+                "does not extend");
+        invalid(
+                "anchor-of-an-earlier-view",
+                receipt.anchoredBy(later.anchor(log, 1, 0), later.placement(), later.roster)
+                        .encode(),
+                "later view");
+    }
+
+    private void addPlacements() {
+        List<Placement> all = proofFactory.placements();
+        Batch trial = proofFactory.batch(
+                proofFactory.genesis(ProofFactory.SANDBOX_PARTITION),
+                proofFactory.slice(ProofFactory.SANDBOX_PARTITION, 0, List.of(new byte[1])));
+        Receipt ofSandbox = proofFactory.receipt(proofFactory.certified(trial));
+        valid("of-the-sandbox", with(ofSandbox, proofFactory.prove(all, 0)), "'topic':'customs.sandbox','partition':0");
+        invalid("sandbox-passed-off", ofSandbox.encode(), "not in the topic");
+        invalid(
+                "partition-after-the-topic",
+                with(receipt, proofFactory.prove(List.of(new Placement("short", 0, 1, 2, List.of(0))), 0)),
+                "not in the topic");
+        valid(
+                "partition-added-later",
+                with(
+                        receipt,
+                        proofFactory.prove(List.of(new Placement(ProofFactory.TOPIC, 8, 2, 4, List.of(5, 0, 6))), 0)),
+                "'partition':9,'group':0");
+        byte[] good = receipt.encode();
+        invalid("altered-topic", replace(good, ProofFactory.TOPIC, "customs.refusals"), "not in the checkpoint");
+        PlacementProof proof = proofFactory.placement();
+        var resized = new InclusionProof(1, 4, proof.path().siblings());
+        invalid(
+                "resized-placements",
+                with(receipt, new PlacementProof(proof.placement(), resized, proof.checkpoint())),
+                "not in the checkpoint");
+        PlacementProof invented = proofFactory.prove(List.of(new Placement("invented", 0, 1, 9, List.of(0))), 0);
+        var borrowed = new CertifiedCheckpoint(
+                invented.checkpoint().checkpoint(), proof.checkpoint().batch());
+        invalid(
+                "placement-under-another-header",
+                with(receipt, new PlacementProof(invented.placement(), invented.path(), borrowed)),
+                "not in the batch");
+        invalid("placement-with-four-votes", with(receipt, proofFactory.prove(all, 1, 0, 0, 0, 1, 2, 3)), "too few");
+        invalid(
+                "placement-from-a-topics-log",
+                with(receipt, proofFactory.prove(all, 1, ProofFactory.PARTITION, 0, ProofFactory.QUORUM)),
+                "not of the governance log");
+        byte[] placed = proof.placement().encode();
+        byte[] ofNoGroup = Arrays.copyOf(placed, placed.length - 2);
+        ofNoGroup[ofNoGroup.length - 1] = 0;
+        invalid(
+                "placement-without-groups",
+                replace(good, new String(placed, ISO_8859_1), new String(ofNoGroup, ISO_8859_1)),
+                "out of range");
+    }
+
+    /** The topic is in group 0, and five node keys of group 1 are in bad hands. */
+    private void addGroups() {
+        var delta = new ProofFactory("delta", 7, 2);
+        PlacementProof inGroupZero = delta.placement();
+        ChainHead start = delta.genesis(ProofFactory.PARTITION);
+        Batch ofGroupZero = delta.batch(start, "Release MSKU-6666");
+        delta.group = 1;
+        Receipt ofGroupOne = delta.receipt(delta.certified(delta.batch(start, "Release MSKU-6666")));
+        valid("second-founding-group", ofGroupOne.encode(), delta.roster, "'group':1");
+        invalid("another-groups-partition", with(ofGroupOne, inGroupZero), delta.roster, "another group hosts");
+        Receipt handedOn = delta.receipt(delta.certified(ofGroupZero, delta.batch(ofGroupZero.head(), "Its child")));
+        invalid("certified-through-another-group", with(handedOn, inGroupZero), delta.roster, "one group to another");
+    }
+
+    private void addCredentials() throws InvalidProofException {
+        Credential own = proofFactory.credential();
+        Digest exchange = founding.exchange();
+        String notIssued = "credential is not from";
+        invalid(
+                "app-issued-by-nobody",
+                under(proofFactory, Credential.issue(exchange, proofFactory.app.signing(), own.app())),
+                notIssued);
+        invalid(
+                "app-issued-by-a-rival",
+                under(proofFactory, Credential.issue(exchange, proofFactory.authorities.get(1), own.app())),
+                notIssued);
+        var renamed = new AppId(0, "treasury", own.app().keys());
+        invalid(
+                "credential-of-another-app",
+                under(proofFactory, new Credential(renamed, own.issuerSignature())),
+                notIssued);
+        var seatless = new AppId(7, "release-desk", own.app().keys());
+        invalid(
+                "app-of-no-seat",
+                under(proofFactory, Credential.issue(exchange, proofFactory.authorities.get(0), seatless)),
+                notIssued);
+
+        ProofFactory succeeded = ProofFactory.ofSeven();
+        succeeded.changeSeat(0, "newcomer");
+        valid("of-a-former-member", receipt.encode(), succeeded.roster, "'publisher':{'member':'customs'");
+        valid("of-its-successor", under(succeeded, succeeded.credential()), "'publisher':{'member':'newcomer'");
+        invalid("former-members-app-afterwards", under(succeeded, own), notIssued);
+        invalid("successors-app-beforehand", under(proofFactory, succeeded.credential()), succeeded.roster, notIssued);
+
+        valid("credential-kept", under(withNewAuthorityKey(true), own), "'publisher':{'member':'customs'");
+        invalid("credential-voided", under(withNewAuthorityKey(false), own), notIssued);
+    }
+
+    private static ProofFactory withNewAuthorityKey(boolean keepsCredentials) throws InvalidProofException {
+        ProofFactory renewed = ProofFactory.ofSeven();
+        renewed.changeSeat(0, "customs", SigningKey.generate(renewed.random), keepsCredentials);
+        return renewed;
+    }
+
+    private byte[] under(ProofFactory exchange, Credential credential) {
+        return exchange.receipt(
+                        exchange.certified(exchange.batch(genesis, exchange.slice(credential, "Release MSKU-6666"))))
+                .encode();
+    }
+
+    private byte[] with(EpochProof link) {
+        return with(receipt, null, List.of(link));
+    }
+
+    private byte[] with(QuorumProof certificate) {
+        return with(proofFactory, first, certificate);
+    }
+
+    private static byte[] with(ProofFactory exchange, Batch batch, QuorumProof certificate) {
+        return exchange.receipt(new CertifiedRange(List.of(batch), certificate)).encode();
+    }
+
+    private static byte[] with(Receipt receipt, @Nullable Charter charter, List<EpochProof> changes) {
+        return with(
+                receipt,
+                new Provenance(
+                        new RosterProof(changes, charter), receipt.provenance().proof()));
+    }
+
+    private static byte[] with(Receipt receipt, PlacementProof placement) {
+        return with(receipt, new Provenance(receipt.provenance().setting(), placement));
+    }
+
+    private static byte[] with(Receipt receipt, Provenance provenance) {
+        return new Receipt(provenance, receipt.record(), receipt.path(), receipt.proof()).encode();
+    }
+}

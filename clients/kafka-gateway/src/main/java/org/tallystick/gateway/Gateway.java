@@ -1,0 +1,168 @@
+package org.tallystick.gateway;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.tallystick.client.ClientRuntime;
+import org.tallystick.client.model.ClientOptions;
+import org.tallystick.config.ClientProfile;
+import org.tallystick.gateway.admin.ClusterMetadata;
+import org.tallystick.gateway.claim.ServingClaim;
+import org.tallystick.gateway.groups.GroupCoordinator;
+import org.tallystick.gateway.produce.ProduceHandler;
+import org.tallystick.gateway.wire.GatewayApp;
+import org.tallystick.gateway.wire.KafkaErrors;
+import org.tallystick.gateway.wire.KafkaListener;
+import org.tallystick.gateway.wire.LoginPolicy;
+import org.tallystick.gateway.wire.MemoryShare;
+import org.tallystick.gateway.wire.RequestHandler;
+import org.tallystick.gateway.wire.ServedElsewhereException;
+import org.tallystick.ledger.roster.AppId;
+
+/** A running gateway. It writes nothing to its own disk: all that must outlive it is in the exchange. */
+public final class Gateway implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
+    private static final int THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
+
+    /** Below the ten seconds for which Kafka's clients wait to be logged in. */
+    private static final long LOGIN_WAIT_SECONDS = 8;
+
+    /** Long enough to take over while leaders change, or the gateway would call itself ready and then be refused. */
+    private static final long START_WAIT_SECONDS = 30;
+
+    private final GatewayOptions options;
+    private final KafkaListener kafkaListener;
+    private final ClientRuntime runtime;
+    private final ClusterMetadata clusterMetadata;
+    private final String socket;
+    private final Map<AppId, RequestRouter.Shared> apps = new ConcurrentHashMap<>();
+    private final CompletableFuture<ServedElsewhereException> stopped = new CompletableFuture<>();
+
+    /** Returns once it listens. It connects to the exchange when a Kafka client first needs that. */
+    public Gateway(GatewayOptions options) throws IOException {
+        this(options, false);
+    }
+
+    private Gateway(GatewayOptions options, boolean claimsFirst) throws IOException {
+        this.options = options;
+        this.kafkaListener = new KafkaListener(options.listen(), options.entrance(), THREADS, new Sessions());
+        this.runtime = new ClientRuntime(THREADS);
+        this.clusterMetadata = new ClusterMetadata(options.advertisedHost(), kafkaListener.port());
+        this.socket = options.listen().getHostString() + ":" + kafkaListener.port() + " on " + hostName();
+        if (claimsFirst && options.entrance() instanceof LoginPolicy.Open(ClientProfile only)) {
+            Throwable refusal =
+                    claim(only, START_WAIT_SECONDS).handle((_, error) -> error).join();
+            if (refusal != null) {
+                close();
+                throw (ServedElsewhereException) KafkaErrors.causeOf(refusal);
+            }
+        }
+        kafkaListener.open();
+    }
+
+    /**
+     * Like the constructor, but a gateway for a single app first finds out whether another serves it.
+     *
+     * @throws ServedElsewhereException if so
+     */
+    public static Gateway unlessServedElsewhere(GatewayOptions options) throws IOException {
+        return new Gateway(options, true);
+    }
+
+    private static String hostName() {
+        try {
+            return InetAddress.getLocalHost().getHostName();
+        } catch (UnknownHostException e) {
+            return "host " + UUID.randomUUID();
+        }
+    }
+
+    /** What to give Kafka clients as {@code bootstrap.servers}. */
+    public String address() {
+        return clusterMetadata.host() + ":" + clusterMetadata.port();
+    }
+
+    /** Completes if it has stopped listening, because another gateway serves its only app. */
+    public CompletableFuture<ServedElsewhereException> stopped() {
+        return stopped;
+    }
+
+    private final class Sessions implements RequestHandler.Source {
+        @Override
+        public CompletableFuture<Void> admit(ClientProfile profile) {
+            return claim(profile, LOGIN_WAIT_SECONDS);
+        }
+
+        @Override
+        public RequestHandler open(
+                ClientProfile profile, MemoryShare memory, ScheduledExecutorService thread, String clientHost) {
+            return new RequestRouter(sharedBy(profile), clusterMetadata, memory, thread, clientHost);
+        }
+    }
+
+    /** Fails only if another gateway serves the app. Reading needs no claim, so it must go on without a quorum (P5). */
+    private CompletableFuture<Void> claim(ClientProfile profile, long waitSeconds) {
+        return sharedBy(profile)
+                .claim()
+                .confirmed()
+                .copy()
+                .orTimeout(waitSeconds, TimeUnit.SECONDS)
+                .exceptionally(error -> {
+                    if (KafkaErrors.causeOf(error) instanceof ServedElsewhereException refusal) {
+                        throw refusal;
+                    }
+                    LOG.warn(
+                            "Groups and idempotent producers of {} cannot be served yet: {}",
+                            profile.credential().app().name(),
+                            KafkaErrors.asKafkas(error).getMessage());
+                    return null;
+                });
+    }
+
+    private RequestRouter.Shared sharedBy(ClientProfile profile) {
+        return apps.computeIfAbsent(profile.credential().app(), _ -> connect(profile));
+    }
+
+    private RequestRouter.Shared connect(ClientProfile profile) {
+        AppId id = profile.credential().app();
+        String member = profile.roster().memberName(id.member());
+        var gatewayApp = new GatewayApp(runtime.connect(profile, ClientOptions.DEFAULT), member, id.name());
+        ScheduledExecutorService thread = kafkaListener.nextThread();
+        var claim = new ServingClaim(gatewayApp, thread, socket);
+        var shared = new RequestRouter.Shared(
+                gatewayApp,
+                claim,
+                new ProduceHandler(gatewayApp, claim, thread, options.producerIdle()),
+                new GroupCoordinator(gatewayApp, claim, thread));
+        claim.lost().thenAccept(reason -> stopServing(id, shared, reason));
+        return shared;
+    }
+
+    /** With several users the others go on, and the app's next login asks again. */
+    private void stopServing(AppId id, RequestRouter.Shared shared, ServedElsewhereException reason) {
+        shared.coordinator().close();
+        Thread.startVirtualThread(shared.app().client()::close);
+        if (options.entrance() instanceof LoginPolicy.Open) {
+            kafkaListener.stopAccepting();
+            stopped.complete(reason);
+        } else {
+            LOG.warn("{}", reason.getMessage());
+            apps.remove(id, shared);
+        }
+    }
+
+    /** Messages that it has not acknowledged may still be logged, and their producers send them again. */
+    @Override
+    public void close() {
+        kafkaListener.close();
+        runtime.close();
+    }
+}

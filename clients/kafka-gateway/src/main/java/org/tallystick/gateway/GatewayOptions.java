@@ -1,0 +1,40 @@
+package org.tallystick.gateway;
+
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import org.tallystick.config.ClientProfile;
+import org.tallystick.gateway.wire.LoginPolicy;
+
+/**
+ * How a gateway runs.
+ *
+ * @param advertisedHost the name by which its clients reach it, which they are told after they first connect
+ * @param producerIdle for how long a batch that an idempotent producer sends again is recognised, at least
+ */
+public record GatewayOptions(
+        InetSocketAddress listen, String advertisedHost, LoginPolicy entrance, Duration producerIdle) {
+    /** Far above the two minutes for which Kafka's producers retry by default. */
+    public static final Duration DEFAULT_PRODUCER_IDLE = Duration.ofMinutes(15);
+
+    public static final int DEFAULT_PORT = 9092;
+
+    /** Publisher IDs live twice as long, and the exchange takes none that lives beyond an hour. */
+    public static final Duration MAX_PRODUCER_IDLE = Duration.ofMinutes(25);
+
+    public static final Duration MIN_PRODUCER_IDLE = Duration.ofSeconds(1);
+
+    public GatewayOptions {
+        if (producerIdle.compareTo(MIN_PRODUCER_IDLE) < 0 || producerIdle.compareTo(MAX_PRODUCER_IDLE) > 0) {
+            throw new IllegalArgumentException("Producers can be remembered for 1 to 1,500 seconds");
+        }
+    }
+
+    /** Without TLS or passwords. Port 0 takes any that is free. */
+    public static GatewayOptions onLoopback(int port, ClientProfile profile) {
+        return new GatewayOptions(
+                new InetSocketAddress("127.0.0.1", port),
+                "127.0.0.1",
+                new LoginPolicy.Open(profile),
+                DEFAULT_PRODUCER_IDLE);
+    }
+}

@@ -1,0 +1,302 @@
+package org.tallystick.gateway.wire;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.errors.IllegalSaslStateException;
+import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.ApiVersionsRequest;
+import org.apache.kafka.common.requests.ProduceRequest;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.RequestUtils;
+import org.apache.kafka.common.requests.ResponseHeader;
+import org.apache.kafka.common.requests.SaslAuthenticateRequest;
+import org.apache.kafka.common.requests.SaslHandshakeRequest;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.tallystick.config.ClientProfile;
+import org.tallystick.ledger.log.Limits;
+
+/** One Kafka client's connection. Requests are worked on side by side, and answered in the order in which they came. */
+final class KafkaConnection extends ChannelInboundHandlerAdapter {
+    private static final Logger LOG = LoggerFactory.getLogger(KafkaConnection.class);
+    private static final int MAX_UNANSWERED = 256;
+    private static final int LOGIN_SECONDS = 30;
+
+    /** For all requests together until it has logged in. */
+    private static final int MAX_BYTES_BEFORE_LOGIN = 16 * Limits.KIB;
+
+    private static final int BYTES_AROUND_A_REQUEST = 512;
+
+    /** A few bytes name a topic or a partition, and become several objects. Records are charged when they are unpacked. */
+    private static final int GROWTH_WHEN_PARSED = 32;
+
+    private static final class OpenRequest {
+        final RequestHeader header;
+        final long bytes;
+        final boolean wantsAnswer;
+
+        @Nullable
+        ApiMessage answer;
+
+        OpenRequest(RequestHeader header, long bytes, boolean wantsAnswer) {
+            this.header = header;
+            this.bytes = bytes;
+            this.wantsAnswer = wantsAnswer;
+        }
+    }
+
+    private final Channel channel;
+    private final Login login;
+    private final RequestHandler.Source sessions;
+    private final Deque<ByteBuffer> unread = new ArrayDeque<>();
+    private final Deque<OpenRequest> unanswered = new ArrayDeque<>();
+    private final UserShares shares;
+    private long unansweredBytes;
+    private long bytesBeforeLogin;
+
+    /** Null until the first request after logging in. From then on, all that the connection holds is charged to it. */
+    private @Nullable MemoryShare memory;
+
+    private long chargedBytes;
+    private volatile long heardAtNanos = System.nanoTime();
+    private @Nullable RequestHandler requestHandler;
+    private boolean isWorking;
+
+    KafkaConnection(Channel channel, Login login, UserShares shares, RequestHandler.Source sessions) {
+        this.channel = channel;
+        this.login = login;
+        this.shares = shares;
+        this.sessions = sessions;
+    }
+
+    Channel channel() {
+        return channel;
+    }
+
+    /** Any thread may call it. */
+    long heardAtNanos() {
+        return heardAtNanos;
+    }
+
+    void onRequestBegins(int length) {
+        heardAtNanos = System.nanoTime();
+        if (login.profile() == null) {
+            bytesBeforeLogin += length + BYTES_AROUND_A_REQUEST;
+            if (bytesBeforeLogin > MAX_BYTES_BEFORE_LOGIN) {
+                throw new IllegalSaslStateException("it sent too much before logging in");
+            }
+            return;
+        }
+        if (memory == null) {
+            memory = shares.addUser(login.user(), this);
+        }
+        charge(BYTES_AROUND_A_REQUEST);
+    }
+
+    /** Closing is the last resort: a user that is short of memory is first slowed down. */
+    void charge(long bytes) {
+        if (memory != null) {
+            if (!memory.take(bytes)) {
+                if (channel.isActive()) {
+                    LOG.warn("Closed a connection. {}", memory.describeLack());
+                }
+                throw new InvalidRequestException("its user is short of memory");
+            }
+            chargedBytes += bytes;
+        }
+    }
+
+    private void release(long bytes) {
+        if (memory != null) {
+            // What came before logging in was not charged, and closing gives back all at once.
+            long given = Math.min(bytes, chargedBytes);
+            memory.give(given);
+            chargedBytes -= given;
+        }
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        if (login.profile() == null) {
+            var timeout = channel.eventLoop().schedule(this::closeUnlessLoggedIn, LOGIN_SECONDS, TimeUnit.SECONDS);
+            channel.closeFuture().addListener(_ -> timeout.cancel(false));
+        }
+    }
+
+    private void closeUnlessLoggedIn() {
+        if (login.profile() == null) {
+            channel.close();
+        }
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object frame) {
+        unread.add((ByteBuffer) frame);
+        work();
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        work();
+    }
+
+    private void work() {
+        if (isWorking) {
+            return;
+        }
+        isWorking = true;
+        try {
+            while (channel.isActive() && (sendNext() || takeNext())) {}
+            channel.config().setAutoRead(unread.isEmpty());
+        } catch (RuntimeException e) {
+            drop(e);
+        } finally {
+            isWorking = false;
+        }
+    }
+
+    private boolean takeNext() {
+        // One fetch at a time, or a client that never reads could have many large answers made.
+        boolean hasRoom = channel.isWritable()
+                && unanswered.size() < (login.profile() == null ? 1 : MAX_UNANSWERED)
+                && unansweredBytes < RequestDecoder.MAX_BYTES
+                && (unanswered.isEmpty() || memory == null || memory.hasSpare());
+        if (unread.isEmpty() || !hasRoom || (isOf(ApiKeys.FETCH, unread.element()) && isFetching())) {
+            return false;
+        }
+        ByteBuffer frame = unread.remove();
+        long growth = isOf(ApiKeys.PRODUCE, frame) ? 0 : (long) GROWTH_WHEN_PARSED * frame.remaining();
+        charge(growth);
+        long bytes = frame.remaining() + BYTES_AROUND_A_REQUEST + growth;
+        RequestHeader header = RequestHeader.parse(frame);
+        if (header.apiKey() == ApiKeys.API_VERSIONS && !Apis.takes(ApiKeys.API_VERSIONS, header.apiVersion())) {
+            // Said in the oldest version, which is how a newer client finds one that both speak.
+            var oldest = new RequestHeader(ApiKeys.API_VERSIONS, (short) 0, "", header.correlationId());
+            expect(new OpenRequest(oldest, bytes, true)).answer =
+                    Apis.versions().setErrorCode(Errors.UNSUPPORTED_VERSION.code());
+            return true;
+        }
+        if (!Apis.takes(header.apiKey(), header.apiVersion())) {
+            throw new InvalidRequestException(
+                    header.apiKey() + " version " + header.apiVersion() + " is not supported");
+        }
+        AbstractRequest request = AbstractRequest.parseRequest(
+                        header.apiKey(), header.apiVersion(), new ByteBufferAccessor(frame))
+                .request;
+        OpenRequest openRequest = expect(
+                new OpenRequest(header, bytes, !(request instanceof ProduceRequest produce && produce.acks() == 0)));
+        answer(header, request)
+                .whenComplete((answer, error) ->
+                        channel.eventLoop().execute(() -> onAnswer(openRequest, request, answer, error)));
+        return true;
+    }
+
+    private static boolean isOf(ApiKeys api, ByteBuffer frame) {
+        return frame.remaining() >= Short.BYTES && frame.getShort(0) == api.id;
+    }
+
+    private boolean isFetching() {
+        return unanswered.stream().anyMatch(openRequest -> openRequest.header.apiKey() == ApiKeys.FETCH);
+    }
+
+    private OpenRequest expect(OpenRequest openRequest) {
+        unanswered.add(openRequest);
+        unansweredBytes += openRequest.bytes;
+        return openRequest;
+    }
+
+    private CompletableFuture<? extends ApiMessage> answer(RequestHeader header, AbstractRequest request) {
+        ClientProfile profile = login.profile();
+        return switch (request) {
+            case ApiVersionsRequest _ -> CompletableFuture.completedFuture(Apis.versions());
+            case SaslHandshakeRequest handshake -> CompletableFuture.completedFuture(login.begin(handshake));
+            case SaslAuthenticateRequest attempt -> login.check(attempt);
+            default -> {
+                if (profile == null || memory == null) {
+                    throw new IllegalSaslStateException("it sent " + header.apiKey() + " before logging in");
+                }
+                if (requestHandler == null) {
+                    requestHandler = sessions.open(
+                            profile,
+                            memory,
+                            channel.eventLoop(),
+                            "/" + ((InetSocketAddress) channel.remoteAddress()).getHostString());
+                }
+                yield requestHandler.answer(header, request);
+            }
+        };
+    }
+
+    private void onAnswer(
+            OpenRequest openRequest, AbstractRequest request, @Nullable ApiMessage answer, @Nullable Throwable error) {
+        try {
+            openRequest.answer = error == null
+                    ? answer
+                    : request.getErrorResponse(0, KafkaErrors.asKafkas(error)).data();
+            work();
+        } catch (RuntimeException e) {
+            drop(e);
+        }
+    }
+
+    private boolean sendNext() {
+        OpenRequest next = unanswered.peek();
+        if (next == null || next.answer == null) {
+            return false;
+        }
+        unanswered.remove();
+        unansweredBytes -= next.bytes;
+        release(next.bytes);
+        if (next.wantsAnswer) {
+            ResponseHeader header = next.header.toResponseHeader();
+            ByteBuffer bytes = RequestUtils.serialize(
+                    header.data(), header.headerVersion(), next.answer, next.header.apiVersion());
+            int length = bytes.remaining();
+            charge(length);
+            channel.write(Unpooled.copyInt(length));
+            var written = channel.writeAndFlush(Unpooled.wrappedBuffer(bytes));
+            written.addListener(_ -> release(length));
+            if (login.hasFailed()) {
+                written.addListener(_ -> channel.close());
+            }
+        }
+        return true;
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        drop(cause);
+    }
+
+    private void drop(Throwable cause) {
+        if (channel.isActive() && !(cause instanceof IOException)) {
+            LOG.info("Closed the connection from {}: {}", channel.remoteAddress(), cause.toString());
+        }
+        channel.close();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        if (requestHandler != null) {
+            requestHandler.close();
+        }
+        unread.clear();
+        unanswered.clear();
+        release(chargedBytes);
+    }
+}

@@ -1,0 +1,97 @@
+package org.tallystick.gateway.wire;
+
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.apache.kafka.common.errors.IllegalSaslStateException;
+import org.apache.kafka.common.message.SaslAuthenticateResponseData;
+import org.apache.kafka.common.message.SaslHandshakeResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.SaslAuthenticateRequest;
+import org.apache.kafka.common.requests.SaslHandshakeRequest;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.config.ClientProfile;
+
+/** Finds out which app a connection speaks for, by SASL/PLAIN unless the gateway has a single app. */
+final class Login {
+    private static final String MECHANISM = "PLAIN";
+
+    private final @Nullable Users users;
+    private final Executor checker;
+    private final RequestHandler.Source sessions;
+    private volatile String user = "The app";
+    private volatile @Nullable ClientProfile profile;
+    private volatile boolean hasFailed;
+    private boolean hasBegun;
+
+    Login(LoginPolicy loginPolicy, Executor checker, RequestHandler.Source sessions) {
+        this.sessions = sessions;
+        this.users = loginPolicy instanceof LoginPolicy.ByPassword locked ? locked.users() : null;
+        this.profile = loginPolicy instanceof LoginPolicy.Open(ClientProfile only) ? only : null;
+        this.checker = checker;
+    }
+
+    /** Null until it has logged in. */
+    @Nullable
+    ClientProfile profile() {
+        return profile;
+    }
+
+    /** Whose share its memory and its connection count against. */
+    String user() {
+        return user;
+    }
+
+    boolean hasFailed() {
+        return hasFailed;
+    }
+
+    SaslHandshakeResponseData begin(SaslHandshakeRequest request) {
+        // After version 0 the password would come outside any request.
+        hasBegun = users != null
+                && profile == null
+                && request.version() > 0
+                && MECHANISM.equals(request.data().mechanism());
+        hasFailed |= !hasBegun;
+        return new SaslHandshakeResponseData()
+                .setMechanisms(users == null ? List.of() : List.of(MECHANISM))
+                .setErrorCode((hasBegun ? Errors.NONE : Errors.UNSUPPORTED_SASL_MECHANISM).code());
+    }
+
+    CompletableFuture<SaslAuthenticateResponseData> check(SaslAuthenticateRequest request) {
+        Users known = users;
+        if (known == null || !hasBegun || hasFailed) {
+            throw new IllegalSaslStateException("it sent a password out of turn");
+        }
+        hasBegun = false;
+        String[] parts = new String(request.data().authBytes(), StandardCharsets.UTF_8).split("\0", -1);
+        boolean isWellFormed = parts.length == 3 && (parts[0].isEmpty() || parts[0].equals(parts[1]));
+        return CompletableFuture.supplyAsync(
+                        () -> isWellFormed ? known.profileOf(parts[1], parts[2]) : Optional.<ClientProfile>empty(),
+                        checker)
+                .thenCompose(found -> found.map(app -> admit(parts[1], app))
+                        .orElseGet(() -> CompletableFuture.completedFuture(fail(
+                                "The user name or the password is wrong. Whoever runs this gateway can set them."))));
+    }
+
+    private CompletableFuture<SaslAuthenticateResponseData> admit(String name, ClientProfile app) {
+        return sessions.admit(app).handle((_, refusal) -> {
+            if (refusal != null) {
+                return fail(KafkaErrors.causeOf(refusal).getMessage());
+            }
+            user = name;
+            profile = app;
+            return new SaslAuthenticateResponseData();
+        });
+    }
+
+    /** This is the one error whose text every client shows. */
+    private SaslAuthenticateResponseData fail(@Nullable String reason) {
+        hasFailed = true;
+        return new SaslAuthenticateResponseData()
+                .setErrorCode(Errors.SASL_AUTHENTICATION_FAILED.code())
+                .setErrorMessage(reason);
+    }
+}

@@ -1,0 +1,26 @@
+package org.tallystick.gateway.wire;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.tallystick.config.ClientProfile;
+
+/** Answers the requests of one connection that has logged in. It is called on that connection's thread. */
+public interface RequestHandler {
+    /** The next request may come before this one's answer is ready. */
+    CompletableFuture<? extends ApiMessage> answer(RequestHeader header, AbstractRequest request);
+
+    void close();
+
+    /** Opens sessions. */
+    interface Source {
+        /** Called at each login. Fails with {@link ServedElsewhereException} if the user must be turned away. */
+        CompletableFuture<Void> admit(ClientProfile profile);
+
+        /** @param thread the connection's */
+        RequestHandler open(
+                ClientProfile profile, MemoryShare memory, ScheduledExecutorService thread, String clientHost);
+    }
+}

@@ -1,0 +1,71 @@
+package org.tallystick.config;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.Objects;
+import org.tallystick.ledger.crypto.PrivateKeys;
+import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.Credential;
+import org.tallystick.ledger.roster.Roster;
+
+/**
+ * All that an app needs in order to use an exchange.
+ *
+ * @param home the member whose node it prefers
+ */
+public record ClientProfile(Roster roster, PrivateKeys keys, Credential credential, int home) {
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    public ClientProfile {
+        Objects.checkIndex(home, roster.members().size());
+    }
+
+    /** Makes fresh keys for an app of {@code member}, and a credential for them. Its home is that member. */
+    public static ClientProfile issue(Roster roster, int member, SigningKey authority, String appName) {
+        var keys = PrivateKeys.generate(RANDOM);
+        var app = new AppId(member, appName, keys.publicKeys());
+        return new ClientProfile(roster, keys, Credential.issue(roster.exchange(), authority, app), member);
+    }
+
+    /** @throws ConfigException if the profile or the roster that it names is missing or wrong */
+    public static ClientProfile read(Path file) {
+        return JsonFile.read(file, "client profile", ClientProfile::parse);
+    }
+
+    /** The file holds the app's secret keys, so only its owner can read it. It refers to {@code rosterFile}. */
+    public void write(Path file, Path rosterFile) {
+        write(file, rosterFile, KeyFile.toJson(keys));
+    }
+
+    public void write(Path file, Path rosterFile, char[] passphrase) {
+        write(file, rosterFile, KeyFile.toJson(keys, passphrase));
+    }
+
+    private void write(Path file, Path rosterFile, ObjectNode secrets) {
+        ObjectNode json = PublicFiles.toJson(roster, credential)
+                .put("roster", JsonFile.relative(file, rosterFile))
+                .put("home", roster.memberName(home));
+        json.set("keys", secrets);
+        JsonFile.writeSecret(file, json);
+    }
+
+    public ClientProfile withHome(int member) {
+        return new ClientProfile(roster, keys, credential, member);
+    }
+
+    /** The same app, with a roster that may give other addresses. */
+    public ClientProfile withRoster(Roster other) {
+        return new ClientProfile(other, keys, credential, home);
+    }
+
+    /** A new object each time, which makes its certificate when first used: keep it. */
+    private static ClientProfile parse(JsonSection in) {
+        Roster roster = RosterFile.read(in.path("roster"));
+        PrivateKeys keys = in.section("keys", KeyFile::parse);
+        Credential credential = PublicFiles.parseCredential(in, roster, keys.publicKeys());
+        int member = credential.app().member();
+        return new ClientProfile(roster, keys, credential, in.has("home") ? in.member("home", roster) : member);
+    }
+}

@@ -1,0 +1,89 @@
+package org.tallystick.config;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.List;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.VerifyingKey;
+import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.Roster;
+
+/**
+ * An office's own record of the credentials that it has issued, kept beside its authority key. Issuing needs no network, and
+ * every client replays the governance log, so only revocations go there.
+ */
+public final class IssuedCredentials {
+    private static final String FILE = "issued-credentials.txt";
+
+    /**
+     * @param key the app's signing key
+     * @param authority the key that issued it
+     */
+    public record Entry(
+            Instant issuedAt, Digest exchange, String member, String app, VerifyingKey key, VerifyingKey authority) {}
+
+    private final Path file;
+
+    public IssuedCredentials(Path authorityFile) {
+        file = authorityFile.resolveSibling(FILE);
+    }
+
+    public Path file() {
+        return file;
+    }
+
+    /** Call before the credential is handed out, so that a crash leaves none unrecorded. */
+    public void add(Roster roster, AppId app) {
+        String line = String.join(
+                " ",
+                Instant.ofEpochSecond(Instant.now().getEpochSecond()).toString(),
+                roster.exchange().toString(),
+                roster.memberName(app.member()),
+                app.name(),
+                app.keys().signing().toString(),
+                roster.members().get(app.member()).authority().toString());
+        try {
+            Files.writeString(
+                    file, line + "\n", StandardOpenOption.CREATE, StandardOpenOption.APPEND, StandardOpenOption.DSYNC);
+        } catch (IOException e) {
+            throw new ConfigException("Nothing was issued, because it cannot be recorded in " + file + ": " + e, e);
+        }
+    }
+
+    /** Oldest first. */
+    public List<Entry> of(Digest exchange, String member) {
+        try {
+            return (Files.exists(file) ? Files.readAllLines(file) : List.<String>of())
+                    .stream()
+                            .filter(line -> !line.isBlank())
+                            .map(this::parse)
+                            .filter(entry -> entry.exchange().equals(exchange)
+                                    && entry.member().equals(member))
+                            .toList();
+        } catch (IOException e) {
+            throw new ConfigException(file + " cannot be read: " + e, e);
+        }
+    }
+
+    private Entry parse(String line) {
+        String[] fields = line.split(" ", -1);
+        try {
+            MalformedException.require(fields.length == 6, "it needs six fields");
+            return new Entry(
+                    Instant.parse(fields[0]),
+                    Digest.fromHex(fields[1]),
+                    fields[2],
+                    fields[3],
+                    new VerifyingKey(HexFormat.of().parseHex(fields[4])),
+                    new VerifyingKey(HexFormat.of().parseHex(fields[5])));
+        } catch (MalformedException | IllegalArgumentException | DateTimeException e) {
+            throw new ConfigException(file + " has a damaged line. Mend or remove it: " + line, e);
+        }
+    }
+}

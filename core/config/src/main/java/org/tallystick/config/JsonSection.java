@@ -1,0 +1,154 @@
+package org.tallystick.config;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.roster.Address;
+import org.tallystick.ledger.roster.Member;
+import org.tallystick.ledger.roster.Roster;
+
+/** One JSON object of a file being read. Errors name the file and the setting, and a setting that nobody reads is one. */
+public final class JsonSection {
+    private final JsonNode node;
+    private final Path file;
+    private final String where;
+    private final String prefix;
+    private final Set<String> known = new TreeSet<>();
+
+    private JsonSection(JsonNode node, Path file, String where, String prefix) {
+        this.node = node;
+        this.file = file;
+        this.where = where;
+        this.prefix = prefix;
+    }
+
+    static <T> T parse(JsonNode node, Path file, String where, String prefix, Function<JsonSection, T> parse) {
+        if (!node.isObject()) {
+            throw new ConfigException(
+                    where + " is wrong: " + (prefix.isEmpty() ? "it" : prefix + "*") + " must be a JSON object.");
+        }
+        var section = new JsonSection(node, file, where, prefix);
+        T value;
+        try {
+            value = parse.apply(section);
+        } catch (MalformedException e) {
+            throw new ConfigException(where + " is wrong: " + e.getMessage() + ".", e);
+        }
+        node.fieldNames().forEachRemaining(name -> {
+            if (!section.known.contains(name)) {
+                throw section.wrong(name, "is not a setting. The settings are " + String.join(", ", section.known));
+            }
+        });
+        return value;
+    }
+
+    public boolean has(String name) {
+        known.add(name);
+        return node.hasNonNull(name);
+    }
+
+    public String text(String name) {
+        JsonNode value = required(name);
+        if (!value.isTextual()) {
+            throw wrong(name, "must be text in quotes");
+        }
+        return value.asText();
+    }
+
+    public int integer(String name, int min, int max) {
+        JsonNode value = required(name);
+        if (!value.isInt() || value.asInt() < min || value.asInt() > max) {
+            throw wrong(name, "must be a whole number from " + min + " to " + max);
+        }
+        return value.asInt();
+    }
+
+    public int integer(String name, int min, int max, int fallback) {
+        return has(name) ? integer(name, min, max) : fallback;
+    }
+
+    public byte[] hex(String name, int bytes) {
+        String text = text(name);
+        if (text.length() != 2 * bytes || !text.chars().allMatch(HexFormat::isHexDigit)) {
+            throw wrong(name, "must be " + 2 * bytes + " hexadecimal digits");
+        }
+        return HexFormat.of().parseHex(text);
+    }
+
+    public byte[] hexUpTo(String name, int maxBytes) {
+        int digits = text(name).length();
+        if (digits > 2 * maxBytes) {
+            throw wrong(name, "is too long");
+        }
+        return hex(name, digits / 2);
+    }
+
+    ObjectNode whole() {
+        node.fieldNames().forEachRemaining(known::add);
+        return (ObjectNode) node;
+    }
+
+    Path file() {
+        return file;
+    }
+
+    public Address address(String name) {
+        try {
+            return Address.parse(text(name));
+        } catch (MalformedException e) {
+            throw wrong(name, "must be host:port");
+        }
+    }
+
+    /** A relative path starts from the file's own folder. */
+    public Path path(String name) {
+        try {
+            return JsonFile.folderOf(file).resolve(text(name)).normalize();
+        } catch (InvalidPathException e) {
+            throw wrong(name, "must be a path");
+        }
+    }
+
+    /** The number of the member whom the setting names. */
+    public int member(String name, Roster roster) {
+        List<String> members = roster.members().stream().map(Member::name).toList();
+        int member = members.indexOf(text(name));
+        if (member < 0) {
+            throw wrong(name, "must be one of the roster's members: " + String.join(", ", members));
+        }
+        return member;
+    }
+
+    public <T> T section(String name, Function<JsonSection, T> parse) {
+        return parse(required(name), file, where, prefix + name + ".", parse);
+    }
+
+    public <T> List<T> sections(String name, Function<JsonSection, T> parse) {
+        JsonNode list = required(name);
+        if (!list.isArray()) {
+            throw wrong(name, "must be a list");
+        }
+        return IntStream.range(0, list.size())
+                .mapToObj(i -> parse(list.get(i), file, where, prefix + name + "[" + i + "].", parse))
+                .toList();
+    }
+
+    public ConfigException wrong(String name, String problem) {
+        return new ConfigException(where + " is wrong: \"" + prefix + name + "\" " + problem + ".");
+    }
+
+    private JsonNode required(String name) {
+        if (!has(name)) {
+            throw wrong(name, "is missing");
+        }
+        return node.get(name);
+    }
+}

@@ -1,0 +1,98 @@
+package org.tallystick.config;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.roster.Group;
+import org.tallystick.ledger.roster.Member;
+import org.tallystick.ledger.roster.NodeEntry;
+import org.tallystick.ledger.roster.Roster;
+
+/**
+ * All that a member tells the others in order to found an exchange with them. It holds no secret.
+ *
+ * @param nodes one for each group, in order
+ */
+public record MemberFile(Member member, List<NodeEntry> nodes) {
+    /** For founders who state none. */
+    public static final int USUAL_DISK_GIB = 1024;
+
+    public MemberFile {
+        nodes = List.copyOf(nodes);
+        MalformedException.require(!nodes.isEmpty(), "a member needs a node");
+    }
+
+    public static MemberFile read(Path file) {
+        return JsonFile.read(
+                file,
+                "member file",
+                in -> new MemberFile(RosterFile.parseMember(in), in.sections("nodes", PublicFiles::parseNode)));
+    }
+
+    public void write(Path file) {
+        ObjectNode json = RosterFile.toJson(member);
+        ArrayNode list = json.putArray("nodes");
+        nodes.forEach(node -> list.add(PublicFiles.toJson(node)));
+        JsonFile.write(file, json);
+    }
+
+    public static Roster assemble(String name, List<MemberFile> files) {
+        return assemble(name, USUAL_DISK_GIB, files);
+    }
+
+    /** Anyone may do this, and need not be trusted: the result counts for nothing until each member has signed it. */
+    public static Roster assemble(String name, int diskGib, List<MemberFile> files) {
+        if (files.size() < Group.MIN_SIZE || files.size() > Group.MAX_SIZE) {
+            throw new ConfigException("An exchange needs 4 to 31 members, and " + files.size() + " were given.");
+        }
+        MemberFile first = files.get(0);
+        for (MemberFile file : files) {
+            if (file.nodes.size() != first.nodes.size()) {
+                throw new ConfigException("Every member needs one node for each group, but " + first.member.name()
+                        + " lists " + first.nodes.size() + " and " + file.member.name() + " lists " + file.nodes.size()
+                        + ". Agree on the number of groups, and make those member files again.");
+            }
+        }
+        List<Group> groups = IntStream.range(0, first.nodes.size())
+                .mapToObj(group -> new Group(
+                        files.stream().map(file -> file.nodes.get(group)).toList()))
+                .toList();
+        return Roster.founding(
+                name, diskGib, files.stream().map(MemberFile::member).toList(), groups);
+    }
+
+    /**
+     * This member's number in the roster.
+     *
+     * @throws ConfigException unless the roster says of this member exactly what this file does
+     */
+    public int placeIn(Roster roster) {
+        int place = roster.members().stream().map(Member::name).toList().indexOf(member.name());
+        if (place < 0) {
+            throw misstated("it is not listed");
+        }
+        if (!roster.members().get(place).equals(member)) {
+            throw misstated("it has another authority key");
+        }
+        if (roster.groups().size() != nodes.size()) {
+            throw misstated("it has " + roster.groups().size() + " nodes, not " + nodes.size());
+        }
+        for (int group = 0; group < nodes.size(); group++) {
+            NodeEntry listed = roster.group(group).node(place);
+            if (!listed.equals(nodes.get(group))) {
+                throw misstated("its node in group " + group + " has other "
+                        + (listed.keys().equals(nodes.get(group).keys()) ? "addresses" : "keys"));
+            }
+        }
+        return place;
+    }
+
+    private ConfigException misstated(String how) {
+        return new ConfigException(
+                "The roster misstates " + member.name() + ": " + how
+                        + ". Do not sign or use it. Send your member file again to whoever assembled it, and tell the other members.");
+    }
+}

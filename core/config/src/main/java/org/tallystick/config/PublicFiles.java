@@ -1,0 +1,84 @@
+package org.tallystick.config;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.nio.file.Path;
+import org.tallystick.ledger.crypto.AgreementKey;
+import org.tallystick.ledger.crypto.PublicKeys;
+import org.tallystick.ledger.crypto.Signature;
+import org.tallystick.ledger.crypto.VerifyingKey;
+import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.Credential;
+import org.tallystick.ledger.roster.NodeEntry;
+import org.tallystick.ledger.roster.Roster;
+
+/** What passes between a member's authority and its nodes and apps, so that no secret has to. */
+public final class PublicFiles {
+    private PublicFiles() {}
+
+    public static NodeEntry readNode(Path file) {
+        return JsonFile.read(file, "node's public file", PublicFiles::parseNode);
+    }
+
+    public static void writeNode(Path file, NodeEntry node) {
+        JsonFile.write(file, toJson(node));
+    }
+
+    public static PublicKeys readApp(Path file) {
+        return JsonFile.read(file, "app's public file", PublicFiles::parseKeys);
+    }
+
+    public static void writeApp(Path file, PublicKeys keys) {
+        JsonFile.write(file, toJson(keys));
+    }
+
+    /** @throws ConfigException unless a member in this roster issued it for these keys */
+    public static Credential readCredential(Path file, Roster roster, PublicKeys keys) {
+        return JsonFile.read(file, "credential", in -> parseCredential(in, roster, keys));
+    }
+
+    public static void writeCredential(Path file, Roster roster, Credential credential) {
+        JsonFile.write(file, toJson(roster, credential));
+    }
+
+    static Credential parseCredential(JsonSection in, Roster roster, PublicKeys keys) {
+        int member = in.member("member", roster);
+        var credential = new Credential(
+                new AppId(member, in.text("app"), keys), new Signature(in.hex("credential", Signature.BYTES)));
+        if (!credential.isValidIn(roster)) {
+            throw in.wrong(
+                    "credential",
+                    "was not issued by " + roster.memberName(member) + " of exchange " + roster.name()
+                            + " for this app and these keys. Check that the roster is the right one, or ask the member for a new one");
+        }
+        return credential;
+    }
+
+    static ObjectNode toJson(Roster roster, Credential credential) {
+        return JsonFile.newObject()
+                .put("member", roster.memberName(credential.app().member()))
+                .put("app", credential.app().name())
+                .put("credential", credential.issuerSignature().toString());
+    }
+
+    static NodeEntry parseNode(JsonSection in) {
+        return new NodeEntry(parseKeys(in), in.address("peerAddress"), in.address("clientAddress"));
+    }
+
+    static ObjectNode toJson(NodeEntry node) {
+        return toJson(node.keys())
+                .put("peerAddress", node.peerAddress().toString())
+                .put("clientAddress", node.clientAddress().toString());
+    }
+
+    private static PublicKeys parseKeys(JsonSection in) {
+        return new PublicKeys(
+                new VerifyingKey(in.hex("signingKey", VerifyingKey.BYTES)),
+                new AgreementKey(in.hex("agreementKey", AgreementKey.BYTES)));
+    }
+
+    private static ObjectNode toJson(PublicKeys keys) {
+        return JsonFile.newObject()
+                .put("signingKey", keys.signing().toString())
+                .put("agreementKey", keys.agreement().toString());
+    }
+}

@@ -1,0 +1,61 @@
+package org.tallystick.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.ledger.crypto.PrivateKeys;
+
+class EncryptedKeysTest {
+    private static final char[] PASSPHRASE = "correct horse".toCharArray();
+
+    private final PrivateKeys keys = PrivateKeys.generate(new Random(1));
+
+    @Test
+    void aKeyFileOpensOnlyWithItsPassphraseAndHoldsNoSeed(@TempDir Path folder) throws IOException {
+        Path file = folder.resolve("node.key");
+        KeyFile.write(file, keys);
+        KeyFile.protect(file, () -> PASSPHRASE);
+
+        assertThat(KeyFile.read(file, PASSPHRASE).publicKeys()).isEqualTo(keys.publicKeys());
+        assertThat(Files.readString(file))
+                .doesNotContain(
+                        HexFormat.of().formatHex(keys.signing().seed()),
+                        HexFormat.of().formatHex(keys.agreement().seed()));
+        assertThat(Files.getPosixFilePermissions(file)).isEqualTo(PosixFilePermissions.fromString("rw-------"));
+        assertThatThrownBy(() -> KeyFile.read(file, "battery staple".toCharArray()))
+                .isInstanceOf(ConfigException.class)
+                .hasMessageContaining("does not open with this passphrase")
+                .hasMessageNotContaining("battery");
+    }
+
+    @Test
+    void anAuthorityKeyStaysOne(@TempDir Path folder) {
+        Path file = folder.resolve("authority.key");
+        KeyFile.writeAuthority(file, keys.signing());
+        KeyFile.protect(file, () -> PASSPHRASE);
+
+        assertThat(KeyFile.readAuthority(file, PASSPHRASE).verifyingKey())
+                .isEqualTo(keys.signing().verifyingKey());
+        assertThatThrownBy(() -> KeyFile.read(file, PASSPHRASE)).isInstanceOf(ConfigException.class);
+    }
+
+    @Test
+    void secretsDoNotPrintThemselves() {
+        assertThat(keys.toString())
+                .doesNotContain(
+                        HexFormat.of().formatHex(keys.signing().seed()),
+                        Arrays.toString(keys.signing().seed()))
+                .doesNotContain(
+                        HexFormat.of().formatHex(keys.agreement().seed()),
+                        Arrays.toString(keys.agreement().seed()));
+    }
+}

@@ -1,0 +1,302 @@
+package org.tallystick.ledger.governance;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.BatchHeader;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Checkpoint;
+import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.Member;
+import org.tallystick.ledger.roster.Roster;
+
+/**
+ * What the governance log adds up to: topics, groups, rights, limits and decisions. Nodes and clients replay the same
+ * certified batches and so agree. A command that is malformed or not allowed stays in the log and has no effect.
+ */
+public final class Catalog {
+    /** The governance log is an ordinary partition, hosted by group 0. Its records are bare commands. */
+    public static final int GOVERNANCE_PARTITION = BatchHeader.GOVERNANCE_PARTITION;
+
+    /** Bounds a node's memory, whatever apps ask for. */
+    public static final int MAX_PARTITIONS_PER_GROUP = 50_000;
+
+    /** On average, within one slice. */
+    public static final int MAX_COMMAND_BYTES = 512;
+
+    private final TopicTable topicTable = new TopicTable();
+    private final AgreedLimits agreedLimits;
+    private final GovernanceShares shares = new GovernanceShares(this);
+    private final Revocations revocations = new Revocations();
+    private final RecoveryLog recoveries = new RecoveryLog();
+    private final PublisherRules publisherRules = new PublisherRules();
+    private final Decisions decisions = new Decisions(this);
+    private final Set<String> changedAtHead = new LinkedHashSet<>();
+    private Roster roster;
+    private ChainHead head;
+    private long revisedAtHeight;
+
+    public Catalog(Roster roster) {
+        this.roster = roster.asFounded();
+        agreedLimits = new AgreedLimits(this.roster);
+        topicTable.setGroupCount(this.roster.groups().size());
+        head = ChainHead.genesis(roster.exchange(), GOVERNANCE_PARTITION);
+    }
+
+    /** Applies the next certified batch, and returns the topics that it created. */
+    public List<Topic> apply(Batch batch) {
+        return apply(batch, (app, objection) -> {});
+    }
+
+    /** @param ignored is told who logged each record that has no effect, and why it has none */
+    public List<Topic> apply(Batch batch, BiConsumer<AppId, String> ignored) {
+        if (!head.isFollowedBy(batch.header())) {
+            throw new IllegalArgumentException("Governance batch " + batch.height() + " does not follow " + head);
+        }
+        head = batch.head();
+        changedAtHead.clear();
+        shares.charge(batch.slices());
+        Checkpoint checkpoint = batch.checkpoint();
+        if (checkpoint != null) {
+            topicTable.followRecovery(checkpoint.recovery());
+        }
+        int firstNew = topicTable.nextPartition();
+        for (Slice slice : batch.slices()) {
+            AppId app = slice.header().publisher().app();
+            for (byte[] record : slice.records().toList()) {
+                String objection = Enactment.isTypeOf(record) ? enact(batch) : apply(record, app);
+                if (objection != null) {
+                    ignored.accept(app, objection);
+                }
+            }
+        }
+        return topicTable.from(firstNew).toList();
+    }
+
+    private @Nullable String apply(byte[] record, AppId app) {
+        return switch (record.length == 0 ? 0 : record[0]) {
+            case CreateTopic.TYPE -> parse(record, CreateTopic::read, command -> create(command, app));
+            case AddGroup.TYPE -> parse(record, AddGroup::read, this::add);
+            case OpenMotion.TYPE -> parse(record, OpenMotion::read, decisions::open);
+            case MotionVote.TYPE -> parse(record, MotionVote::read, decisions::vote);
+            case ApprovedRecovery.TYPE -> parse(record, ApprovedRecovery::read, next -> recoveries.add(next, roster));
+            default -> "it is no governance command";
+        };
+    }
+
+    private static <T> @Nullable String parse(
+            byte[] record, Function<ByteReader, T> read, Function<T, @Nullable String> apply) {
+        T command;
+        try {
+            command = ByteReader.decode(record, read);
+        } catch (MalformedException e) {
+            return e.getMessage();
+        }
+        return apply.apply(command);
+    }
+
+    /**
+     * The log is kept for ever, so a slice's records must be short. One of them may be long if the members have signed it.
+     */
+    public static boolean isTooLong(Slice slice, Roster roster) {
+        int average = averageBytesFor(slice.header().publisher().app());
+        long excess = slice.records().sizeBytes() - (long) slice.records().count() * average;
+        return excess > 0
+                && slice.records().toList().stream()
+                        .filter(record ->
+                                (AddGroup.isTypeOf(record) || Enactment.isTypeOf(record)) && record.length >= excess)
+                        .findFirst()
+                        .filter(record -> isSignedByMembers(record, roster))
+                        .isEmpty();
+    }
+
+    /** How long the app's commands may be. */
+    public static int averageBytesFor(AppId app) {
+        return Courier.is(app) ? Courier.MAX_COMMAND_BYTES : MAX_COMMAND_BYTES;
+    }
+
+    private static boolean isSignedByMembers(byte[] record, Roster roster) {
+        try {
+            return AddGroup.isTypeOf(record)
+                    ? ByteReader.decode(record, AddGroup::read).charter().wasSignedByAllOf(roster)
+                    : ByteReader.decode(record, Enactment::read).isApprovedIn(roster);
+        } catch (MalformedException e) {
+            return false;
+        }
+    }
+
+    private @Nullable String enact(Batch batch) {
+        try {
+            setRoster(Enactment.apply(batch, roster, null));
+            decisions.onEnacted(
+                    roster.seatHistory().amendments().get(roster.epoch() - 1).change());
+            revisedAtHeight = head.height();
+            return null;
+        } catch (MalformedException e) {
+            return e.getMessage();
+        }
+    }
+
+    private @Nullable String add(AddGroup command) {
+        try {
+            Roster grown = roster.with(command.charter());
+            MalformedException.require(
+                    roster.epoch() == 0 || command.charter().isSignedByAllOf(roster),
+                    "the charter is signed with a retired key");
+            setRoster(grown);
+            return null;
+        } catch (MalformedException e) {
+            return e.getMessage();
+        }
+    }
+
+    private @Nullable String create(CreateTopic command, AppId app) {
+        ChangeEffect changeEffect = TopicCreationRules.byApp(command, app, this);
+        changeEffect.carryOut();
+        return changeEffect.objection();
+    }
+
+    /** The founding roster, with the groups and the changes that the log has added so far. */
+    public Roster roster() {
+        return roster;
+    }
+
+    public ChainHead head() {
+        return head;
+    }
+
+    public AgreedLimits rules() {
+        return agreedLimits;
+    }
+
+    public GovernanceShares shares() {
+        return shares;
+    }
+
+    public Revocations revocations() {
+        return revocations;
+    }
+
+    /** The number of group 0's last recovery that a checkpoint has stated, or 0. */
+    public int recovery() {
+        return topicTable.recovery();
+    }
+
+    public RecoveryLog recoveries() {
+        return recoveries;
+    }
+
+    public Placements placements() {
+        return topicTable.placements;
+    }
+
+    public PublisherRules publisherRules() {
+        return publisherRules;
+    }
+
+    public Decisions decisions() {
+        return decisions;
+    }
+
+    /** The last height that changed an existing topic or the roster, rejected a change of the roster, or revoked a credential or a publisher ID. */
+    public long revisedAtHeight() {
+        return revisedAtHeight;
+    }
+
+    /** The topics that the last batch changed or deleted. */
+    public List<Topic> changedAtHead() {
+        return changedAtHead.stream()
+                .flatMap(name -> everCreated(name).stream())
+                .toList();
+    }
+
+    /** Empty if it has been deleted. */
+    public Optional<Topic> topic(String name) {
+        return everCreated(name).filter(topic -> !topic.isDeleted());
+    }
+
+    /** A name stands for one topic for ever, even after its deletion. */
+    public Optional<Topic> everCreated(String name) {
+        return topicTable.named(name).map(TopicHistory::latest);
+    }
+
+    /** Empty for the governance log, and for an ID that no topic has. The topic may have been deleted. */
+    public Optional<Topic> topicOf(int partition) {
+        return historyOf(partition).map(TopicHistory::latest);
+    }
+
+    public Optional<TopicHistory> historyOf(int partition) {
+        return topicTable.of(partition);
+    }
+
+    /** The governance log is kept for ever. */
+    public Retention retentionOf(int partition) {
+        return topicOf(partition).map(Topic::retention).orElse(Retention.FOREVER);
+    }
+
+    /** In the order of their creation, without the deleted ones. */
+    public List<Topic> topics() {
+        return topicTable.from(0).filter(topic -> !topic.isDeleted()).toList();
+    }
+
+    // The rest is for the effects of changes.
+
+    ChangeEffect withTopic(String name, Function<Topic, ChangeEffect> effect) {
+        return topic(name).map(effect).orElseGet(() -> ChangeEffect.impossible("there is no topic '" + name + "'"));
+    }
+
+    ChangeEffect withMembers(Stream<String> names, Supplier<ChangeEffect> effect) {
+        return names.filter(name -> roster.members().stream()
+                        .noneMatch(member -> member.name().equals(name)))
+                .findFirst()
+                .map(name -> ChangeEffect.impossible("there is no member '" + name + "'"))
+                .orElseGet(effect);
+    }
+
+    TopicTable topicTable() {
+        return topicTable;
+    }
+
+    void change(String topic, UnaryOperator<Topic> change) {
+        topicTable.change(topic, head.height(), change);
+        changedAtHead.add(topic);
+        revisedAtHeight = head.height();
+    }
+
+    void revoke(Revoke revoke) {
+        revocations.add(revoke, head.height());
+        publisherRules.add(revoke, seatOf(revoke.member()), head.height());
+        shares.writeOff(revoke);
+        revisedAtHeight = head.height();
+    }
+
+    void retire(RetirePublishers retire) {
+        publisherRules.add(retire, seatOf(retire.member()), head.height());
+        revisedAtHeight = head.height();
+    }
+
+    private int seatOf(String member) {
+        return roster.members().stream().map(Member::name).toList().indexOf(member);
+    }
+
+    void revise() {
+        revisedAtHeight = head.height();
+    }
+
+    void setRoster(Roster changed) {
+        roster = changed;
+        topicTable.setGroupCount(changed.groups().size());
+    }
+}

@@ -1,0 +1,169 @@
+package org.tallystick.ledger.governance;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.roster.SeatChange;
+
+/** Counts the votes on motions, and carries out those that pass, at the very record that makes them pass. */
+public final class Decisions {
+    private final Catalog catalog;
+    private final List<Decision> all = new ArrayList<>();
+    private final Map<Digest, Integer> numbers = new HashMap<>();
+
+    Decisions(Catalog catalog) {
+        this.catalog = catalog;
+    }
+
+    /** Oldest first. */
+    public List<Decision> all() {
+        return List.copyOf(all);
+    }
+
+    public Optional<Decision> numbered(int number) {
+        return number >= 1 && number <= all.size() ? Optional.of(all.get(number - 1)) : Optional.empty();
+    }
+
+    public Optional<Decision> on(Digest motion) {
+        return numbered(numbers.getOrDefault(motion, 0));
+    }
+
+    /** Returns why the record has no effect, or null if it has one. */
+    @Nullable
+    String open(OpenMotion record) {
+        MotionVote approval = record.approval();
+        if (numbers.containsKey(approval.motion())) {
+            return "the proposal is in the log already";
+        }
+        if (!approval.isValidIn(catalog.roster())) {
+            return "the proposal is not signed by its member's authority";
+        }
+        all.add(new Decision(
+                all.size() + 1,
+                record.motion(),
+                Decision.State.OPEN,
+                List.of(),
+                catalog.head().height(),
+                List.of(),
+                null));
+        numbers.put(approval.motion(), all.size());
+        count(all.get(all.size() - 1), approval);
+        return null;
+    }
+
+    /** Returns why the record has no effect, or null if it has one. */
+    @Nullable
+    String vote(MotionVote motionVote) {
+        String objection = objectionTo(motionVote);
+        if (objection == null) {
+            count(on(motionVote.motion()).orElseThrow(), motionVote);
+        }
+        return objection;
+    }
+
+    /** Why the vote would not count now, or null if it would. A rejection is final, so an old approval cannot be replayed. */
+    public @Nullable String objectionTo(MotionVote motionVote) {
+        Decision decision = on(motionVote.motion()).orElse(null);
+        Roster roster = catalog.roster();
+        if (decision == null) {
+            return "there is no such proposal";
+        }
+        if (decision.state() != Decision.State.OPEN) {
+            return "proposal " + decision.number() + " is closed ("
+                    + decision.state().name().toLowerCase(Locale.ROOT) + ")";
+        }
+        if (motionVote.member() >= roster.members().size()) {
+            return "there is no such member";
+        }
+        String member = roster.memberName(motionVote.member());
+        if (decision.side(false, roster).contains(member)) {
+            return member + " has rejected proposal " + decision.number() + ", which is final";
+        }
+        if (motionVote.approves() && decision.side(true, roster).contains(member)) {
+            return member + " has approved proposal " + decision.number() + " already";
+        }
+        return motionVote.isValidIn(roster) ? null : "the vote is not signed by the authority of " + member;
+    }
+
+    private void count(Decision before, MotionVote motionVote) {
+        ChainHead head = catalog.head();
+        var countedVotes = new ArrayList<>(before.countedVotes());
+        countedVotes.add(new Decision.CountedVote(
+                catalog.roster().members().get(motionVote.member()), motionVote, head.height(), head.timeMillis()));
+        var motionEffect = MotionEffect.of(before.motion().changes(), catalog);
+        var counted = new Decision(
+                before.number(), before.motion(), before.state(), countedVotes, before.height(), List.of(), null);
+        Decision.State state = judge(counted, motionVote, motionEffect);
+        all.set(
+                before.number() - 1,
+                new Decision(
+                        before.number(),
+                        before.motion(),
+                        state,
+                        countedVotes,
+                        state == Decision.State.OPEN ? before.height() : head.height(),
+                        motionEffect.differences(),
+                        state == Decision.State.FAILED ? motionEffect.objection() : null));
+        if (!motionVote.approves() && before.motion().changes().get(0) instanceof ChangeSeat) {
+            catalog.revise();
+        }
+        if (state == Decision.State.ENACTED) {
+            motionEffect.effects().forEach(ChangeEffect::carryOut);
+        }
+    }
+
+    /** An epoch has begun. That enacts the motions that asked for this very change, and fails those approved for another. */
+    void onEnacted(SeatChange change) {
+        all.replaceAll(decision -> {
+            if (!decision.stateAt(catalog.head().timeMillis()).isPending()
+                    || !(decision.motion().changes().get(0) instanceof ChangeSeat asked)) {
+                return decision;
+            }
+            if (asked.change().equals(change)) {
+                return close(decision, Decision.State.ENACTED, null);
+            }
+            return decision.state() == Decision.State.APPROVED
+                    ? close(decision, Decision.State.FAILED, "another change of the roster was enacted first")
+                    : decision;
+        });
+    }
+
+    private Decision close(Decision decision, Decision.State state, @Nullable String objection) {
+        return new Decision(
+                decision.number(),
+                decision.motion(),
+                state,
+                decision.countedVotes(),
+                catalog.head().height(),
+                decision.differences(),
+                objection);
+    }
+
+    private Decision.State judge(Decision decision, MotionVote last, MotionEffect motionEffect) {
+        Roster roster = catalog.roster();
+        if (decision.stateAt(catalog.head().timeMillis()) == Decision.State.EXPIRED) {
+            return Decision.State.EXPIRED;
+        }
+        if (motionEffect.objection() != null) {
+            return Decision.State.FAILED;
+        }
+        if (last.approves()) {
+            if (!motionEffect.passesWith(decision.side(true, roster))) {
+                return Decision.State.OPEN;
+            }
+            return decision.motion().changes().get(0) instanceof ChangeSeat
+                    ? Decision.State.APPROVED
+                    : Decision.State.ENACTED;
+        }
+        boolean isWithdrawn = last.member() == decision.motion().proposer();
+        int left = roster.members().size() - decision.side(false, roster).size();
+        return isWithdrawn || left < motionEffect.quorum() ? Decision.State.REJECTED : Decision.State.OPEN;
+    }
+}

@@ -1,0 +1,97 @@
+package org.tallystick.ledger.governance;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.crypto.Accumulator;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.InclusionProof;
+import org.tallystick.ledger.crypto.MerkleTree;
+import org.tallystick.ledger.log.Checkpoint;
+import org.tallystick.ledger.proof.CertifiedCheckpoint;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.InvalidProofException;
+
+/**
+ * Every placement that the governance log has made, as a tree that only grows. Each checkpoint of that log states the tree's
+ * root, so the latest one proves every topic to somebody who has not replayed the log.
+ */
+public final class Placements {
+    /** What the checkpoints of all other partitions state. */
+    public static final Placements NONE = new Placements();
+
+    private record Head(int size, Digest root) {}
+
+    private final List<Placement> leaves = new ArrayList<>();
+    private final NavigableMap<Integer, Integer> indexByFirstPartition = new TreeMap<>();
+    private final Accumulator tree = new Accumulator();
+
+    /** For each governance height that added to the tree, and for height 0. */
+    private final NavigableMap<Long, Head> heads = new TreeMap<>();
+
+    private @Nullable CertifiedCheckpoint latest;
+
+    Placements() {
+        heads.put(0L, new Head(0, tree.root()));
+    }
+
+    void add(Placement placement, long height) {
+        indexByFirstPartition.put(placement.firstPartition(), leaves.size());
+        leaves.add(placement);
+        tree.append(MerkleTree.leafHash(placement));
+        heads.put(height, new Head(leaves.size(), tree.root()));
+    }
+
+    /** The last governance height up to this one that placed anything, or 0. */
+    public long lastGrowthUpTo(long governanceHeight) {
+        return leaves.isEmpty() ? 0 : heads.floorKey(governanceHeight);
+    }
+
+    /** The checkpoint, stating the tree as it was at that governance height. */
+    public Checkpoint stateIn(Checkpoint checkpoint, long governanceHeight) {
+        Head head = heads.floorEntry(governanceHeight).getValue();
+        return checkpoint.stating(head.size(), head.root());
+    }
+
+    /** Keeps the last checkpoint of a verified range of the governance log, which the catalog has applied. */
+    public void learn(CertifiedRange range) throws InvalidProofException {
+        for (int i = range.batches().size() - 1; i >= 0; i--) {
+            Checkpoint checkpoint = range.batches().get(i).checkpoint();
+            if (checkpoint != null) {
+                long height = range.batches().get(i).header().governanceHeight();
+                InvalidProofException.check(
+                        checkpoint.equals(stateIn(checkpoint, height)),
+                        "a checkpoint states other placements than the governance log has made");
+                latest = CertifiedCheckpoint.of(range, i);
+                return;
+            }
+        }
+    }
+
+    /** True if a checkpoint of that epoch or a later one has been {@linkplain #learn learned} that states the partition's placement. */
+    public boolean canProve(int partition, int sinceEpoch) {
+        Map.Entry<Integer, Integer> nearest = indexByFirstPartition.floorEntry(partition);
+        return latest != null
+                && latest.batch().header().epoch() >= sinceEpoch
+                && nearest != null
+                && nearest.getValue() < latest.checkpoint().placements()
+                && leaves.get(nearest.getValue()).covers(partition);
+    }
+
+    /** It hashes all the placements, so keep the result. */
+    public Optional<PlacementProof> prove(int partition) {
+        if (latest == null || !canProve(partition, 0)) {
+            return Optional.empty();
+        }
+        int index = indexByFirstPartition.floorEntry(partition).getValue();
+        InclusionProof path = InclusionProof.of(
+                index,
+                latest.checkpoint().placements(),
+                (level, leaf) -> level == 0 ? MerkleTree.leafHash(leaves.get((int) leaf)) : null);
+        return Optional.of(new PlacementProof(leaves.get(index), path, latest));
+    }
+}

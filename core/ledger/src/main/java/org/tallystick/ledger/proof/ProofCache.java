@@ -1,0 +1,93 @@
+package org.tallystick.ledger.proof;
+
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.crypto.SignatureCache;
+import org.tallystick.ledger.roster.Group;
+import org.tallystick.ledger.roster.Roster;
+
+/**
+ * What a {@link Verifier} has found valid: signatures, and whole votes on recent bundles. It holds the very bytes that
+ * passed, so it changes how long a check takes and never its outcome. Any number of threads and verifiers may share one.
+ */
+public final class ProofCache {
+    /** A bundle's batches all arrive within moments, and what is kept for longer only burdens the collector. */
+    private static final int MAX_BUNDLES = 1024;
+
+    private static final int FEW_BUNDLES = 16;
+    private static final int SIGNATURES_PER_BUNDLE = 64;
+
+    /** By signer, a vote that is known to be valid. */
+    static final class Checked {
+        private final Roster roster;
+        private final int group;
+        private final Group nodes;
+        private final Phase phase;
+        private final BundleId bundle;
+        private final AtomicReferenceArray<byte @Nullable []> votes;
+
+        private Checked(Roster roster, int group, Group nodes, Phase phase, BundleId bundle) {
+            this.roster = roster;
+            this.group = group;
+            this.nodes = nodes;
+            this.phase = phase;
+            this.bundle = bundle;
+            this.votes = new AtomicReferenceArray<>(roster.members().size());
+        }
+
+        boolean holds(Votes offered, int vote) {
+            byte[] valid = votes.get(offered.signer(vote));
+            return valid != null && offered.matches(vote, valid);
+        }
+
+        void add(Votes valid, int vote) {
+            votes.lazySet(valid.signer(vote), valid.bytesOf(vote));
+        }
+    }
+
+    private final SignatureCache signatures;
+
+    /** Shared without locks: an entry's fields are final, and a lost one only costs a second check. */
+    private final @Nullable Checked[] bundles;
+
+    public ProofCache(int signatures) {
+        this(new SignatureCache(signatures), signatures / SIGNATURES_PER_BUNDLE);
+    }
+
+    /** Shares signatures only. */
+    public ProofCache(SignatureCache signatures) {
+        this(signatures, FEW_BUNDLES);
+    }
+
+    private ProofCache(SignatureCache signatures, int bundles) {
+        this.signatures = signatures;
+        this.bundles = new Checked[Integer.highestOneBit(Math.max(1, Math.min(bundles, MAX_BUNDLES)))];
+    }
+
+    public SignatureCache signatures() {
+        return signatures;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    Checked votesOn(Roster roster, int group, Group nodes, Phase phase, BundleId bundle) {
+        int slot = ((int) bundle.root().a() + phase.ordinal()) & (bundles.length - 1);
+        Checked known = bundles[slot];
+        if (known == null
+                || !known.bundle.equals(bundle)
+                || known.phase != phase
+                || known.group != group
+                || (known.nodes != nodes && !known.nodes.equals(nodes))
+                || (known.roster != roster && !isSameEpoch(known.roster, roster))) {
+            known = new Checked(roster, group, nodes, phase, bundle);
+            bundles[slot] = known;
+        }
+        return known;
+    }
+
+    /** Clients learn of added groups at different times, and can still share what they have checked. */
+    private static boolean isSameEpoch(Roster one, Roster other) {
+        return one.exchange().equals(other.exchange())
+                && one.epoch() == other.epoch()
+                && (one.epoch() == 0 || one.seatHistory().equals(other.seatHistory()));
+    }
+}

@@ -1,0 +1,2 @@
+/** The rate limiter that every module shares. */
+package org.tallystick.ledger.rate;

@@ -1,0 +1,75 @@
+package org.tallystick.ledger.roster;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.Signature;
+import org.tallystick.ledger.crypto.SignaturePurpose;
+
+/**
+ * A group that joins after the founding: its number and its nodes, signed as a whole by every member's authority. So no
+ * member can choose another's key, and whoever has the founding roster can check the group's certificates.
+ *
+ * @param signatures by member, or empty in a draft
+ */
+public record Charter(int number, Group group, List<Signature> signatures) implements Encodable {
+    private static final int MAX_NUMBER = 0xffff;
+
+    public Charter {
+        signatures = List.copyOf(signatures);
+        MalformedException.require(number > 0 && number <= MAX_NUMBER, "a new group's number must be 1 to 65,535");
+    }
+
+    /** What each member signs. */
+    public byte[] message(Digest exchange) {
+        return SignaturePurpose.CHARTER.message(exchange, this::writeTerms);
+    }
+
+    public boolean isSignedByAllOf(Roster roster) {
+        return isSignedBy(roster.members(), roster.exchange());
+    }
+
+    /** By those of any one epoch. Only the governance log shows in which one the group was added. */
+    public boolean wasSignedByAllOf(Roster roster) {
+        return signersIn(roster).isPresent();
+    }
+
+    /** The members of the epoch in which it was signed, whose nodes it lists. */
+    public Optional<List<Member>> signersIn(Roster roster) {
+        return IntStream.rangeClosed(0, roster.epoch())
+                .mapToObj(roster.seatHistory()::membersIn)
+                .distinct()
+                .filter(members -> isSignedBy(members, roster.exchange()))
+                .findFirst();
+    }
+
+    private boolean isSignedBy(List<Member> members, Digest exchange) {
+        byte[] message = message(exchange);
+        return group.size() == members.size()
+                && signatures.size() == members.size()
+                && IntStream.range(0, members.size())
+                        .allMatch(member -> members.get(member).authority().verifies(message, signatures.get(member)));
+    }
+
+    public static Charter read(ByteReader in) {
+        return new Charter(
+                in.u16(),
+                new Group(in.list(Group.MAX_SIZE, NodeEntry::read)),
+                in.list(Group.MAX_SIZE, Signature::read));
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+        writeTerms(out);
+        out.list(signatures);
+    }
+
+    private void writeTerms(ByteWriter out) {
+        out.u16(number).list(group.nodes());
+    }
+}

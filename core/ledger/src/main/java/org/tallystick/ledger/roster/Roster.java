@@ -1,0 +1,253 @@
+package org.tallystick.ledger.roster;
+
+import static org.tallystick.ledger.codec.MalformedException.require;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.Sha256;
+
+/**
+ * Who runs the exchange, with which keys, and who did before. It is the only thing a client has to trust. It grows in two
+ * ways, which a verifier may learn of in either order: charters add groups, and amendments change seats.
+ */
+public final class Roster {
+    /** Then no limit follows from the disks. It is for exchanges that have none, as in a simulation. */
+    public static final int NO_DISK_STATED = 0;
+
+    public static final int MIN_DISK_GIB = 8;
+    public static final int MAX_DISK_GIB = 1 << 24;
+
+    private final Digest exchange;
+    private final String name;
+    private final int diskGib;
+    private final SeatHistory seatHistory;
+    private final List<Group> firstGroups;
+    private final List<Charter> charters;
+    private final List<Member> members;
+    private final List<Group> groups;
+
+    /** A roster of epoch 0. {@link #founding} works out its hash. */
+    public Roster(Digest exchange, String name, List<Member> members, List<Group> groups) {
+        this(exchange, name, NO_DISK_STATED, members, groups);
+    }
+
+    private Roster(Digest exchange, String name, int diskGib, List<Member> members, List<Group> groups) {
+        this(exchange, name, diskGib, new SeatHistory(members, List.of()), groups, List.of());
+        require(
+                diskGib == NO_DISK_STATED || (diskGib >= MIN_DISK_GIB && diskGib <= MAX_DISK_GIB),
+                "a node's disk must be from 8 GiB to 16,384 TiB");
+        Names.require(name);
+        require(!groups.isEmpty(), "a roster needs a group");
+        require(
+                members.stream().map(Member::name).distinct().count() == members.size(),
+                "two members have the same name");
+        groups.forEach(group -> require(group.size() == members.size(), "a group needs exactly one node per member"));
+        require(
+                seatHistory.keysWith(groups).size() == members.size() * (1 + groups.size()),
+                "a key appears twice in the roster");
+    }
+
+    private Roster(
+            Digest exchange,
+            String name,
+            int diskGib,
+            SeatHistory seatHistory,
+            List<Group> firstGroups,
+            List<Charter> charters) {
+        this.exchange = exchange;
+        this.name = name;
+        this.diskGib = diskGib;
+        this.seatHistory = seatHistory;
+        this.firstGroups = List.copyOf(firstGroups);
+        this.charters = List.copyOf(charters);
+        members = seatHistory.membersIn(seatHistory.epoch());
+        groups = seatHistory.epoch() == 0
+                ? this.firstGroups
+                : IntStream.range(0, firstGroups.size())
+                        .mapToObj(group -> seatHistory.amend(group, firstGroups.get(group)))
+                        .toList();
+    }
+
+    public static Roster founding(String name, List<Member> members, List<Group> groups) {
+        return founding(name, NO_DISK_STATED, members, groups);
+    }
+
+    /** The roster of epoch 0. Addresses are left out of its hash, so that a node can move. */
+    public static Roster founding(String name, int diskGib, List<Member> members, List<Group> groups) {
+        Digest exchange = Sha256.hash(Sha256.Domain.ROSTER, out -> {
+            out.string(name).list(members).u32(groups.size());
+            groups.forEach(group -> group.nodes().forEach(node -> out.put(node.keys())));
+            if (diskGib != NO_DISK_STATED) {
+                out.u32(diskGib);
+            }
+        });
+        return new Roster(exchange, name, diskGib, members, groups);
+    }
+
+    /** @throws MalformedException unless the charter is for the next group, and all members of some epoch have signed it */
+    public Roster with(Charter charter) {
+        require(
+                charter.number() == groups.size(),
+                "the charter is for group " + charter.number() + ", and the next is " + groups.size());
+        require(charter.wasSignedByAllOf(this), "not every member has signed the charter");
+        List<Group> grown =
+                Stream.concat(firstGroups.stream(), Stream.of(charter.group())).toList();
+        require(
+                new SeatHistory(seatHistory.founders(), List.of())
+                                .keysWith(grown)
+                                .size()
+                        == members.size() * (1 + grown.size()),
+                "a key appears twice in the roster");
+        return new Roster(
+                exchange,
+                name,
+                diskGib,
+                seatHistory,
+                grown,
+                Stream.concat(charters.stream(), Stream.of(charter)).toList());
+    }
+
+    /**
+     * The next epoch's roster. Whether a change is allowed does not depend on added groups, which a verifier may not know.
+     *
+     * @throws MalformedException if it is not the next, or brings back a key or a name
+     */
+    public Roster with(Amendment amendment) {
+        seatHistory.requireNext(amendment.change(), firstGroups.subList(0, foundingGroups()));
+        return new Roster(exchange, name, diskGib, seatHistory.with(amendment), firstGroups, charters);
+    }
+
+    /** @throws MalformedException if the change would not be allowed in view of all the groups */
+    public void requireNext(SeatChange change) {
+        seatHistory.requireNext(change, firstGroups);
+    }
+
+    /** All that either knows: the more groups, and the later epoch that comes with its proofs. It is this one, if that is all. */
+    public Roster mergedWith(Roster other) {
+        boolean isLater = other.epoch() > epoch()
+                && other.seatHistory.amendments().stream().allMatch(next -> next.proof() != null);
+        Roster larger = other.groups.size() > groups.size() ? other : this;
+        return isLater || larger.groups.size() > groups.size()
+                ? new Roster(
+                        exchange,
+                        name,
+                        diskGib,
+                        isLater ? other.seatHistory : seatHistory,
+                        larger.firstGroups,
+                        larger.charters)
+                : this;
+    }
+
+    /** As it was in that epoch, but with all the groups. */
+    public Roster asOf(int epoch) {
+        var then =
+                new SeatHistory(seatHistory.founders(), seatHistory.amendments().subList(0, epoch));
+        return new Roster(exchange, name, diskGib, then, firstGroups, charters);
+    }
+
+    /** Without the groups that were added later, and without any change. */
+    public Roster asFounded() {
+        return charters.isEmpty() && epoch() == 0
+                ? this
+                : new Roster(exchange, name, diskGib, seatHistory.founders(), firstGroups.subList(0, foundingGroups()));
+    }
+
+    /** The hash of the founding roster, which every signature names. */
+    public Digest exchange() {
+        return exchange;
+    }
+
+    public String name() {
+        return name;
+    }
+
+    /** The disk that the founders have agreed each node shall have at least. The founding limits follow from it. */
+    public int diskGib() {
+        return diskGib;
+    }
+
+    /** How many changes it has had. */
+    public int epoch() {
+        return seatHistory.epoch();
+    }
+
+    public SeatHistory seatHistory() {
+        return seatHistory;
+    }
+
+    public List<Member> members() {
+        return members;
+    }
+
+    public List<Group> groups() {
+        return groups;
+    }
+
+    /** Those of the last groups, which were added after the founding. */
+    public List<Charter> charters() {
+        return charters;
+    }
+
+    public int foundingGroups() {
+        return groups.size() - charters.size();
+    }
+
+    /** Null for a founding group. */
+    public @Nullable Charter charterOf(int group) {
+        return group < foundingGroups() ? null : charters.get(group - foundingGroups());
+    }
+
+    public Group group(int group) {
+        return groups.get(group);
+    }
+
+    /** The group as it was founded or chartered. */
+    public Group firstGroup(int group) {
+        return firstGroups.get(group);
+    }
+
+    /** The keys that a node has had, newest first. */
+    public List<KeyPeriod> keyPeriods(int group, int member) {
+        return seatHistory.keyPeriods(group, member, firstGroups.get(group).node(member));
+    }
+
+    /** The epoch in which the node's present key came in. */
+    public int keyEpoch(int group, int member) {
+        return epoch() == 0 ? 0 : keyPeriods(group, member).get(0).from();
+    }
+
+    /** The seat's present holder. For anything that is in a log, use {@link #memberNameAt}. */
+    public String memberName(int member) {
+        return members.get(member).name();
+    }
+
+    /** Who held the seat when a batch with this governance height was logged. A successor answers for none of it. */
+    public String memberNameAt(long governanceHeight, int member) {
+        return seatHistory
+                .holderIn(seatHistory.epochAt(governanceHeight), member)
+                .name();
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Roster that
+                && exchange.equals(that.exchange)
+                && epoch() == that.epoch()
+                && members.equals(that.members)
+                && groups.equals(that.groups)
+                && charters.equals(that.charters);
+    }
+
+    @Override
+    public int hashCode() {
+        return exchange.hashCode() + epoch();
+    }
+
+    @Override
+    public String toString() {
+        return name + " in epoch " + epoch();
+    }
+}

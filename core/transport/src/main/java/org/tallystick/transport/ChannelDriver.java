@@ -1,0 +1,319 @@
+package org.tallystick.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.transport.TransportException.Reason;
+
+/** Takes one connection through its life: handshake, greeting, frames, close. Runs on the connection's loop. */
+final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.Sink {
+    private static final Logger LOG = LoggerFactory.getLogger(ChannelDriver.class);
+    private static final long LARGE_FRAME_TIMEOUT_MICROS = TimeUnit.SECONDS.toMicros(60);
+
+    /** A connection that has had its loop for this long lets the others go first, so a flood delays them little. */
+    private static final long TIME_SLICE_NANOS = 500_000;
+
+    /** A read of this much shows a sender that may be waiting for room. */
+    private static final int BULK_BYTES = SharedBuffers.CHUNK_BYTES / 2;
+
+    private final Connection connection;
+    private final SSLEngine engine;
+    private final FrameWriter writer;
+    private final TlsRecordReader records;
+    private final ConnectionSetup setup;
+
+    /** What had arrived when the connection was held back. Null unless it is. */
+    private @Nullable ArrayDeque<ByteBuffer> unread;
+
+    /** Replaced once the other end is known, which is before any frame arrives. */
+    private FrameDecoder decoder = new FrameDecoder(new AtomicLong());
+
+    private long sliceLeftNanos = TIME_SLICE_NANOS;
+    private boolean hasBegunHandshake;
+    private boolean awaitsTurn;
+    private @Nullable Future<?> deadline;
+
+    ChannelDriver(Connection connection, SSLEngine engine, ConnectionSetup setup) {
+        this.connection = connection;
+        this.engine = engine;
+        this.setup = setup;
+        writer = new FrameWriter(connection, engine);
+        records = new TlsRecordReader(engine, writer);
+    }
+
+    /** Called on the loop, before the channel is active. */
+    void start() {
+        // One deadline covers connecting, the handshake and the greeting.
+        long timeoutMillis = connection.limits.handshakeTimeout().toMillis();
+        failAfter(timeoutMillis * 1000, "no answer within " + timeoutMillis + " ms");
+        connection.writeThrough(writer, setup.news);
+        connection.channel.pipeline().addLast(this);
+        connection.whenReadingAgain(this::resume);
+        // As a task, so that the handler is never called from within one of its own calls.
+        connection.channel.closeFuture().addListener(closed -> connection.loop().execute(this::onClosed));
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) throws SSLException {
+        if (engine.getUseClientMode()) {
+            engine.beginHandshake();
+            records.continueHandshake(SharedBuffers.current());
+        }
+    }
+
+    /** The message is always the loop's {@link SharedBuffers}. */
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) throws SSLException {
+        if (connection.closeCause() != null) {
+            return;
+        }
+        int count = ((ByteBuf) message).readableBytes();
+        if (count >= BULK_BYTES) {
+            connection.loop().stayAwake();
+        }
+        if (!records.isShakingHands() || engine.getUseClientMode()) {
+            receive(count);
+            return;
+        }
+        HandshakeScheduler turns = connection.loop().handshakes;
+        if (turns.hasTimeNow()) {
+            turns.run(() -> stepHandshake(count));
+        } else {
+            records.putOff(SharedBuffers.current(), count);
+            if (!awaitsTurn) {
+                awaitsTurn = true;
+                turns.await(connection.origin(), hasBegunHandshake, () -> stepHandshake(0));
+            }
+        }
+    }
+
+    private void stepHandshake(int count) {
+        awaitsTurn = false;
+        hasBegunHandshake = true;
+        if (connection.closeCause() == null && connection.channel.isActive()) {
+            receive(count);
+        }
+    }
+
+    private void receive(int count) {
+        try {
+            boolean wasShakingHands = records.isShakingHands();
+            ByteBuffer plain = records.open(SharedBuffers.current(), count);
+            if (wasShakingHands && !records.isShakingHands()) {
+                decoder = setup.identify(connection, engine);
+            }
+            if (unread != null || !deliver(plain)) {
+                holdBack(plain);
+            }
+            if (records.hasEnded()) {
+                connection.channel.close();
+            }
+        } catch (TransportException e) {
+            refuse(e);
+        } catch (SSLException | RuntimeException e) {
+            failOn(e);
+        }
+    }
+
+    /** Returns false if some of it must wait. */
+    private boolean deliver(ByteBuffer plain) {
+        try {
+            while (plain.hasRemaining() && connection.closeCause() == null) {
+                if (!mayDeliver()) {
+                    return false;
+                }
+                decoder.decode(plain, this);
+                // A sender may not sit on the shared budget by never finishing a frame.
+                if (deadline == null && decoder.drawsOnBudget()) {
+                    failAfter(LARGE_FRAME_TIMEOUT_MICROS, "a frame was left unfinished");
+                }
+            }
+        } catch (MalformedException e) {
+            refuse(new TransportException(Reason.MALFORMED, "a frame is malformed: " + e.getMessage(), e));
+        } catch (TransportException e) {
+            refuse(e);
+        } catch (RuntimeException e) {
+            failOn(e);
+        }
+        return true;
+    }
+
+    private boolean mayDeliver() {
+        return sliceLeftNanos > 0 && connection.isReading();
+    }
+
+    private void holdBack(ByteBuffer rest) {
+        if (unread == null) {
+            unread = new ArrayDeque<>(2);
+            connection.channel.config().setAutoRead(false);
+            resumeSoon();
+        }
+        SharedBuffers.current().heldBackBytes += rest.remaining();
+        unread.add(ByteBuffer.allocate(rest.remaining()).put(rest).flip());
+    }
+
+    private static void release(ByteBuffer heldBack) {
+        SharedBuffers.current().heldBackBytes -= heldBack.capacity();
+    }
+
+    private void resumeSoon() {
+        if (connection.isReading()) {
+            // A timer, unlike a plain task, waits until the loop has polled its other connections.
+            connection.loop().schedule(this::resume, 1);
+            connection.loop().stayAwake();
+        }
+    }
+
+    private void resume() {
+        ArrayDeque<ByteBuffer> waiting = unread;
+        if (waiting == null || connection.closeCause() != null) {
+            return;
+        }
+        while (!waiting.isEmpty() && deliver(waiting.element())) {
+            release(waiting.remove());
+        }
+        if (waiting.isEmpty()) {
+            unread = null;
+            connection.channel.config().setAutoRead(true);
+            connection.loop().stayAwake();
+        } else {
+            resumeSoon();
+        }
+        finishReading();
+    }
+
+    @Override
+    public int maxFrameBytes() {
+        return connection.handler() == null ? setup.maxFrameBytes() : connection.limits.maxInboundFrameBytes();
+    }
+
+    @Override
+    public boolean accept(ByteBuffer payload) throws TransportException {
+        return deliver(payload, false);
+    }
+
+    @Override
+    public boolean acceptOwned(ByteBuffer payload) throws TransportException {
+        return deliver(payload, true);
+    }
+
+    private boolean deliver(ByteBuffer payload, boolean isOwned) throws TransportException {
+        ConnectionHandler handler = connection.handler();
+        if (handler == null && setup.takeNews(payload)) {
+            return mayDeliver();
+        }
+        cancelDeadline();
+        if (handler != null) {
+            if (connection.isOpen() && !setup.news.take(payload) && connection.isPeerStillCurrent()) {
+                long start = System.nanoTime();
+                if (isOwned) {
+                    handler.onOwnedFrame(connection, payload);
+                } else {
+                    handler.onFrame(connection, payload);
+                }
+                sliceLeftNanos -= System.nanoTime() - start;
+            }
+        } else {
+            setup.onFrame(connection, payload);
+        }
+        return mayDeliver();
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        finishReading();
+    }
+
+    private void finishReading() {
+        sliceLeftNanos = TIME_SLICE_NANOS;
+        ConnectionHandler handler = connection.handler();
+        if (handler != null) {
+            handler.onFramesRead(connection);
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable thrown) {
+        failOn(thrown);
+    }
+
+    /** Tells the other end, with an alert or a notice, unless that would mean waiting. */
+    @Override
+    public void close(ChannelHandlerContext context, ChannelPromise closed) {
+        if (context.channel().isActive() && !writer.isBlocked()) {
+            writer.sayGoodbye(SharedBuffers.current());
+        }
+        writer.abandon();
+        context.close(closed);
+    }
+
+    private void failOn(Throwable cause) {
+        if (cause instanceof SSLException) {
+            connection.fail(new TransportException(
+                    Reason.MALFORMED, "the other end does not speak this protocol's TLS", cause));
+        } else if (cause instanceof IOException) {
+            connection.fail(TransportException.brokenBy(cause));
+        } else {
+            LOG.error("Closing the connection with {} after an unexpected error", connection.remoteAddress(), cause);
+            connection.fail(
+                    new TransportException(Reason.MALFORMED, "handling the connection failed: " + cause, cause));
+        }
+    }
+
+    private void refuse(TransportException cause) {
+        if (connection.handler() == null) {
+            setup.greeting.onRefusing(connection, cause);
+        }
+        connection.fail(cause);
+    }
+
+    private void failAfter(long micros, String problem) {
+        deadline = connection
+                .loop()
+                .schedule(() -> connection.fail(new TransportException(Reason.TIMED_OUT, problem)), micros);
+    }
+
+    private void cancelDeadline() {
+        if (deadline != null) {
+            deadline.cancel(false);
+            deadline = null;
+        }
+    }
+
+    private void onClosed() {
+        cancelDeadline();
+        if (unread != null) {
+            unread.forEach(ChannelDriver::release);
+            unread = null;
+        }
+        writer.abandon();
+        setup.onClosed();
+        ReferenceCountUtil.release(engine);
+        connection.fail(new TransportException(
+                Reason.UNREACHABLE,
+                "the other end closed the connection" + (decoder.isWithinFrame() ? " in the middle of a frame" : "")));
+        decoder.reset();
+        TransportException cause = Objects.requireNonNull(connection.closeCause());
+        ConnectionHandler handler = connection.handler();
+        if (handler == null) {
+            setup.greeting.onFailed(connection, cause);
+        } else {
+            handler.onClose(connection, cause);
+        }
+    }
+}

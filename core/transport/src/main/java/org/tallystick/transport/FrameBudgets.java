@@ -1,0 +1,22 @@
+package org.tallystick.transport;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Room for unfinished large frames. Each member has its own, because it can invent any number of apps to fill it. */
+final class FrameBudgets {
+    private final long bytesEach;
+    private final Map<Integer, AtomicLong> byMember = new ConcurrentHashMap<>();
+
+    FrameBudgets(long bytesEach) {
+        this.bytesEach = bytesEach;
+    }
+
+    AtomicLong of(RemoteIdentity peer) {
+        int member = peer instanceof RemoteIdentity.App app
+                ? app.credential().app().member()
+                : ((RemoteIdentity.Node) peer).member();
+        return byMember.computeIfAbsent(member, ignored -> new AtomicLong(bytesEach));
+    }
+}

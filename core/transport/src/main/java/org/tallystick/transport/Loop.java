@@ -1,0 +1,61 @@
+package org.tallystick.transport;
+
+import io.netty.channel.EventLoop;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import org.tallystick.ledger.codec.Encodable;
+
+/** One network thread. State touched only by its tasks and its connections' handlers needs no lock. */
+public final class Loop implements Executor {
+    final EventLoop eventLoop;
+    final SendQueue sendQueue = new SendQueue(this);
+    final HandshakeScheduler handshakes = new HandshakeScheduler(this);
+    private final PollCoalescer coalescer;
+    private final int index;
+
+    Loop(EventLoop eventLoop, PollCoalescer coalescer, int index) {
+        this.eventLoop = eventLoop;
+        this.coalescer = coalescer;
+        this.index = index;
+    }
+
+    /** Only on the loop. More work is on its way, so the loop should not nap first. */
+    void stayAwake() {
+        coalescer.stayAwake();
+    }
+
+    /** Its place in {@link Transport#loops}. */
+    public int index() {
+        return index;
+    }
+
+    /** Only on the loop. Cheaper than {@link WireFrame#of}, but the frame must be sent at once, on connections of this loop. */
+    public WireFrame encodeForNow(Encodable message) {
+        return sendQueue.encode(message);
+    }
+
+    public boolean isCurrentThread() {
+        return eventLoop.inEventLoop();
+    }
+
+    /** Runs the task later, never within this call; on a busy loop, after its nap. Once the transport is closed, tasks are dropped. */
+    @Override
+    public void execute(Runnable task) {
+        try {
+            eventLoop.execute(task);
+        } catch (RejectedExecutionException closed) {
+            // Its connections are gone too, so nothing is left for the task to do.
+        }
+    }
+
+    public Future<?> schedule(Runnable task, long delayMicros) {
+        try {
+            return eventLoop.schedule(task, delayMicros, TimeUnit.MICROSECONDS);
+        } catch (RejectedExecutionException closed) {
+            return CompletableFuture.failedFuture(closed);
+        }
+    }
+}

@@ -1,0 +1,284 @@
+package org.tallystick.acceptance.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.tallystick.acceptance.cli.TallyProcess;
+import org.tallystick.client.Subscriber;
+import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.Message;
+import org.tallystick.client.model.Start;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.config.ClientProfile;
+import org.tallystick.faults.ExchangePlan;
+import org.tallystick.faults.FaultyExchange;
+import org.tallystick.gateway.wire.Users;
+
+/** Seven nodes, a gateway process in front of them, and a native client with the same credential. */
+final class GatewayRig implements AutoCloseable {
+    static final Duration PATIENCE = Duration.ofMinutes(3);
+    private static final List<String> NODE_OPTIONS =
+            List.of("-Xms256m", "-Xmn128m", "-Xmx768m", "-XX:TieredStopAtLevel=1");
+
+    final Path folder;
+    final FaultyExchange exchange;
+    final Path profile;
+    final TallyClient client;
+    final int port;
+    private final AtomicInteger names = new AtomicInteger();
+    private TallyProcess gateway;
+
+    GatewayRig(Path folder) throws IOException, InterruptedException {
+        this.folder = folder;
+        exchange = FaultyExchange.start(
+                ExchangePlan.of(folder.resolve("exchange"), 7).withJvmOptions(NODE_OPTIONS));
+        profile = newProfile(0, "kafka-app");
+        client = TallyClient.connect(profile, ClientOptions.DEFAULT.withRequestTimeout(PATIENCE));
+        port = freePort();
+        gateway = startGateway();
+    }
+
+    /** Below the range from which the system picks, so that it stays free while the gateway is down. */
+    static int freePort() {
+        while (true) {
+            try (var socket = new ServerSocket(ThreadLocalRandom.current().nextInt(10_000, 15_000))) {
+                return socket.getLocalPort();
+            } catch (IOException taken) {
+                // Try another.
+            }
+        }
+    }
+
+    Path newProfile(int member, String app) {
+        Path file = folder.resolve(app + ".profile");
+        ClientProfile.issue(exchange.roster(), member, exchange.authority(member), app)
+                .write(file, exchange.folder().rosterFile());
+        return file;
+    }
+
+    private TallyProcess startGateway() {
+        return startGateway(port, profile).awaitOutput("ready:");
+    }
+
+    /** A further gateway, for an app that the test has made. */
+    TallyProcess startGateway(int itsPort, Path app, String... options) {
+        return tally(("gateway --port " + itsPort + " --profile " + app + " " + String.join(" ", options)).strip());
+    }
+
+    /** A gateway with TLS, whose users are in the file {@code users}. */
+    TallyProcess startGatewayWithPasswords(int itsPort) {
+        if (!Files.exists(folder.resolve("cert.pem"))) {
+            TallyProcess.start(
+                            folder,
+                            Map.of(),
+                            List.of(
+                                    "openssl req -x509 -newkey rsa:2048 -nodes -keyout key.pem -out cert.pem -subj /CN=localhost"
+                                            .split(" ")))
+                    .finish()
+                    .succeeded();
+        }
+        return tally("gateway --advertise localhost --users users --certificate cert.pem --key key.pem --port "
+                        + itsPort)
+                .awaitOutput("ready:");
+    }
+
+    /** With an app of the same name, and the password "secret". */
+    void addUser(String name) throws IOException {
+        new Users(folder.resolve("users")).set(name, "secret", newProfile(0, name));
+    }
+
+    /** Settings for a client of {@link #startGatewayWithPasswords}. */
+    String[] loginAs(String user, int itsPort, String... more) {
+        return Stream.concat(
+                        Stream.of(
+                                "bootstrap.servers=localhost:" + itsPort,
+                                "security.protocol=SASL_SSL",
+                                "sasl.mechanism=PLAIN",
+                                "ssl.truststore.type=PEM",
+                                "ssl.truststore.location=" + folder.resolve("cert.pem"),
+                                "sasl.jaas.config=org.apache.kafka.common.security.plain.PlainLoginModule required username="
+                                        + user + " password=secret;"),
+                        Stream.of(more))
+                .toArray(String[]::new);
+    }
+
+    /** SIGKILL, and then a new process. It has no files, so this is the loss of its disk too. */
+    void killAndRestartGateway() {
+        gateway.close();
+        gateway = startGateway();
+    }
+
+    String gatewayLog() {
+        return gateway.errorOutput();
+    }
+
+    String address() {
+        return "127.0.0.1:" + port;
+    }
+
+    TallyProcess tally(String arguments) {
+        return TallyProcess.tally(folder, Map.of("TALLY_NO_BUILD", "1", "TALLY_JAVA_OPTS", "-Xmx512m"), arguments);
+    }
+
+    /** A new name each time. */
+    String name(String stem) {
+        return stem + "-" + names.incrementAndGet();
+    }
+
+    String topic(int partitions) {
+        String name = name("orders");
+        client.createTopic(name, partitions).join();
+        return name;
+    }
+
+    Properties settings(String... pairs) {
+        var settings = new Properties();
+        settings.put("bootstrap.servers", address());
+        for (String pair : pairs) {
+            settings.put(pair.substring(0, pair.indexOf('=')), pair.substring(pair.indexOf('=') + 1));
+        }
+        return settings;
+    }
+
+    KafkaProducer<String, String> producer(String... pairs) {
+        return new KafkaProducer<>(settings(pairs), new StringSerializer(), new StringSerializer());
+    }
+
+    KafkaConsumer<String, String> consumer(String... pairs) {
+        return new KafkaConsumer<>(settings(pairs), new StringDeserializer(), new StringDeserializer());
+    }
+
+    void produce(String topic, int from, int to) {
+        try (var producer = producer()) {
+            IntStream.range(from, to)
+                    .forEach(n -> producer.send(new ProducerRecord<>(topic, "key " + n, "message " + n)));
+        }
+    }
+
+    static List<ConsumerRecord<String, String>> poll(KafkaConsumer<String, String> consumer, int count) {
+        var records = new ArrayList<ConsumerRecord<String, String>>();
+        until("the consumer had " + count + " records", () -> {
+            consumer.poll(Duration.ofMillis(50)).forEach(records::add);
+            return records.size() >= count;
+        });
+        return records;
+    }
+
+    /** All that the topic holds, as the native client verifies it, by partition and offset. */
+    List<Message> log(String topic) {
+        return log(client, topic);
+    }
+
+    static List<Message> log(TallyClient client, String topic) {
+        long count = IntStream.range(0, client.topic(topic).join().partitionCount())
+                .mapToLong(index -> client.span(new TopicPartition(topic, index))
+                        .join()
+                        .end()
+                        .nextOffset())
+                .sum();
+        var messages = new ArrayList<Message>();
+        try (Subscriber subscriber = client.newSubscriber()) {
+            subscriber.subscribe(topic, Start.beginning());
+            until("the log was read", () -> {
+                messages.addAll(subscriber.poll(Duration.ofMillis(50)));
+                return messages.size() >= count;
+            });
+        }
+        messages.sort(Comparator.comparingInt(Message::partition));
+        return messages;
+    }
+
+    static List<String> messages(int from, int to) {
+        return IntStream.range(from, to).mapToObj(n -> "message " + n).toList();
+    }
+
+    /** The condition does its own waiting. */
+    static void until(String what, BooleanSupplier condition) {
+        long deadline = System.nanoTime() + PATIENCE.toNanos();
+        while (!condition.getAsBoolean()) {
+            assertThat(System.nanoTime() - deadline)
+                    .as("waiting until %s", what)
+                    .isNegative();
+        }
+    }
+
+    /** Runs one of the scripts that fetch a tool, and returns the folder. */
+    String fetch(String script, String name) {
+        return TallyProcess.start(
+                        folder,
+                        Map.of(),
+                        List.of(
+                                TallyProcess.ROOT
+                                        .resolve("tools/setup")
+                                        .resolve(script)
+                                        .toString(),
+                                name))
+                .finish()
+                .succeeded()
+                .out()
+                .strip();
+    }
+
+    TallyProcess kcat(String arguments) {
+        String home = fetch("debian-package", "kcat");
+        return TallyProcess.start(
+                folder,
+                Map.of("LD_LIBRARY_PATH", home + "/usr/lib/x86_64-linux-gnu:" + home + "/usr/lib/aarch64-linux-gnu"),
+                List.of((home + "/usr/bin/kcat -b " + address() + " " + arguments).split(" ")));
+    }
+
+    /** Runs one of the kafkajs scripts. */
+    TallyProcess kafkajs(String script, String... arguments) {
+        var command = new ArrayList<>(List.of(
+                "node",
+                TallyProcess.ROOT
+                        .resolve("testing/acceptance/src/test/resources/kafka")
+                        .resolve(script)
+                        .toString()));
+        command.addAll(List.of(arguments));
+        return TallyProcess.start(folder, Map.of("NODE_PATH", fetch("npm-package", "kafkajs@2.2.4")), command);
+    }
+
+    /** One of Kafka's own command-line tools. */
+    TallyProcess kafkaTool(String name, String arguments) {
+        var command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:TieredStopAtLevel=1",
+                "-cp",
+                System.getProperty("java.class.path"),
+                "org.apache.kafka.tools." + name));
+        command.addAll(List.of(arguments.split(" ")));
+        return TallyProcess.start(folder, Map.of(), command);
+    }
+
+    @Override
+    public void close() {
+        try (exchange;
+                client) {
+            gateway.close();
+            System.out.println(gatewayLog());
+            assertThat(exchange.unexpectedExits()).isEmpty();
+        }
+    }
+}

@@ -1,0 +1,65 @@
+package org.tallystick.bench.host;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.tallystick.bench.broker.BenchNodes;
+import org.tallystick.bench.folder.HostResult;
+import org.tallystick.bench.machine.MachineSize;
+import org.tallystick.bench.machine.ProcessUsage;
+
+/** One member's use of the machine, second by second and across restarts. */
+final class MemberMeter {
+    private final BenchNodes nodes;
+    private final int member;
+    private final List<HostResult.Second> seconds = new ArrayList<>();
+    private volatile double diskMb;
+    private long pid = -1;
+    private double cpuSeconds;
+    private double peakRssMb;
+    private BenchNodes.Counters counters = BenchNodes.Counters.NONE;
+
+    MemberMeter(BenchNodes nodes, int member) {
+        this.nodes = nodes;
+        this.member = member;
+    }
+
+    /** May run on another thread than the rest. */
+    void measureDisk() throws IOException, InterruptedException {
+        diskMb = MachineSize.diskUsageMb(nodes.dataFolder(member));
+    }
+
+    /** Leaves out what was used before the run. */
+    void begin() {
+        sample();
+    }
+
+    void endSecond() {
+        seconds.add(sample());
+    }
+
+    private HostResult.Second sample() {
+        double cpu = 0;
+        double rss = 0;
+        OptionalLong running = nodes.pid(member);
+        Optional<ProcessUsage> usage = running.isPresent() ? ProcessUsage.of(running.getAsLong()) : Optional.empty();
+        if (usage.isPresent()) {
+            cpu = usage.get().cpuSeconds() - (running.getAsLong() == pid ? cpuSeconds : 0);
+            rss = usage.get().rssMb();
+            pid = running.getAsLong();
+            cpuSeconds = usage.get().cpuSeconds();
+            peakRssMb = Math.max(peakRssMb, usage.get().peakRssMb());
+        }
+        BenchNodes.Counters before = counters;
+        counters = nodes.counters(member);
+        BenchNodes.Counters rise = counters.combine(before, Math::subtractExact);
+        return new HostResult.Second(
+                cpu, rss, diskMb, rise.bytesSent(), rise.leaderChanges(), rise.signatureChecks(), rise.signings());
+    }
+
+    HostResult.MemberSeries series() {
+        return new HostResult.MemberSeries(member, peakRssMb, List.copyOf(seconds));
+    }
+}

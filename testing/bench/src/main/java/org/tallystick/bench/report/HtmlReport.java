@@ -1,0 +1,207 @@
+package org.tallystick.bench.report;
+
+import static org.tallystick.bench.report.Formats.count;
+import static org.tallystick.bench.report.Formats.millis;
+import static org.tallystick.bench.report.Formats.number;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.tallystick.bench.folder.HostResult;
+import org.tallystick.bench.workload.Workload;
+
+/** The report as one page that needs no other file and no network. */
+public final class HtmlReport {
+    private final RunReport report;
+    private final StringBuilder page = new StringBuilder();
+
+    private HtmlReport(RunReport report) {
+        this.report = report;
+    }
+
+    public static String of(RunReport report) throws IOException {
+        var html = new HtmlReport(report);
+        html.head();
+        html.tables();
+        report.streams().forEach(html::streamCharts);
+        html.resourceCharts();
+        return html.page.append("</html>\n").toString();
+    }
+
+    private void head() throws IOException {
+        RunReport.Run run = report.run();
+        RunReport.Summary summary = report.summary();
+        RunReport.Totals totals = summary.totals();
+        String title = escape(run.workload() + " on " + run.target());
+        page.append("<!doctype html>\n<html lang='en'><meta charset='utf-8'>")
+                .append("<meta name='viewport' content='width=device-width'>")
+                .append(tag("title", title))
+                .append(tag("style", style()))
+                .append(tag("h1", title))
+                .append(tag("p", escape(TextSummary.setting(run) + ". Started " + run.startedAt() + ".")))
+                .append("<p class='note %s'>".formatted(report.checker().isClean() ? "good" : "bad"))
+                .append(escape("Checker: " + report.checker().summary()))
+                .append("</p>");
+        TextSummary.warnings(report)
+                .forEach(warning -> page.append("<p class='note warning'>")
+                        .append(escape(warning))
+                        .append("</p>"));
+        page.append("<div class='tiles'>");
+        tile(millis(totals.deliveryP99Ms()), "delivery p99");
+        tile(millis(totals.deliveryP50Ms()), "delivery p50");
+        tile(number(summary.brokerCpuSeconds()) + " s", "brokers' CPU");
+        tile(number(summary.clientCpuSeconds()) + " s", "clients' CPU");
+        tile(number(summary.brokerPeakRssMb()) + " MB", "memory, worst member");
+        tile(number(summary.diskPeakMb()) + " MB", "disk, worst member");
+        tile(count(summary.leaderChanges()), "leader changes");
+        page.append("</div>\n");
+        TextSummary.findings(report)
+                .forEach((label, text) -> page.append(tag("p", tag("b", label + ": ") + escape(text))));
+    }
+
+    private static String style() throws IOException {
+        try (InputStream in = Objects.requireNonNull(HtmlReport.class.getResourceAsStream("report.css"))) {
+            return new String(in.readAllBytes(), StandardCharsets.UTF_8);
+        }
+    }
+
+    private void tile(String value, String label) {
+        page.append(tag("div", tag("b", value) + label));
+    }
+
+    private void tables() {
+        table(
+                "Stream|Offered|Acknowledged|Failed|Delivered|Undelivered|Ack p99|Delivery p50|p99|p99.9|Max",
+                report.streams().entrySet().stream().map(stream -> {
+                    RunReport.Totals totals = stream.getValue().totals();
+                    return List.of(
+                            stream.getKey(),
+                            count(totals.offered()),
+                            count(totals.acknowledged()),
+                            count(totals.failed()),
+                            count(totals.delivered()),
+                            count(totals.undelivered()),
+                            millis(totals.ackP99Ms()),
+                            millis(totals.deliveryP50Ms()),
+                            millis(totals.deliveryP99Ms()),
+                            millis(totals.deliveryP999Ms()),
+                            millis(totals.deliveryMaxMs()));
+                }));
+        if (!report.faults().isEmpty()) {
+            table(
+                    "Fault|Members|At|For|Fired|Partitions led|Resumed in|Affected p99|Others' p99 before|during|after",
+                    report.faults().stream()
+                            .map(fault -> List.of(
+                                    fault.action(),
+                                    Formats.members(fault.members()),
+                                    number(fault.at()) + " s",
+                                    number(fault.duration()) + " s",
+                                    count(fault.fired()),
+                                    count(fault.partitionsLed()),
+                                    millis(fault.resumeMs()),
+                                    millis(fault.affectedP99Ms()),
+                                    millis(fault.beforeP99Ms()),
+                                    millis(fault.othersP99Ms()),
+                                    millis(fault.afterP99Ms()))));
+        }
+    }
+
+    private void table(String headings, Stream<List<String>> rows) {
+        page.append(tag(
+                "table",
+                row("th", List.of(headings.split("\\|")))
+                        + rows.map(cells -> row("td", cells)).collect(Collectors.joining())));
+    }
+
+    private static String row(String kind, List<String> cells) {
+        return tag("tr", cells.stream().map(cell -> tag(kind, escape(cell))).collect(Collectors.joining()));
+    }
+
+    private void streamCharts(String name, RunReport.StreamReport stream) {
+        List<RunReport.Period> seconds = stream.seconds();
+        page.append(tag("h2", escape("Stream " + name)));
+        page.append(Chart.latency(report, "Latency, by intended time")
+                .line(
+                        "delivery p99",
+                        seconds.stream().mapToDouble(second -> second.delivery().p99Ms()))
+                .line(
+                        "delivery max",
+                        seconds.stream().mapToDouble(second -> second.delivery().maxMs()))
+                .line(
+                        "delivery p50",
+                        seconds.stream().mapToDouble(second -> second.delivery().p50Ms()))
+                .line(
+                        "acknowledgement p99",
+                        seconds.stream().mapToDouble(second -> second.ack().p99Ms()))
+                .html());
+        page.append(Chart.linear(report, "Messages a second")
+                .line("offered", seconds.stream().mapToDouble(RunReport.Period::offered))
+                .line("failed", seconds.stream().mapToDouble(RunReport.Period::failed))
+                .line(
+                        "acknowledged",
+                        Arrays.stream(stream.acknowledgedByClock()).asDoubleStream())
+                .line("delivered", Arrays.stream(stream.deliveredByClock()).asDoubleStream())
+                .html());
+        if (!stream.returning().isEmpty()) {
+            Chart lag = Chart.linear(report, "Lag of returning subscribers, in messages");
+            for (RunReport.ReturningGroup group : stream.returning()) {
+                lag.line(
+                        "group %d (catch-up: %s)".formatted(group.group(), millis(1000 * group.catchUpSeconds())),
+                        Arrays.stream(group.lagMessages()).asDoubleStream());
+            }
+            page.append(lag.html());
+        }
+    }
+
+    private void resourceCharts() {
+        List<RunReport.GeneratorSecond> generator = report.generator().seconds();
+        page.append(tag("h2", "Machines"));
+        page.append(Chart.linear(report, "CPU, in cores")
+                .line("all brokers", IntStream.range(0, generator.size()).mapToDouble(this::brokerCpu))
+                .line("all clients", generator.stream().mapToDouble(RunReport.GeneratorSecond::cpuSeconds))
+                .html());
+        memberChart("CPU of each member, in cores", HostResult.Second::cpuSeconds);
+        memberChart("Memory, in MB", HostResult.Second::rssMb);
+        memberChart("Disk space, in MB", HostResult.Second::diskMb);
+        memberChart("Sent, in MB a second", second -> second.bytesSent() / (double) (1 << 20));
+        memberChart("Leader changes a second", HostResult.Second::leaderChanges);
+        page.append(Chart.latency(report, "How late the generator ran")
+                .line("p99", generator.stream().mapToDouble(RunReport.GeneratorSecond::lateP99Ms))
+                .html());
+    }
+
+    private double brokerCpu(int second) {
+        return report.members().stream()
+                .filter(member -> second < member.seconds().size())
+                .mapToDouble(member -> member.seconds().get(second).cpuSeconds())
+                .sum();
+    }
+
+    private void memberChart(String title, ToDoubleFunction<HostResult.Second> value) {
+        Chart chart = Chart.linear(report, title);
+        report.members()
+                .forEach(member -> chart.line(
+                        nameOf(member.member()), member.seconds().stream().mapToDouble(value)));
+        page.append(chart.html());
+    }
+
+    private static String nameOf(int node) {
+        int group = node / Workload.MEMBERS;
+        return "member " + node % Workload.MEMBERS + (group == 0 ? "" : " in group " + group);
+    }
+
+    private static String tag(String name, String html) {
+        return "<" + name + ">" + html + "</" + name + ">";
+    }
+
+    static String escape(String text) {
+        return text.replace("&", "&amp;").replace("<", "&lt;").replace(">", "&gt;");
+    }
+}

@@ -1,0 +1,154 @@
+package org.tallystick.bench.report;
+
+import static org.tallystick.bench.report.Formats.count;
+import static org.tallystick.bench.report.Formats.millis;
+import static org.tallystick.bench.report.Formats.number;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The few lines that end a run in the terminal. */
+public final class TextSummary {
+    private TextSummary() {}
+
+    public static String of(RunReport report) {
+        var lines = new ArrayList<String>();
+        RunReport.Summary summary = report.summary();
+        RunReport.Totals totals = summary.totals();
+        lines.add(report.run().workload() + " on " + report.run().target() + ": " + setting(report.run()));
+        lines.add("  messages    %s offered, %s acknowledged, %s failed; %s delivered, %s undelivered"
+                .formatted(
+                        count(totals.offered()),
+                        count(totals.acknowledged()),
+                        count(totals.failed()),
+                        count(totals.delivered()),
+                        count(totals.undelivered())));
+        lines.add("  latency     " + latencies(totals));
+        if (report.streams().size() > 1) {
+            report.streams()
+                    .forEach((name, stream) -> lines.add("    %-9s %s; %s failed"
+                            .formatted(
+                                    name,
+                                    latencies(stream.totals()),
+                                    count(stream.totals().failed()))));
+        }
+        lines.add("  brokers     %s CPU s; at worst %s MB memory and %s MB disk; %s leader changes"
+                .formatted(
+                        number(summary.brokerCpuSeconds()),
+                        number(summary.brokerPeakRssMb()),
+                        number(summary.diskPeakMb()),
+                        count(summary.leaderChanges())));
+        lines.add("  clients     %s CPU s; generator late by %s at p99"
+                .formatted(
+                        number(summary.clientCpuSeconds()),
+                        millis(report.generator().lateP99Ms())));
+        findings(report).forEach((label, text) -> lines.add("  %-11s %s".formatted(label, text)));
+        report.faults().forEach(fault -> lines.add(fault(fault)));
+
+        lines.add("  checker     " + report.checker().summary().replace("\n", "\n  "));
+        warnings(report).forEach(warning -> lines.add("  WARNING     " + warning));
+        return String.join("\n", lines);
+    }
+
+    /** The figures that are worked out from others, in words, by their labels. */
+    static Map<String, String> findings(RunReport report) {
+        var findings = new LinkedHashMap<String, String>();
+        RunReport.Costs costs = report.costs();
+        findings.put(
+                "cost",
+                "%s messages per broker CPU-second; clients use %s us of CPU per message"
+                        .formatted(
+                                number(costs.messagesPerBrokerCpuSecond()), number(costs.clientCpuMicrosPerMessage())));
+        if (costs.signatureChecks() + costs.signings() > 0) {
+            findings.put(
+                    "signatures",
+                    "all brokers checked %s (%s per message) and made %s (%s per message)"
+                            .formatted(
+                                    count(costs.signatureChecks()),
+                                    number(costs.signatureChecksPerMessage()),
+                                    count(costs.signings()),
+                                    number(costs.signingsPerMessage())));
+        }
+        RunReport.Floor floor = report.floor();
+        if (floor != null) {
+            findings.put(
+                    "floor",
+                    "five one-way trips alone give p50 %s, p99 %s; the p99 was %s times that"
+                            .formatted(millis(floor.p50Ms()), millis(floor.p99Ms()), number(floor.p99Ratio())));
+        }
+        RunReport.Disturbance felt = report.duringCatchUp();
+        if (felt != null) {
+            findings.put(
+                    "catch-up",
+                    "%s; live p99 in the worst 5 s %s (before: %s); broker memory %s times what it was"
+                            .formatted(
+                                    millis(1000 * report.catchUpSeconds()),
+                                    millis(felt.liveWorstP99Ms()),
+                                    millis(felt.liveBeforeP99Ms()),
+                                    number(felt.memoryRatio())));
+        }
+        return findings;
+    }
+
+    static String setting(RunReport.Run run) {
+        return "scale %s, client scale %s, %s publishers, %s subscribers, %s partitions, verification %s"
+                .formatted(
+                        number(run.scale()),
+                        number(run.clientScale()),
+                        count(run.publishers()),
+                        count(run.subscribers()),
+                        count(run.partitions()),
+                        run.shareVerification() ? "shared within each process" : "not shared");
+    }
+
+    static List<String> warnings(RunReport report) {
+        var warnings = new ArrayList<>(report.problems());
+        RunReport.Totals totals = report.summary().totals();
+        if (totals.failed() + totals.undelivered() > 0) {
+            warnings.add(("Not every message arrived: %s failed, so were never acknowledged, and %s deliveries of"
+                            + " acknowledged messages are missing.")
+                    .formatted(count(totals.failed()), count(totals.undelivered())));
+        }
+        if (report.run().readBackFrom().isEmpty()) {
+            warnings.add("The log was not read back, so a member that lost messages would go unnoticed.");
+        }
+        if (report.generator().bottleneck()) {
+            warnings.add("The generator was a bottleneck: "
+                    + String.join("; ", report.generator().reasons()) + ".");
+        }
+        if (!report.generator().errors().isEmpty()) {
+            warnings.add("Clients reported %s errors, such as: %s"
+                    .formatted(
+                            count(report.generator().counts().errors()),
+                            report.generator().errors().getFirst()));
+        }
+        report.faults().stream()
+                .filter(fault -> fault.fired() == 0)
+                .forEach(fault ->
+                        warnings.add("%s at %s s never took effect.".formatted(fault.action(), number(fault.at()))));
+        return warnings;
+    }
+
+    private static String latencies(RunReport.Totals totals) {
+        return "delivery p50 %s, p99 %s, max %s; acknowledgement p99 %s"
+                .formatted(
+                        millis(totals.deliveryP50Ms()),
+                        millis(totals.deliveryP99Ms()),
+                        millis(totals.deliveryMaxMs()),
+                        millis(totals.ackP99Ms()));
+    }
+
+    private static String fault(RunReport.FaultReport fault) {
+        return "  %-11s %s at %s s: fired %s, resumed in %s; the others' p99 %s (before: %s)"
+                .formatted(
+                        fault.action(),
+                        Formats.members(fault.members()),
+                        number(fault.at()),
+                        count(fault.fired()),
+                        millis(fault.resumeMs()),
+                        millis(fault.othersP99Ms()),
+                        millis(fault.beforeP99Ms()));
+    }
+}

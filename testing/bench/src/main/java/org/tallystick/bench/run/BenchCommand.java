@@ -1,0 +1,72 @@
+package org.tallystick.bench.run;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.bench.folder.Plan;
+import org.tallystick.bench.goals.TargetsCommand;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code tally bench}: a whole run on this machine, or with a subcommand, one part of a run. */
+@Command(
+        name = "tally bench",
+        sortOptions = false,
+        subcommands = {BacklogCommand.class, TargetsCommand.class},
+        description = "Starts an exchange, runs a workload, checks the history, reports and cleans up.",
+        commandListHeading = "%nThe parts of a run, for several machines (see docs/benchmarks.md):%n",
+        footer = "%nExit code: 0 if the promises held, 1 on a violation, 2 if the run could not be completed.")
+public final class BenchCommand extends RunSteps implements Callable<Integer> {
+    private static final int NOT_COMPLETED = 2;
+
+    @Parameters(arity = "0..1", paramLabel = "WORKLOAD.yaml", description = "See workloads/README.md.")
+    private @Nullable Path workload;
+
+    @Option(names = "--out", paramLabel = "DIR", description = "For report.html, report.json and the logs.")
+    private @Nullable Path out;
+
+    @Mixin
+    private PlanOptions options = new PlanOptions();
+
+    @Option(names = "--keep", description = "Leaves the nodes' data and the history in DIR/work.")
+    private boolean keep;
+
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            scope = CommandLine.ScopeType.INHERIT,
+            description = "Shows this help.")
+    boolean help;
+
+    /** Returns the exit code. */
+    public static int execute(String... arguments) {
+        return new CommandLine(new BenchCommand())
+                .setUsageHelpWidth(120)
+                .setExecutionExceptionHandler((problem, command, _) -> {
+                    if (problem instanceof IOException || problem instanceof IllegalArgumentException) {
+                        command.getErr().println(problem.getMessage());
+                    } else {
+                        problem.printStackTrace(command.getErr());
+                    }
+                    return NOT_COMPLETED;
+                })
+                .execute(arguments);
+    }
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        if (workload == null || out == null) {
+            throw new IllegalArgumentException(
+                    "Name a workload and a folder: tally bench workloads/peak.yaml --out DIR. See --help for more.");
+        }
+        Plan plan = options.plan(workload, List.of());
+        try (var workspace = new RunWorkspace(out, keep)) {
+            return new LocalRun(plan, workspace).run(out);
+        }
+    }
+}

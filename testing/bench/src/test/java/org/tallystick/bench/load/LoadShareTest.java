@@ -1,0 +1,47 @@
+package org.tallystick.bench.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.tallystick.bench.broker.BenchClients.Identity;
+import org.tallystick.bench.folder.Cohort;
+import org.tallystick.bench.schedule.PublisherPlan;
+import org.tallystick.bench.schedule.RunLayout;
+import org.tallystick.bench.schedule.SubscriberPlan;
+import org.tallystick.bench.workload.WorkloadParser;
+
+class LoadShareTest {
+    private final RunLayout layout = new RunLayout(WorkloadParser.parse("""
+            seed: 1
+            seconds: 10
+            warmup: 1
+            timeout: 5
+            streams:
+              - name: trade
+                topics: 10
+                partitions: 5
+                publishers: 10
+                rate: [[0, 100]]
+                size: [[1, 100, 200]]
+                subscribers:
+                  - {copies: 2, split: 25}
+            """));
+
+    @Test
+    void withTwoProcessesForEachMemberEveryClientRunsOnceAndAtItsHome() {
+        var dealt = new ArrayList<Identity>();
+        for (int process = 0; process < 14; process++) {
+            LoadShare share = LoadShare.of(layout, List.of(Cohort.everyone(14)), process);
+            List<Identity> clients = Stream.concat(
+                            share.publishers().stream().map(PublisherPlan::identity),
+                            share.subscribers().stream().map(SubscriberPlan::identity))
+                    .toList();
+            assertThat(clients).extracting(Identity::home).containsOnly(process % 7);
+            dealt.addAll(clients);
+        }
+        assertThat(dealt).hasSize(150).doesNotHaveDuplicates();
+    }
+}

@@ -1,0 +1,48 @@
+package org.tallystick.bench.run;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.tallystick.bench.folder.Cohort;
+import org.tallystick.bench.schedule.RunLayout;
+import org.tallystick.bench.workload.WorkloadParser;
+
+class CohortsTest {
+    private static final String STREAM =
+            "topics: 1, partitions: 8, publishers: 30, rate: [[0, 10]], size: [[1, 9, 9]], subscribers: ";
+    private static final String LIVE = "{copies: 1, split: 4}";
+    private static final String RETURNING = "{copies: 2, split: 4, offline: [[1, 2]]}";
+
+    private final RunLayout layout =
+            new RunLayout(WorkloadParser.parse("""
+            {seed: 1, seconds: 9, warmup: 1, timeout: 5, streams: [{name: a, %s[%s, %s]}, {name: b, %s[%s]}]}
+            """.formatted(STREAM, LIVE, RETURNING, STREAM, LIVE)));
+    private final Cohorts cohorts = new Cohorts(layout, 20, 32);
+
+    @Test
+    void eachStreamAndItsReturningSubscribersGetTheProcessesThatTheirFilesNeed() {
+        assertThat(cohorts.choose(null))
+                .containsExactly(
+                        new Cohort(0, Cohort.Kind.LIVE, 2),
+                        new Cohort(0, Cohort.Kind.RETURNING, 1),
+                        new Cohort(1, Cohort.Kind.LIVE, 2));
+    }
+
+    @Test
+    void everyClientIsInOneCohortHoweverManyProcessesAreAskedFor() {
+        for (int processes = 1; processes < 9; processes++) {
+            List<Cohort> chosen = cohorts.choose(processes);
+
+            assertThat(chosen.stream().mapToInt(Cohort::processes).sum()).isEqualTo(processes);
+            assertThat(layout.publishers())
+                    .allSatisfy(each -> assertThat(chosen)
+                            .filteredOn(cohort -> cohort.holds(each))
+                            .hasSize(1));
+            assertThat(layout.subscribers())
+                    .allSatisfy(each -> assertThat(chosen)
+                            .filteredOn(cohort -> cohort.holds(each))
+                            .hasSize(1));
+        }
+    }
+}

@@ -1,0 +1,213 @@
+package org.tallystick.faults;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.faults.node.FaultyNodeMain;
+import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.node.local.ExchangeFolder;
+import org.tallystick.node.local.Founding;
+import org.tallystick.node.local.LaunchOptions;
+import org.tallystick.node.local.LocalExchange;
+
+/**
+ * An exchange of node processes on this machine, to which faults can be applied and lifted, also overlapping.
+ * Thread-safe.
+ *
+ * <p>An app's home, for {@link Fault#CENSOR}, and its site, for {@code rtt_ms}, are those of the member that issued its
+ * credential. The nodes add the delays themselves, so every client uses the roster's own addresses.
+ */
+public final class FaultyExchange implements AutoCloseable {
+    private final ExchangePlan plan;
+    private final LocalExchange local;
+    private final Map<Integer, FaultyMember> members = new TreeMap<>();
+
+    private FaultyExchange(ExchangePlan plan, ExchangeFolder folder) {
+        this.plan = plan;
+        this.local = new LocalExchange(folder, launchFor(plan, folder));
+    }
+
+    /** Starts every member, and returns once all are current. Founds the exchange first if the folder holds none. */
+    public static FaultyExchange start(ExchangePlan plan) throws IOException, InterruptedException {
+        if (!ExchangeFolder.exists(plan.folder())) {
+            Founding.onLoopback(plan.folder(), plan.members());
+        }
+        FaultyExchange exchange = launch(
+                plan,
+                IntStream.range(0, ExchangeFolder.open(plan.folder()).nodeCount())
+                        .boxed()
+                        .toList());
+        try {
+            exchange.awaitCurrent();
+            return exchange;
+        } catch (RuntimeException e) {
+            exchange.close();
+            throw e;
+        }
+    }
+
+    /**
+     * Starts some nodes, by {@link ExchangeFolder#nodeNumber number}, of an exchange that is already founded, without waiting for them. Faults then reach only
+     * these, so each machine must be told of each fault, with all of its members.
+     */
+    public static FaultyExchange launch(ExchangePlan plan, Collection<Integer> nodesHere) throws IOException {
+        ExchangeFolder folder = ExchangeFolder.open(plan.folder());
+        var exchange = new FaultyExchange(plan, folder);
+        try {
+            for (int node : nodesHere) {
+                exchange.members.put(node, new FaultyMember(folder, exchange.local.node(node)));
+                exchange.local.node(node).start();
+            }
+            return exchange;
+        } catch (IOException | RuntimeException e) {
+            exchange.close();
+            throw e;
+        }
+    }
+
+    private static LaunchOptions launchFor(ExchangePlan plan, ExchangeFolder folder) {
+        LaunchOptions shipped = LaunchOptions.standard().withJvmOptions(plan.jvmOptions());
+        if (plan.rttMillis().isEmpty()
+                && Set.of(Fault.PAUSE, Fault.WIPE, Fault.RESTART).containsAll(plan.faults())) {
+            return shipped;
+        }
+        return shipped.withMain(
+                FaultyNodeMain.class,
+                Stream.concat(Stream.of(folder.path()), plan.rttMillis().stream())
+                        .map(Object::toString)
+                        .toArray(String[]::new));
+    }
+
+    /** Waits until every member on this machine is current. */
+    public void awaitCurrent() {
+        members.keySet().forEach(local::awaitCurrent);
+    }
+
+    /** For the members' status and logs. Kill and pause only through {@link #begin}. */
+    public LocalExchange local() {
+        return local;
+    }
+
+    /** The exchange's files, and new credentials. */
+    public ExchangeFolder folder() {
+        return local.folder();
+    }
+
+    public Roster roster() {
+        return local.roster();
+    }
+
+    /** The key with which this member issues credentials. */
+    public SigningKey authority(int member) {
+        return folder().authority(member);
+    }
+
+    /** Applies a fault to these members' nodes in every group, and returns once it is in force. {@code millis} is for those that {@link Fault#takesMillis}. */
+    public ActiveFault begin(Fault fault, Collection<Integer> listed, long millis) {
+        if (!plan.faults().contains(fault)) {
+            throw new IllegalArgumentException("The exchange's plan does not allow for " + fault.label() + ".");
+        }
+        var all = new BitSet();
+        listed.forEach(member -> all.set(Objects.checkIndex(member, plan.members())));
+        List<FaultyMember> here = members.entrySet().stream()
+                .filter(node -> all.get(folder().memberOf(node.getKey())))
+                .map(Map.Entry::getValue)
+                .toList();
+        return new Applied(new FaultyMember.Dose(fault, all, millis), here);
+    }
+
+    public ActiveFault begin(Fault fault, Integer... listed) {
+        return begin(fault, List.of(listed), 0);
+    }
+
+    /** Empty while the member is down. It changes at each restart. */
+    public OptionalLong pid(int node) {
+        return local.node(node).process().stream().mapToLong(Process::pid).findAny();
+    }
+
+    public Path dataFolder(int node) {
+        return folder().dataFolder(folder().memberOf(node), folder().groupOf(node));
+    }
+
+    /** How many bytes the nodes had written but not yet synced when they crashed, and so lost. */
+    public long unsyncedBytesLost() {
+        return members.values().stream().mapToLong(FaultyMember::lostBytes).sum();
+    }
+
+    /** Describes each node process that ended without being killed. Any is a bug in the node. */
+    public List<String> unexpectedExits() {
+        return local.unexpectedExits();
+    }
+
+    /** Kills every node. The folder stays. */
+    @Override
+    public void close() {
+        atOnce(members.values(), FaultyMember::close);
+        local.close();
+    }
+
+    /** A power cut does not wait for one machine to die before it reaches the next. */
+    private static void atOnce(Collection<FaultyMember> members, Consumer<FaultyMember> action) {
+        members.stream()
+                .map(member -> CompletableFuture.runAsync(() -> action.accept(member), Thread.ofPlatform()::start))
+                .toList()
+                .forEach(CompletableFuture::join);
+    }
+
+    private static final class Applied implements ActiveFault {
+        private final FaultyMember.Dose dose;
+        private final List<FaultyMember> members;
+        private final long firedBefore;
+        private @Nullable Long firedInAll;
+        private boolean hasEnded;
+
+        Applied(FaultyMember.Dose dose, List<FaultyMember> members) {
+            this.dose = dose;
+            this.members = members;
+            firedBefore = total();
+            atOnce(members, member -> member.begin(dose));
+            if (Set.of(Fault.PAUSE, Fault.CRASH, Fault.WIPE, Fault.RESTART).contains(dose.fault())) {
+                // These fire at their start or never, and must not be credited with an overlapping one's count.
+                firedInAll = total() - firedBefore;
+            }
+        }
+
+        @Override
+        public synchronized long fired() {
+            return firedInAll != null ? firedInAll : total() - firedBefore;
+        }
+
+        @Override
+        public boolean hasTakenHold() {
+            return dose.fault() != Fault.RESTART || members.stream().noneMatch(FaultyMember::isRunning);
+        }
+
+        @Override
+        public synchronized void end() {
+            if (!hasEnded) {
+                hasEnded = true;
+                atOnce(members, member -> member.end(dose));
+                firedInAll = fired();
+            }
+        }
+
+        private long total() {
+            return members.stream()
+                    .mapToLong(member -> member.fired(dose.fault()))
+                    .sum();
+        }
+    }
+}

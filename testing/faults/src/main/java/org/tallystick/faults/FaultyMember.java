@@ -1,0 +1,151 @@
+package org.tallystick.faults;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.tallystick.faults.machine.MemberProcess;
+import org.tallystick.faults.machine.UnsyncedWrites;
+import org.tallystick.faults.node.FaultyNodeMain;
+import org.tallystick.node.local.ExchangeFolder;
+import org.tallystick.node.local.LocalNode;
+
+/** One node on this machine, and the faults that are in force on it. Thread-safe. */
+final class FaultyMember {
+    /** One application of a fault. Two that are alike may overlap, and are still two. */
+    record Dose(Fault fault, BitSet members, long millis) {}
+
+    private final ExchangeFolder folder;
+    private final LocalNode node;
+    private final MemberProcess process;
+    private final FaultSwitches switches;
+    private final List<Dose> doses = new ArrayList<>();
+    private volatile long lostBytes;
+
+    FaultyMember(ExchangeFolder folder, LocalNode node) throws IOException {
+        this.folder = folder;
+        this.node = node;
+        this.process = new MemberProcess(new NodeControls(node));
+        this.switches = new FaultSwitches(FaultyNodeMain.switchboardFile(folder, node.member(), node.group()));
+        // An earlier run in this folder may have been killed with a fault in force.
+        Arrays.stream(Fault.values()).forEach(this::setSwitch);
+    }
+
+    synchronized void begin(Dose dose) {
+        doses.add(dose);
+        try {
+            switch (dose.fault()) {
+                case PAUSE -> count(Fault.PAUSE, process.beginPause());
+                case CRASH -> count(Fault.CRASH, cutPower());
+                case WIPE -> count(Fault.WIPE, wipe());
+                case RESTART -> count(Fault.RESTART, process.beginOutage(node::askToStop));
+                default -> setSwitch(dose.fault());
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot apply " + dose.fault().label() + " to " + node.name(), e);
+        }
+    }
+
+    synchronized void end(Dose dose) {
+        doses.remove(dose);
+        switch (dose.fault()) {
+            case PAUSE -> process.endPause();
+            case CRASH, WIPE -> process.endOutage();
+            case RESTART -> {
+                node.stop();
+                process.endOutage();
+            }
+            default -> setSwitch(dose.fault());
+        }
+    }
+
+    long fired(Fault fault) {
+        return switches.fired(fault);
+    }
+
+    boolean isRunning() {
+        return node.isRunning();
+    }
+
+    long lostBytes() {
+        return lostBytes;
+    }
+
+    void close() {
+        process.close();
+    }
+
+    private void count(Fault fault, boolean tookEffect) {
+        switches.fire(fault, tookEffect ? 1 : 0);
+    }
+
+    private synchronized boolean cutPower() throws IOException {
+        boolean wasRunning = process.beginOutage();
+        var unsynced = new UnsyncedWrites(FaultyNodeMain.unsyncedWritesFile(folder, node.member(), node.group()));
+        lostBytes += unsynced.cutPower(folder.dataFolder(node.member(), node.group()));
+        return wasRunning;
+    }
+
+    private boolean wipe() throws IOException {
+        cutPower();
+        Path data = folder.dataFolder(node.member(), node.group());
+        boolean heldData = false;
+        if (Files.isDirectory(data)) {
+            try (Stream<Path> files = Files.list(data)) {
+                heldData = files.findAny().isPresent();
+            }
+        }
+        node.wipe();
+        return heldData;
+    }
+
+    /** Overlapping lies pool their accomplices. Overlapping splits leave only those who are on this side of them all. */
+    private void setSwitch(Fault fault) {
+        var members = new BitSet();
+        long millis = 0;
+        for (Dose dose : doses) {
+            if (dose.fault() == fault) {
+                if (fault == Fault.ISOLATE && !members.isEmpty()) {
+                    members.and(dose.members());
+                } else {
+                    members.or(dose.members());
+                }
+                millis = Math.max(millis, dose.millis());
+            }
+        }
+        switches.set(fault, members, millis);
+    }
+
+    private record NodeControls(LocalNode node) implements MemberProcess.Controls {
+        @Override
+        public void start() {
+            node.start();
+        }
+
+        @Override
+        public void kill() {
+            node.kill();
+        }
+
+        @Override
+        public void pause() {
+            node.pause();
+        }
+
+        @Override
+        public void resume() {
+            node.resume();
+        }
+
+        @Override
+        public Optional<Process> process() {
+            return node.process();
+        }
+    }
+}

@@ -1,0 +1,55 @@
+package org.tallystick.faults.node;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.tallystick.config.KeyFile;
+import org.tallystick.faults.FaultSwitches;
+import org.tallystick.faults.lies.LyingMember;
+import org.tallystick.faults.machine.UnsyncedWrites;
+import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.node.Interceptors;
+import org.tallystick.node.NodeConfig;
+import org.tallystick.node.NodeMain;
+import org.tallystick.node.local.ExchangeFolder;
+
+/** Runs a node that obeys its {@link FaultSwitches}. */
+public final class FaultyNodeMain {
+    private FaultyNodeMain() {}
+
+    /** Takes the node's configuration file, the exchange's folder, and then each member's {@code rtt_ms}, if any. */
+    public static void main(String[] args) {
+        ExchangeFolder folder = ExchangeFolder.open(Path.of(args[1]));
+        List<Double> rttMillis =
+                Arrays.stream(args).skip(2).map(Double::valueOf).toList();
+        NodeMain.run(Path.of(args[0]), config -> wiring(config, folder, rttMillis));
+    }
+
+    public static Path switchboardFile(ExchangeFolder folder, int member, int group) {
+        return folder.nodeFolder(member, group).resolve("faults.map");
+    }
+
+    public static Path unsyncedWritesFile(ExchangeFolder folder, int member, int group) {
+        return folder.nodeFolder(member, group).resolve("unsynced.map");
+    }
+
+    private static Interceptors wiring(NodeConfig config, ExchangeFolder folder, List<Double> rttMillis) {
+        int member = config.seat().member();
+        int group = config.seat().groupId();
+        List<SigningKey> keys = IntStream.range(0, folder.size())
+                .mapToObj(owner -> KeyFile.read(folder.keyFile(owner, group)).signing())
+                .toList();
+        try {
+            return new FaultInterceptors(
+                    new LyingMember(config.seat(), keys, new FaultSwitches(switchboardFile(folder, member, group))),
+                    folder.authority(member),
+                    new UnsyncedWrites(unsyncedWritesFile(folder, member, group)),
+                    new Distances(member, rttMillis));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,202 @@
+package org.tallystick.faults.lies;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.function.Function;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.consensus.inspect.InspectedMessage;
+import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.Lane;
+import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.consensus.message.Proposal;
+import org.tallystick.consensus.message.Rejoin;
+import org.tallystick.consensus.message.Statement;
+import org.tallystick.faults.Fault;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.proof.Bundle;
+import org.tallystick.ledger.proof.CertifiedCheckpoint;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.LeafSet;
+import org.tallystick.ledger.proof.LogStart;
+import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.proof.SequenceProof;
+import org.tallystick.ledger.proof.SignedVote;
+import org.tallystick.ledger.proof.Verifier;
+import org.tallystick.ledger.wire.PartitionHeight;
+import org.tallystick.ledger.wire.ToClient;
+
+/** A lie that fails to decode, or a rival that is plainly invalid, would test nothing. */
+class LiesTest {
+    private static final int LED_BY_MEMBER_1 = 1;
+    private static final List<Integer> HONEST = List.of(0, 2, 3, 4, 5);
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void everyForgedRangeDecodesAndFailsVerification() throws Exception {
+        var testMembers = new TestMembers(folder);
+        var proofForger = new ProofForger(testMembers.liar(1, Fault.TAMPER));
+        Batch first = testMembers.firstBatch(3);
+        ChainHead genesis = ChainHead.genesis(testMembers.roster.exchange(), 3);
+
+        for (List<Batch> batches : List.of(List.of(first), List.of(first, testMembers.batchAfter(first.head())))) {
+            CertifiedRange truth = testMembers.certified(batches);
+            testMembers.verifier().verifyAfter(genesis, truth);
+            for (ProofForger.Edit edit : ProofForger.Edit.values()) {
+                for (ProofForger.Cover cover : ProofForger.Cover.values()) {
+                    CertifiedRange forged = ByteReader.decode(
+                            proofForger.forge(truth, edit, cover).encode(), CertifiedRange::read);
+                    assertThatThrownBy(() -> testMembers.verifier().verifyAfter(genesis, forged), "%s, %s", edit, cover)
+                            .isInstanceOf(InvalidProofException.class);
+                }
+            }
+        }
+    }
+
+    @Test
+    void aLiarsOnlyCertificateHasNoFlawButTheNumberOfItsSigners() throws Exception {
+        var testMembers = new TestMembers(folder);
+        CertifiedRange truth = testMembers.certified(List.of(testMembers.firstBatch(3)));
+
+        CertifiedRange forged = new ProofForger(testMembers.liar(1, Fault.TAMPER))
+                .forge(truth, ProofForger.Edit.ALTER_RECORD, ProofForger.Cover.LIARS_ONLY);
+
+        assertThatThrownBy(() -> testMembers.verifier().verify(forged)).hasMessageContaining("too few");
+        assertThat(forged.certificate().votes()).extracting(SignedVote::signer).containsExactly(1, 6);
+        var bundle = new Bundle(List.of(Leaf.of(0, forged.last())));
+        for (SignedVote vote : forged.certificate().votes()) {
+            testMembers
+                    .verifier()
+                    .verifyStatement(0, Phase.ATTEST.statement(bundle.id(), LeafSet.ALL), vote.statementProof());
+        }
+    }
+
+    @RepeatedTest(20)
+    void everyFalseTrimDecodesAndFailsVerification() throws Exception {
+        var testMembers = new TestMembers(folder);
+        LyingMember lyingMember = testMembers.liar(1, Fault.TAMPER);
+        var trims = new TrimForger(lyingMember);
+        Verifier verifier = testMembers.verifier();
+        Batch records = testMembers.firstBatch(3);
+        LogStart start = testMembers.trimmedThrough(records);
+        verifier.verify(start);
+        CertifiedRange sealed = testMembers.certified(
+                List.of(new Batch(start.trim().batch().header(), start.trim().checkpoint())));
+
+        assertRejected(
+                trims.trimThrough(testMembers.certified(List.of(records))),
+                CertifiedCheckpoint::read,
+                verifier::verify);
+        assertRejected(trims.forge(start.trim()), CertifiedCheckpoint::read, verifier::verify);
+        assertRejected(trims.forge(start), LogStart::read, verifier::verify);
+        assertRejected(
+                trims.inventStartBefore(testMembers.batchAfter(records.head())), LogStart::read, verifier::verify);
+        assertRejected(trims.inventExpiry(records.slices().getFirst().header()), SequenceProof::read, verifier::verify);
+        assertRejected(new ProofForger(lyingMember).forge(sealed), CertifiedRange::read, verifier::verify);
+    }
+
+    private interface Check<T> {
+        void run(T claim) throws InvalidProofException;
+    }
+
+    private static <T extends Encodable> void assertRejected(T lie, Function<ByteReader, T> read, Check<T> check) {
+        T received = ByteReader.decode(lie.encode(), read);
+        assertThatThrownBy(() -> check.run(received)).isInstanceOf(InvalidProofException.class);
+    }
+
+    @Test
+    void twoLiarsBackTheSameValidRivalBeforeTheSameMembers() throws Exception {
+        var testMembers = new TestMembers(folder);
+        var leader = new Equivocator(testMembers.liar(1, Fault.EQUIVOCATE));
+        var accomplice = new Equivocator(testMembers.liar(6, Fault.EQUIVOCATE));
+        Proposal truth = testMembers.proposal(testMembers.firstBatch(LED_BY_MEMBER_1));
+        var prepare = new Statement.Vote(Phase.PREPARE, truth.bundle().id(), LeafSet.ALL);
+        accomplice.overhear(truth);
+
+        var heard = new HashSet<Digest>();
+        for (int peer : HONEST) {
+            Proposal told = leader.retell(peer, truth);
+            Batch batch = told.entries().getFirst().batch();
+            heard.add(batch.hash());
+            assertThat(testMembers.inspector(peer).inspect(1, told).admitted().get(0))
+                    .isTrue();
+            assertThat(ChainHead.genesis(testMembers.roster.exchange(), LED_BY_MEMBER_1)
+                            .isFollowedBy(batch.header()))
+                    .isTrue();
+            for (Envelope votes : List.of(
+                    leader.retell(peer, testMembers.envelope(1, prepare)),
+                    accomplice.retell(peer, testMembers.envelope(6, prepare)))) {
+                testMembers.inspector(peer).inspect(votes.signer(), votes);
+                assertThat(votes.statements())
+                        .contains(
+                                new Statement.Vote(Phase.PREPARE, told.bundle().id(), LeafSet.ALL));
+            }
+        }
+        assertThat(heard).hasSize(2);
+    }
+
+    @Test
+    void spamHasWellSignedDemandsAndABadSignatureForEveryLane() throws Exception {
+        var testMembers = new TestMembers(folder);
+        var spammer = new Spammer(testMembers.liar(1, Fault.SPAM));
+        spammer.overhear(testMembers.proposal(testMembers.firstBatch(3)));
+
+        var accepted = new ArrayList<PeerMessage>();
+        var rejectedOn = EnumSet.noneOf(Lane.class);
+        var flood = new ArrayList<>(spammer.wellSigned());
+        flood.addAll(spammer.badlySigned());
+        for (PeerMessage message : flood) {
+            try {
+                InspectedMessage inspected =
+                        testMembers.inspector(0).inspect(1, ByteReader.decode(message.encode(), PeerMessage::read));
+                // An honest peer too can pass on a bad slice, so only the slice is rejected.
+                if (!inspected.doubts().isEmpty()
+                        && inspected.slices().isEmpty()
+                        && inspected.admitted().isEmpty()) {
+                    rejectedOn.add(message.lane());
+                } else {
+                    accepted.add(message);
+                }
+            } catch (InvalidProofException e) {
+                rejectedOn.add(message.lane());
+            }
+        }
+
+        assertThat(rejectedOn).containsExactly(Lane.values());
+        assertThat(accepted).hasAtLeastOneElementOfType(Rejoin.class);
+        assertThat(((Envelope) accepted.getFirst()).statements())
+                .hasAtLeastOneElementOfType(Statement.AskView.class)
+                .hasAtLeastOneElementOfType(Statement.ViewChange.class);
+    }
+
+    @Test
+    void aStaleMemberRepeatsWhatItLastShowed() throws Exception {
+        LyingMember lyingMember = new TestMembers(folder).liar(1, Fault.SPAM);
+        var lies = new ConnectionLies(lyingMember, _ -> {});
+        var before = new ToClient.Heads(1, List.of(new PartitionHeight(3, 10)));
+        assertThat(lies.onAnswer(before)).isEqualTo(before);
+
+        lyingMember.switches().set(Fault.STALE, BitSet.valueOf(new long[] {1 << 1}), 0);
+
+        assertThat(lies.onAnswer(new ToClient.Heads(1, List.of(new PartitionHeight(3, 25)))))
+                .isEqualTo(before);
+        assertThat(lies.onAnswer(new ToClient.Pong(2))).isEqualTo(new ToClient.Pong(2));
+        assertThat(lyingMember.switches().fired(Fault.STALE)).isEqualTo(1);
+    }
+}

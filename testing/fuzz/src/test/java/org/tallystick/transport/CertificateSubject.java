@@ -1,0 +1,59 @@
+package org.tallystick.transport;
+
+import java.io.ByteArrayInputStream;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.List;
+import org.tallystick.fuzz.Subject;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.simulator.world.SimulatedMembers;
+
+/** Any certificate, and any identity claim inside one. Only the holder of a key may pass for its owner. */
+public final class CertificateSubject implements Subject {
+    private static final int CLAIM = 0;
+    private static final int CERTIFICATE = 1;
+
+    private final SimulatedMembers founders = SimulatedMembers.of(4);
+    private final Roster roster = founders.roster();
+    private final SimulatedMembers.App app = founders.app(0, "desk");
+    private final List<IdentityClaim> claims = List.of(
+            IdentityClaim.sign(
+                    roster, new RemoteIdentity.Node(0, 1), founders.nodeKeys(1).signing(), TlsKey.publicKey()),
+            IdentityClaim.sign(
+                    roster, new RemoteIdentity.App(app.credential()), app.keys().signing(), TlsKey.publicKey()));
+
+    @Override
+    public List<byte[]> seeds() throws CertificateException {
+        var seeds = new ArrayList<byte[]>();
+        for (IdentityClaim claim : claims) {
+            seeds.add(Subject.choosing(CLAIM, claim.encode()));
+            seeds.add(Subject.choosing(CERTIFICATE, TlsKey.certify(claim).getEncoded()));
+        }
+        return seeds;
+    }
+
+    @Override
+    public void run(byte[] input) {
+        byte[] bytes = Subject.restOf(input);
+        try {
+            RemoteIdentity peer = Subject.choiceOf(input, 2) == CLAIM
+                    ? IdentityClaim.verify(bytes, TlsKey.publicKey(), roster)
+                    : TlsKey.verify(parse(bytes), roster);
+            Subject.require(claims.stream().anyMatch(claim -> claim.peer().equals(peer)), "a forged identity passed");
+        } catch (TransportException | CertificateException expected) {
+            // The promised ways to fail.
+        }
+    }
+
+    private static X509Certificate parse(byte[] bytes) throws CertificateException {
+        try {
+            return (X509Certificate)
+                    CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(bytes));
+        } catch (RuntimeException e) {
+            // The JDK's parser runs inside the TLS handshake, where any exception only ends the connection.
+            throw new CertificateException(e);
+        }
+    }
+}

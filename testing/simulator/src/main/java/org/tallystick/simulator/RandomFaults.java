@@ -1,0 +1,310 @@
+package org.tallystick.simulator;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.tallystick.consensus.DiskSpace;
+import org.tallystick.consensus.message.Lane;
+import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.ledger.proof.Phase;
+import org.tallystick.simulator.app.SimulatedApp;
+import org.tallystick.simulator.machine.SimulatedMachine;
+import org.tallystick.simulator.machine.SimulatedNetwork;
+import org.tallystick.simulator.machine.SimulatedStorage;
+import org.tallystick.simulator.world.Accident;
+import org.tallystick.simulator.world.Dice;
+import org.tallystick.simulator.world.Milestone;
+import org.tallystick.simulator.world.World;
+
+/**
+ * Accidents at random. Each seed draws its own few kinds and their strength, as in swarm testing: a run with every kind
+ * at once would spend its time recovering, and reach fewer of the deep states.
+ */
+final class RandomFaults {
+    /** A long storm has about as many accidents as a short one, beside its lasting loss. */
+    private static final int LONG_STORM_SLOWDOWN = 10;
+
+    private final SimulatedExchange exchange;
+    private final RandomTraffic traffic;
+    private final World world;
+    private final Dice dice;
+    private final SimulatedNetwork network;
+    private final Map<SimulatedMachine, List<SimulatedStorage.Backup>> backups = new HashMap<>();
+    private boolean isRaging = true;
+
+    RandomFaults(SimulatedExchange exchange, RandomTraffic traffic) {
+        this.exchange = exchange;
+        this.traffic = traffic;
+        world = exchange.context().world();
+        dice = world.dice();
+        network = exchange.network();
+    }
+
+    boolean isRaging() {
+        return isRaging;
+    }
+
+    /** Returns false if it has drawn no kind of accident at all. */
+    boolean begin(boolean isLong) {
+        List<Runnable> kinds = List.of(
+                this::changeWeather,
+                this::partition,
+                this::loseOneKindOfMessage,
+                this::pause,
+                this::slowADisk,
+                this::fillDisks,
+                this::shiftAClock,
+                () -> crash(anyMachine()),
+                () -> crash(aLeader()),
+                this::stopGracefully,
+                this::blackOut,
+                this::damageADisk,
+                () -> anyApp().process().disturb(),
+                () -> anyApp().restart());
+        List<Runnable> drawn = dice.someOf(kinds, dice.oneOf(List.of(0.1, 0.25, 0.25, 0.5)));
+        if (isLong) {
+            duringStorm(dice.nextLong(2 * World.SECOND), this::loseOneSideForGood);
+        }
+        for (Runnable kind : drawn) {
+            long gapMicros =
+                    dice.anyScale(500 * World.MILLISECOND, 6 * World.SECOND) * (isLong ? LONG_STORM_SLOWDOWN : 1);
+            world.repeat(gapMicros, this::isRaging, () -> {
+                // A fault does most harm while batches are in flight.
+                if (dice.nextBoolean()) {
+                    traffic.burst();
+                }
+                duringStorm(dice.around(6 * network.latencyMicros()), kind);
+            });
+        }
+        return isLong || !drawn.isEmpty();
+    }
+
+    void end() {
+        isRaging = false;
+        world.trace("storm", () -> "ends");
+        network.heal();
+        for (SimulatedMachine machine : exchange.machines()) {
+            machine.storage().cancelFailure();
+            machine.storage().setSyncTime(World.MILLISECOND);
+            machine.clock().setDateError(dice.nextLong(-1_000, 1_000));
+            machine.setDiskSpace(DiskSpace.ENOUGH);
+            machine.setHiddenFromApps(false);
+            machine.setPaused(false);
+            machine.start();
+        }
+    }
+
+    private void duringStorm(long delayMicros, Runnable action) {
+        world.after(delayMicros, () -> {
+            if (isRaging) {
+                action.run();
+            }
+        });
+    }
+
+    private void afterAWhile(Runnable action) {
+        duringStorm(dice.anyScale(20 * World.MILLISECOND, 8 * World.SECOND), action);
+    }
+
+    private SimulatedMachine anyMachine() {
+        return dice.oneOf(exchange.machines());
+    }
+
+    private SimulatedMachine aLeader() {
+        List<Integer> partitions = exchange.context().messageRecord().partitions();
+        return partitions.isEmpty() ? anyMachine() : exchange.member(exchange.leaderOf(dice.oneOf(partitions)));
+    }
+
+    private SimulatedApp anyApp() {
+        return dice.oneOf(exchange.apps());
+    }
+
+    private List<SimulatedMachine> someMachines() {
+        return dice.shuffled(exchange.machines())
+                .subList(0, dice.nextInt(1, exchange.machines().size()));
+    }
+
+    private void changeWeather() {
+        network.setWeather(new SimulatedNetwork.Conditions(rate(), rate(), rate() / 4, rate()));
+    }
+
+    private double rate() {
+        return dice.oneOf(List.of(0.0, 0.0, 0.01, 0.05, 0.3));
+    }
+
+    private void partition() {
+        List<SimulatedMachine> side = dice.chance(0.3) ? List.of(aLeader()) : someMachines();
+        if (dice.chance(0.6)) {
+            world.record(Accident.PARTITION, side);
+            afterAWhile(network.isolate(side));
+        } else {
+            List<SimulatedMachine> others = someMachines();
+            boolean isDeaf = dice.nextBoolean();
+            List<SimulatedMachine> senders = isDeaf ? others : side;
+            List<SimulatedMachine> receivers = isDeaf ? side : others;
+            world.record(Accident.ONE_WAY_PARTITION, senders + " to " + receivers);
+            afterAWhile(network.block((from, to, _) -> senders.contains(from) && receivers.contains(to)));
+        }
+        if (dice.chance(0.3)) {
+            side.forEach(machine -> machine.setHiddenFromApps(true));
+            afterAWhile(() -> side.forEach(machine -> machine.setHiddenFromApps(false)));
+        }
+    }
+
+    /** Stops many batches at one phase, for some members or all: the states from which a leader change is hardest. */
+    private void loseOneKindOfMessage() {
+        List<SimulatedMachine> deaf = dice.chance(0.3) ? exchange.machines() : someMachines();
+        Object kind = anyKindOfMessage();
+        world.record(Accident.ONE_KIND_OF_MESSAGE_LOST, kind + " to " + deaf);
+        afterAWhile(network.block((_, to, message) -> deaf.contains(to) && isOfKind(kind, message)));
+    }
+
+    /** Until the storm ends, some links lose one kind of message, or all, in one direction. Whatever that leaves behind piles up. */
+    private void loseOneSideForGood() {
+        Object kind = dice.chance(0.2) ? "everything" : anyKindOfMessage();
+        List<SimulatedMachine> senders = dice.chance(0.7) ? exchange.machines() : someMachines();
+        double shareOfLinks = dice.oneOf(List.of(0.3, 0.5, 1.0));
+        var deafTo = new LinkedHashMap<SimulatedMachine, List<SimulatedMachine>>();
+        senders.forEach(sender -> deafTo.put(sender, dice.someOf(exchange.machines(), shareOfLinks)));
+        world.record(Accident.LONG_ONE_SIDED_LOSS, kind + " " + deafTo);
+        network.block(
+                (from, to, message) -> deafTo.getOrDefault(from, List.of()).contains(to) && isOfKind(kind, message));
+    }
+
+    private Object anyKindOfMessage() {
+        return dice.nextBoolean() ? dice.oneOf(List.of(Phase.values())) : dice.oneOf(List.of(Lane.values()));
+    }
+
+    private static boolean isOfKind(Object kind, PeerMessage message) {
+        return switch (kind) {
+            case Phase phase -> VoteFilter.carries(message, phase);
+            case Lane lane -> message.lane() == lane;
+            default -> true;
+        };
+    }
+
+    private void pause() {
+        SimulatedMachine machine = dice.nextBoolean() ? aLeader() : anyMachine();
+        world.record(Accident.PAUSE, machine);
+        machine.setPaused(true);
+        afterAWhile(() -> machine.setPaused(false));
+    }
+
+    private void slowADisk() {
+        SimulatedMachine machine = anyMachine();
+        world.record(Accident.SLOW_DISK, machine);
+        machine.storage().setSyncTime(dice.anyScale(5 * World.MILLISECOND, World.SECOND));
+        afterAWhile(() -> machine.storage().setSyncTime(World.MILLISECOND));
+    }
+
+    private void fillDisks() {
+        List<SimulatedMachine> machines = dice.nextBoolean() ? List.of(aLeader()) : someMachines();
+        DiskSpace space = dice.nextBoolean() ? DiskSpace.LOW : DiskSpace.EXHAUSTED;
+        world.record(Accident.FULL_DISK, machines);
+        machines.forEach(machine -> machine.setDiskSpace(space));
+        afterAWhile(() -> machines.forEach(machine -> machine.setDiskSpace(DiskSpace.ENOUGH)));
+    }
+
+    /** Jumps ahead stay short, so that the true date overtakes any batch that they dated within the patience. */
+    private void shiftAClock() {
+        SimulatedMachine machine = anyMachine();
+        boolean jumps = dice.nextBoolean();
+        world.record(jumps ? Accident.CLOCK_JUMP : Accident.CLOCK_SKEW, machine);
+        machine.clock()
+                .setDateError(
+                        jumps ? dice.oneOf(List.of(-86_400_000L, -45_000L, 45_000L)) : dice.nextLong(-20_000, 20_000));
+    }
+
+    private void crash(SimulatedMachine machine) {
+        Accident how = dice.oneOf(
+                List.of(Accident.POWER_LOSS, Accident.POWER_LOSS, Accident.PROCESS_KILLED, Accident.FAILED_SYNC));
+        stop(machine, how, dice.chance(0.6) ? 100 * World.MILLISECOND : 0);
+    }
+
+    private void stopGracefully() {
+        SimulatedMachine machine = dice.nextBoolean() ? aLeader() : anyMachine();
+        machine.askToStop();
+        afterAWhile(machine::start);
+    }
+
+    private void blackOut() {
+        world.record(Accident.POWER_LOSS_EVERYWHERE, "everyone");
+        long withinMicros = dice.nextBoolean() ? 0 : 4 * network.latencyMicros();
+        exchange.machines().forEach(machine -> stop(machine, Accident.POWER_LOSS, withinMicros));
+    }
+
+    /** Stops it in the midst of a write, if one comes in time. At times the next recovery is cut short too. */
+    private void stop(SimulatedMachine machine, Accident how, long withinMicros) {
+        machine.storage().failSoon(how);
+        duringStorm(withinMicros, () -> {
+            if (how == Accident.PROCESS_KILLED) {
+                machine.kill();
+            } else {
+                machine.cutPower();
+            }
+            afterAWhile(() -> {
+                if (dice.chance(0.1)) {
+                    stop(machine, Accident.POWER_LOSS, World.MILLISECOND);
+                }
+                machine.start();
+            });
+        });
+    }
+
+    private void damageADisk() {
+        SimulatedMachine machine = dice.oneOf(exchange.honest());
+        if (dice.chance(0.3)) {
+            backups.computeIfAbsent(machine, _ -> new ArrayList<>())
+                    .add(machine.storage().backUp());
+            afterAWhile(() -> damage(machine));
+        } else {
+            damage(machine);
+        }
+    }
+
+    /** A new machine with an empty disk takes the place of one whose keys are retired, whether or not that one knows. */
+    void replace(SimulatedMachine machine) {
+        if (isRaging && machine.isHonest() && mayDamage(machine)) {
+            machine.cutPower();
+            if (machine.storage().wipe()) {
+                machine.storage().keep(exchange.context().keyring().latest());
+                world.record(Milestone.MACHINE_REPLACED, machine);
+            }
+            afterAWhile(machine::start);
+        }
+    }
+
+    private void damage(SimulatedMachine machine) {
+        SimulatedStorage storage = machine.storage();
+        if (!mayDamage(machine)) {
+            return;
+        }
+        if (machine.isRunning() && dice.chance(0.15)) {
+            storage.rot(true);
+            return;
+        }
+        machine.cutPower();
+        List<SimulatedStorage.Backup> older = backups.getOrDefault(machine, List.of());
+        if (!older.isEmpty() && dice.chance(0.8)) {
+            storage.rollBackTo(dice.oneOf(older));
+        } else if (dice.nextBoolean()) {
+            storage.wipe();
+        } else {
+            storage.rot(false);
+        }
+        afterAWhile(machine::start);
+    }
+
+    /** At most f at a time, or too few voters would be left for them to rejoin; and never another's only witness. */
+    private boolean mayDamage(SimulatedMachine machine) {
+        List<SimulatedStorage> others = exchange.honest().stream()
+                .filter(other -> !other.equals(machine))
+                .map(SimulatedMachine::storage)
+                .toList();
+        return others.stream().filter(SimulatedStorage::isImpaired).count()
+                        < exchange.context().founders().maxFaulty()
+                && others.stream().noneMatch(SimulatedStorage::mayNeedAWitness);
+    }
+}

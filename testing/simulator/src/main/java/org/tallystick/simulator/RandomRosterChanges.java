@@ -1,0 +1,150 @@
+package org.tallystick.simulator;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.Failure;
+import org.tallystick.ledger.governance.ChangeSeat;
+import org.tallystick.ledger.governance.Enactment;
+import org.tallystick.ledger.governance.Motion;
+import org.tallystick.ledger.governance.MotionVote;
+import org.tallystick.ledger.roster.Member;
+import org.tallystick.ledger.roster.NodeEntry;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.roster.SeatChange;
+import org.tallystick.simulator.app.AppProcess;
+import org.tallystick.simulator.invariant.Invariant;
+import org.tallystick.simulator.lie.RetiredKeyLies;
+import org.tallystick.simulator.machine.SimulatedMachine;
+import org.tallystick.simulator.world.Dice;
+import org.tallystick.simulator.world.Keyring;
+import org.tallystick.simulator.world.Milestone;
+import org.tallystick.simulator.world.SimulatedMembers;
+import org.tallystick.simulator.world.World;
+
+/**
+ * The members, as they change the roster. They keep to what docs/protocol.md assumes and to no more: a change follows as
+ * soon as the last is complete, and retired keys leak as soon as every honest node is done with them.
+ */
+public final class RandomRosterChanges {
+    private final SimulatedExchange exchange;
+    private final Keyring keyring;
+    private final World world;
+    private final Dice dice;
+    private final boolean changesAuthorities;
+    private int underWay;
+
+    /** @param changesAuthorities false if others in the run sign with the founders' authority keys */
+    public RandomRosterChanges(SimulatedExchange exchange, boolean changesAuthorities) {
+        this.changesAuthorities = changesAuthorities;
+        this.exchange = exchange;
+        keyring = exchange.context().keyring();
+        world = exchange.context().world();
+        dice = world.dice();
+        world.repeat(World.SECOND / 4, () -> true, this::look);
+    }
+
+    private void look() {
+        for (SimulatedMachine machine : honestMachines().toList()) {
+            Invariant.RETIRED_KEYS_DECIDE_NOTHING.require(
+                    machine.views().values().stream().allMatch(view -> view < RetiredKeyLies.FORGED_VIEW),
+                    () -> machine + " is in a view that retired keys made up");
+        }
+        if (keyring.leakedEpochs() < keyring.latest().epoch() && isDoneEverywhere()) {
+            keyring.leakRetiredKeys();
+            world.record(Milestone.RETIRED_KEYS_LEAKED, "members");
+        }
+    }
+
+    /** The liars say that they are done, so fewer honest nodes need be. */
+    public boolean isComplete() {
+        return underWay == 0
+                && groups().allMatch(group -> group.honest().stream()
+                                .filter(this::isDone)
+                                .count()
+                        >= exchange.context().founders().quorum()
+                                - exchange.context().checker().honestMembers().liarCount());
+    }
+
+    public boolean isDoneEverywhere() {
+        return underWay == 0 && honestMachines().allMatch(this::isDone);
+    }
+
+    private boolean isDone(SimulatedMachine machine) {
+        return machine.hasRekeyed(keyring.latest().epoch());
+    }
+
+    private Stream<SimulatedExchange> groups() {
+        return exchange.groups().stream().limit(exchange.context().checker().groupsInLog());
+    }
+
+    private Stream<SimulatedMachine> honestMachines() {
+        return groups().flatMap(group -> group.honest().stream());
+    }
+
+    /** Any seat, and at times two that race for the epoch. Honest seats with old keys go first, as thieves need many. */
+    void changeAny(Consumer<SeatChange> whenEnacted) {
+        List<Integer> seats =
+                new ArrayList<>(dice.shuffled(exchange.context().founders().members()));
+        if (dice.chance(0.7)) {
+            seats.sort(Comparator.comparing(seat -> keyring.latest().keyEpoch(0, seat) > 0
+                    || !exchange.member(seat).isHonest()));
+        }
+        for (int seat : seats.subList(0, dice.chance(0.3) ? 2 : 1)) {
+            boolean hasAllGroups = exchange.context().checker().groupsInLog()
+                    == exchange.groups().size();
+            change(seat, changesAuthorities && hasAllGroups && dice.chance(0.3), whenEnacted);
+        }
+    }
+
+    /** New keys for all the seat's nodes. The apps keep their credentials. */
+    public void change(int seat, boolean hasNewAuthority, Consumer<SeatChange> whenEnacted) {
+        Roster roster = keyring.latest();
+        Member holder = roster.members().get(seat);
+        List<SeatChange.Node> nodes = IntStream.range(
+                        0, exchange.context().checker().groupsInLog())
+                .mapToObj(group -> {
+                    NodeEntry old = roster.group(group).node(seat);
+                    return new SeatChange.Node(
+                            group, new NodeEntry(keyring.newNodeKeys(dice), old.peerAddress(), old.clientAddress()));
+                })
+                .toList();
+        Member next = hasNewAuthority ? new Member(holder.name(), keyring.newAuthority(dice)) : holder;
+        enact(new SeatChange(roster.epoch() + 1, seat, next, true, nodes), whenEnacted);
+    }
+
+    /** The approvals are gathered off the log, which makes no difference to an enactment. */
+    public void enact(SeatChange change, Consumer<SeatChange> whenEnacted) {
+        SimulatedMembers founders = exchange.context().founders();
+        var motion = new Motion(0, dice.nextLong(), Long.MAX_VALUE >> 2, "", List.of(new ChangeSeat(change)));
+        List<MotionVote> approvals = dice.shuffled(founders.members()).stream()
+                .limit(founders.quorum())
+                .map(member -> MotionVote.sign(
+                        founders.roster().exchange(), keyring.authority(member), motion.digest(), member, true))
+                .toList();
+        int home = (change.member() + dice.nextInt(1, founders.size())) % founders.size();
+        var clerk = new AppProcess(exchange.context(), exchange.newApp(home, "clerk"), ClientOptions.DEFAULT);
+        underWay++;
+        clerk.use(client -> clerk.whenDone(
+                client.admin().enact(new Enactment(motion, approvals)),
+                _ -> {
+                    underWay--;
+                    clerk.kill();
+                    world.record(Milestone.ROSTER_CHANGED, founders.nameOf(change.member()));
+                    whenEnacted.accept(change);
+                },
+                failure -> {
+                    if (failure.failure() != Failure.NO_EFFECT
+                            || keyring.latest().epoch() < change.epoch()) {
+                        clerk.onUnexpected(failure);
+                    }
+                    underWay--;
+                    clerk.kill();
+                    world.record(Milestone.RIVAL_CHANGE_LOST, founders.nameOf(change.member()));
+                }));
+    }
+}

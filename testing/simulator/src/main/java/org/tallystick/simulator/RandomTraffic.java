@@ -1,0 +1,225 @@
+package org.tallystick.simulator;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.Retention;
+import org.tallystick.simulator.app.Publication;
+import org.tallystick.simulator.app.PublisherApp;
+import org.tallystick.simulator.lie.RogueApp;
+import org.tallystick.simulator.world.Dice;
+import org.tallystick.simulator.world.World;
+
+/** Random applications: their topics, their messages, and a publisher that cheats. */
+final class RandomTraffic {
+    private final SimulatedExchange exchange;
+    private final World world;
+    private final Dice dice;
+    private final List<Topic> topics = new ArrayList<>();
+    private final List<PublisherApp> publishers = new ArrayList<>();
+    private final int members;
+    private final int largestBurst;
+    private final int largestPaddingBytes;
+    private final double hugeChance;
+    private int topicsAskedFor;
+    private @Nullable Topic bulkTopic;
+    private int messages;
+    private boolean isAddingGroups;
+
+    RandomTraffic(SimulatedExchange exchange) {
+        this.exchange = exchange;
+        world = exchange.context().world();
+        dice = world.dice();
+        members = exchange.context().founders().size();
+        largestBurst = dice.oneOf(List.of(1, 4, 12));
+        largestPaddingBytes = dice.oneOf(List.of(2, 200, 6_000));
+        hugeChance = dice.chance(0.01) ? 0.05 : 0;
+        for (int i = dice.nextInt(1, 5); i > 0; i--) {
+            publishers.add(exchange.publisherAt(dice.nextInt(members), dice.chance(0.7)));
+        }
+    }
+
+    void addTopic() {
+        int partitions = dice.oneOf(List.of(1, 1, 2, 3, members, members + 2));
+        var command = new CreateTopic(
+                "topic-" + topicsAskedFor++, partitions, drawRetention(), dice.chance(0.15), drawSpread());
+        exchange.createTopic(command, dice.nextInt(members), topic -> {
+            topics.add(topic);
+            for (int i = dice.nextInt(1, 3); i > 0; i--) {
+                exchange.subscriberAt(dice.nextInt(members), topic);
+            }
+        });
+    }
+
+    /** A topic in which every member leads a few partitions, with publishers enough to fill all of their pipelines. */
+    void addBulk() {
+        var command = new CreateTopic("topic-" + topicsAskedFor++, 2 * members, Retention.DEFAULT, false, 1);
+        exchange.createTopic(command, dice.nextInt(members), topic -> {
+            topics.add(topic);
+            bulkTopic = topic;
+        });
+    }
+
+    private void publishInBulk(Topic topic) {
+        for (int home = 0; home < members; home++) {
+            PublisherApp publisher = exchange.publisherAt(home, true);
+            for (int i = dice.nextInt(3, 7); i > 0; i--) {
+                int paddingBytes = dice.nextBoolean() ? Limits.MIB : dice.nextInt(Limits.MIB / 2, Limits.MIB);
+                publisher.publish(topic, dice.nextInt(topic.partitionCount()), "m" + messages++, paddingBytes);
+            }
+        }
+    }
+
+    /** The first topic stays in one group, so that one machine alone can serve all of it. */
+    private int drawSpread() {
+        int groups = exchange.groups().size();
+        return groups == 1 || topics.isEmpty() ? 1 : dice.nextInt(1, groups + 1);
+    }
+
+    /** Adds each group that has a charter, one after another, and a topic after each. */
+    void addGroupsFrom(int group) {
+        if (group < exchange.groups().size()) {
+            isAddingGroups = true;
+            exchange.addGroup(group, dice.nextInt(members), () -> {
+                isAddingGroups = false;
+                addTopic();
+                addGroupsFrom(group + 1);
+            });
+        }
+    }
+
+    private Retention drawRetention() {
+        long millis = dice.anyScale(1_000, 8_000);
+        long bytes = dice.anyScale(Limits.KIB, 64 * Limits.KIB);
+        return dice.oneOf(List.of(
+                Retention.DEFAULT,
+                Retention.DEFAULT,
+                new Retention(millis, Retention.UNLIMITED),
+                new Retention(Retention.UNLIMITED, bytes),
+                new Retention(millis, bytes)));
+    }
+
+    List<Topic> topics() {
+        return topics;
+    }
+
+    boolean hasAllTopics() {
+        return topics.size() == topicsAskedFor && !isAddingGroups;
+    }
+
+    /** Bursts are spread over a few round trips, so that several batches are in flight at once. */
+    void flow(long durationMicros, BooleanSupplier goesOn) {
+        Topic bulk = bulkTopic;
+        if (bulk != null) {
+            world.after(dice.nextLong(durationMicros / 10), () -> publishInBulk(bulk));
+        }
+        long bursts = dice.anyScale(10, 240 / (1 + largestBurst / 3));
+        world.repeat(durationMicros / bursts, goesOn, () -> burst(anyPartition()));
+        if (dice.chance(0.3)) {
+            world.repeat(World.SECOND, goesOn, () -> dice.oneOf(publishers).resendAnOldMessage());
+        }
+        if (dice.chance(0.3)) {
+            world.repeat(
+                    World.SECOND,
+                    goesOn,
+                    () -> anyPartition()
+                            .ifPresent(partition -> dice.oneOf(publishers)
+                                    .askForSequence(topicOf(partition), partition.partition(), _ -> {})));
+        }
+        if (dice.chance(0.3)) {
+            world.repeat(
+                    World.SECOND,
+                    goesOn,
+                    () -> anyPartition()
+                            .ifPresent(partition -> exchange.browseAt(
+                                    dice.nextInt(members), topicOf(partition), partition.partition())));
+        }
+        if (dice.chance(0.2)) {
+            world.repeat(World.SECOND / 2, goesOn, this::cheat);
+        }
+        if (dice.chance(0.25)) {
+            world.after(dice.nextLong(durationMicros), this::addTopic);
+        }
+        if (exchange.groups().size() > 1) {
+            world.after(dice.nextLong(durationMicros), this::addTopic);
+            world.after(
+                    dice.nextLong(durationMicros),
+                    () -> addGroupsFrom(exchange.context().founders().roster().foundingGroups()));
+        }
+    }
+
+    private Optional<TopicPartition> anyPartition() {
+        return topics.isEmpty()
+                ? Optional.empty()
+                : Optional.of(dice.oneOf(topics))
+                        .map(topic -> new TopicPartition(topic.name(), dice.nextInt(topic.partitionCount())));
+    }
+
+    void burst() {
+        burst(anyPartition());
+    }
+
+    private void burst(Optional<TopicPartition> favourite) {
+        long gapMicros = dice.anyScale(20, 5 * World.MILLISECOND);
+        for (int i = dice.nextInt(largestBurst); i >= 0; i--) {
+            long delayMicros = i * gapMicros;
+            (dice.chance(0.7) ? favourite : anyPartition())
+                    .ifPresent(partition -> world.after(
+                            delayMicros,
+                            () -> publish(dice.oneOf(publishers), topicOf(partition), partition.partition())));
+        }
+    }
+
+    private Topic topicOf(TopicPartition partition) {
+        return topics.stream()
+                .filter(topic -> topic.name().equals(partition.topic()))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    void publishEverywhere() {
+        for (Topic topic : topics) {
+            for (int index = 0; index < topic.partitionCount(); index++) {
+                publish(dice.oneOf(publishers), topic, index);
+            }
+        }
+    }
+
+    Publication publishOne() {
+        return publish(dice.oneOf(publishers), topics.getFirst(), 0);
+    }
+
+    private Publication publish(PublisherApp publisher, Topic topic, int index) {
+        int paddingBytes = dice.chance(hugeChance)
+                ? dice.nextInt(Limits.MIB / 2, Limits.MIB + 1)
+                : (int) dice.anyScale(1, largestPaddingBytes);
+        return publisher.publish(topic, index, "m" + messages++, paddingBytes);
+    }
+
+    private void cheat() {
+        anyPartition()
+                .map(partition -> topicOf(partition).partitionId(partition.partition()))
+                .ifPresent(partition -> {
+                    RogueApp rogue = exchange.group(exchange.context().checker().groupOf(partition))
+                            .conspiracy()
+                            .rogueApp();
+                    if (dice.chance(0.4)) {
+                        rogue.publishUnsigned(
+                                dice.nextInt(members),
+                                partition,
+                                dice.nextInt(members),
+                                dice.someOf(exchange.context().founders().members(), 0.7));
+                    } else if (dice.nextBoolean()) {
+                        rogue.publishWithBadTags(partition, dice.nextInt(members));
+                    } else {
+                        rogue.publishTwoVersions(partition, dice.nextInt(members), dice.nextInt(members));
+                    }
+                });
+    }
+}

@@ -1,0 +1,400 @@
+package org.tallystick.simulator;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.model.Message;
+import org.tallystick.consensus.Tuning;
+import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.wire.Standing;
+import org.tallystick.simulator.app.Publication;
+import org.tallystick.simulator.app.SubscriberApp;
+import org.tallystick.simulator.invariant.Invariant;
+import org.tallystick.simulator.invariant.InvariantViolation;
+import org.tallystick.simulator.lie.Lie;
+import org.tallystick.simulator.lie.RetiredKeyLies;
+import org.tallystick.simulator.machine.SimulatedMachine;
+import org.tallystick.simulator.world.Coverage;
+import org.tallystick.simulator.world.Dice;
+import org.tallystick.simulator.world.Milestone;
+import org.tallystick.simulator.world.SimulatedMembers;
+import org.tallystick.simulator.world.World;
+
+/** One random run: a storm of faults and lies, then a calm in which everything must come right. */
+public final class Simulation {
+    /** @param violation null if every invariant held */
+    public record Outcome(
+            long seed,
+            int members,
+            long simulatedMicros,
+            long fingerprint,
+            Coverage coverage,
+            @Nullable InvariantViolation violation) {}
+
+    // The costly kinds of run, as shares of all seeds.
+    private static final double LONG_STORMS = 0.1;
+    private static final double BULK = 0.015;
+    private static final double FLOODS = 0.02;
+
+    private final World world;
+    private final Dice dice;
+    private final SimulatedExchange exchange;
+    private final List<SimulatedExchange> groups;
+    private final SimulatedMembers founders;
+    private final RandomTraffic traffic;
+    private final boolean isStormLong;
+    private final @Nullable RandomGovernance governance;
+
+    /** Null in the runs in which the roster stays as it is. */
+    private final @Nullable RandomRosterChanges rosterChanges;
+
+    private Simulation(World world, int groupCount, boolean hasPolitics, boolean changesRoster) {
+        this.world = world;
+        dice = world.dice();
+        isStormLong = dice.chance(LONG_STORMS);
+        exchange = new SimulatedExchange(
+                world,
+                dice.oneOf(List.of(4, 4, 4, 7, 7, 7, 7, 10)),
+                groupCount,
+                groupCount == 1 ? 1 : dice.nextInt(1, groupCount + 1),
+                drawTuning(dice, dice.chance(isStormLong ? 0.8 : 0.2)));
+        groups = exchange.groups();
+        founders = exchange.context().founders();
+        traffic = new RandomTraffic(exchange);
+        governance = hasPolitics ? new RandomGovernance(exchange) : null;
+        rosterChanges = changesRoster ? new RandomRosterChanges(exchange, !hasPolitics) : null;
+    }
+
+    public static Outcome run(long seed, @Nullable Consumer<String> trace) {
+        return run(seed, 1, trace);
+    }
+
+    /** Each group has a storm of its own, and the same members lie in all. Some groups may be added meanwhile. */
+    public static Outcome run(long seed, int groups, @Nullable Consumer<String> trace) {
+        return run(seed, groups, false, trace);
+    }
+
+    /** With {@link RandomGovernance}, rights and retention change during the storm. */
+    public static Outcome run(long seed, int groups, boolean hasPolitics, @Nullable Consumer<String> trace) {
+        return run(seed, groups, hasPolitics, false, trace);
+    }
+
+    /** With {@link RandomRosterChanges}, keys and machines change too, and the liars get the retired keys. */
+    public static Outcome run(
+            long seed, int groups, boolean hasPolitics, boolean changesRoster, @Nullable Consumer<String> trace) {
+        var world = new World(seed, trace);
+        var simulation = new Simulation(world, groups, hasPolitics, changesRoster);
+        InvariantViolation violation = null;
+        try {
+            simulation.run();
+        } catch (InvariantViolation e) {
+            violation = e;
+        }
+        return new Outcome(
+                seed, simulation.founders.size(), world.nowMicros(), world.fingerprint(), world.coverage(), violation);
+    }
+
+    /**
+     * The real timers, except that leadership may be handed back soon enough to happen within a storm. The limit on
+     * uncertified batches may be a tiny part of the real one, which takes gigabytes and a minute of CPU to reach.
+     */
+    private static Tuning drawTuning(Dice dice, boolean hasSmallLimit) {
+        Tuning real = Tuning.DEFAULT;
+        return new Tuning(
+                real.paceMicros(),
+                real.heartbeatMicros(),
+                real.silenceMicros(),
+                real.minPatienceMicros(),
+                dice.nextBoolean() ? real.probationMicros() : 2 * World.SECOND,
+                real.clockToleranceMillis(),
+                hasSmallLimit ? dice.anyScale(Limits.KIB, 32 * Limits.KIB) : real.uncertifiedBytes());
+    }
+
+    private void run() {
+        groups.forEach(group ->
+                group.network().setLatency(dice.anyScale(100, (dice.chance(0.2) ? 150 : 20) * World.MILLISECOND)));
+        recruitLiars();
+        List<MemoryAudit> memory = groups.stream().map(MemoryAudit::new).toList();
+        groups.forEach(SimulatedExchange::startAll);
+        groups.forEach(_ -> traffic.addTopic());
+        if (!isStormLong && dice.chance(BULK)) {
+            traffic.addBulk();
+        }
+        withPolitics(RandomGovernance::addTopic);
+        if (dice.chance(0.85)) {
+            exchange.runUntil(traffic::hasAllTopics);
+            if (rosterChanges != null && dice.nextBoolean()) {
+                retireManyKeys(rosterChanges);
+            }
+        }
+        weatherTheStorm();
+        if (!awaitAQuorumOfHonestVoters()) {
+            world.record(Milestone.PROGRESS_NOT_OWED, "calm");
+            return;
+        }
+        if (dice.nextBoolean()) {
+            groups.forEach(this::leaveABareQuorum);
+        }
+        exchange.await(Invariant.PROGRESS, this::firstPending);
+        if (rosterChanges != null) {
+            exchange.runUntil(rosterChanges::isComplete);
+        }
+        if (dice.chance(0.3)) {
+            carryOnAsUsual();
+        }
+        traffic.publishEverywhere();
+        withPolitics(RandomGovernance::publish);
+        exchange.runUntilAppsAreDone();
+        groups.forEach(SimulatedExchange::startAll);
+        groups.forEach(group -> group.runUntilCaughtUp(group.honest()));
+        if (rosterChanges != null) {
+            exchange.runUntil(rosterChanges::isDoneEverywhere);
+        }
+        world.record(Milestone.PROGRESS_RESUMED, "calm");
+        memory.forEach(MemoryAudit::awaitRelease);
+        if (dice.chance(0.3)) {
+            traffic.topics().stream()
+                    .filter(topic -> topic.retention().millis() < 10_000)
+                    .forEach(exchange::runUntilExpired);
+            groups.forEach(SimulatedExchange::runUntilSpaceIsFreed);
+        }
+        List<SimulatedMachine> rotten =
+                honestMachines().filter(machine -> machine.storage().isRotten()).toList();
+        rotten.forEach(exchange::runUntilMended);
+        SimulatedExchange hosts = exchange.group(traffic.topics().getFirst().groupOf(0));
+        List<SimulatedMachine> mended =
+                rotten.stream().filter(hosts.machines()::contains).toList();
+        if (!mended.isEmpty() || dice.chance(0.3)) {
+            readFromOneMemberAlone(dice.oneOf(mended.isEmpty() ? hosts.honest() : mended));
+        }
+    }
+
+    /** All that the storm has left undone has one deadline. */
+    private Optional<String> firstPending() {
+        if (!traffic.hasAllTopics() || (governance != null && !governance.isSettled())) {
+            return Optional.of("a topic or motion is not decided");
+        }
+        return exchange.apps().stream()
+                .flatMap(app -> app.unfinished().stream())
+                .findFirst();
+    }
+
+    /** Gives the liars time, and batches, to work on with no accident to blame. */
+    private void carryOnAsUsual() {
+        long untilMicros = world.nowMicros() + dice.anyScale(8 * World.SECOND, 20 * World.SECOND);
+        world.repeat(World.SECOND / 2, () -> world.nowMicros() < untilMicros, traffic::burst);
+        exchange.runFor(untilMicros - world.nowMicros());
+    }
+
+    private void withPolitics(Consumer<RandomGovernance> step) {
+        if (governance != null) {
+            step.accept(governance);
+        }
+    }
+
+    /** So many that the liars will have a quorum of the first epoch, and that the first certificates need anchors. */
+    private void retireManyKeys(RandomRosterChanges members) {
+        for (int left = dice.nextInt(founders.maxFaulty() + 1, founders.size() + 1); left > 0; left--) {
+            traffic.burst();
+            members.changeAny(_ -> {});
+            exchange.runUntil(members::isComplete);
+        }
+    }
+
+    private void changeRosterDuring(List<RandomFaults> storms, RandomRosterChanges members) {
+        world.repeat(dice.anyScale(200 * World.MILLISECOND, 4 * World.SECOND), storms.getFirst()::isRaging, () -> {
+            if (members.isComplete()) {
+                traffic.burst();
+                members.changeAny(change -> change.nodes().stream()
+                        .filter(_ -> dice.chance(0.3))
+                        .forEach(node -> storms.get(node.group())
+                                .replace(exchange.group(node.group()).member(change.member()))));
+            }
+        });
+    }
+
+    private Stream<SimulatedMachine> honestMachines() {
+        return groups.stream().flatMap(group -> group.honest().stream());
+    }
+
+    private void recruitLiars() {
+        int liars = dice.oneOf(List.of(0, 1, founders.maxFaulty(), founders.maxFaulty(), founders.maxFaulty()));
+        List<Lie> usual = Stream.of(Lie.values())
+                .filter(lie -> lie != Lie.FORBIDDEN_SLICE && lie != Lie.FLOOD && !RetiredKeyLies.LIES.contains(lie))
+                .toList();
+        var lies = new ArrayList<>(dice.someOf(usual, dice.oneOf(List.of(0.08, 0.2, 0.5))));
+        withPolitics(_ -> lies.add(Lie.FORBIDDEN_SLICE));
+        // These have so many variants that they need more seeds than other lies do.
+        lies.addAll(dice.someOf(List.of(Lie.EXTREME_FIELD), 0.25));
+        lies.addAll(dice.someOf(List.of(Lie.FLOOD), FLOODS));
+        double eagerness = dice.oneOf(List.of(0.1, 0.4, 1.0));
+        double twinChance = dice.chance(0.25) ? 0.8 : 0;
+        // The first topic's first partition is the busiest, and member 1 leads it.
+        var order = new LinkedHashSet<>(dice.someOf(List.of(1), 0.5));
+        order.addAll(dice.shuffled(founders.members()));
+        if (rosterChanges != null) {
+            lies.addAll(dice.someOf(RetiredKeyLies.LIES, 0.7));
+        }
+        for (int member : List.copyOf(order).subList(0, liars)) {
+            if (dice.chance(twinChance)) {
+                groups.forEach(group -> group.addTwinOf(member));
+            } else {
+                groups.forEach(group -> group.conspiracy().recruit(group.member(member), lies, eagerness));
+                world.trace(exchange.member(member), () -> "will tell " + lies + " with eagerness " + eagerness);
+            }
+        }
+        setLying(false);
+    }
+
+    private void setLying(boolean isLying) {
+        groups.forEach(group -> group.conspiracy().setLying(isLying));
+    }
+
+    private void weatherTheStorm() {
+        long durationMicros = isStormLong
+                ? dice.anyScale(60 * World.SECOND, 240 * World.SECOND)
+                : dice.anyScale(3 * World.SECOND, 20 * World.SECOND);
+        List<RandomFaults> storms =
+                groups.stream().map(group -> new RandomFaults(group, traffic)).toList();
+        RandomFaults randomFaults = storms.getFirst();
+        setLying(true);
+        pickSides();
+        world.repeat(dice.anyScale(World.SECOND, 30 * World.SECOND), () -> true, this::pickSides);
+        separateTwins();
+        traffic.flow(durationMicros, randomFaults::isRaging);
+        withPolitics(members -> members.flow(durationMicros, randomFaults::isRaging));
+        var stormy = new ArrayList<StandingAudit>();
+        for (int group = 0; group < groups.size(); group++) {
+            var watch = new StandingAudit(groups.get(group));
+            if (storms.get(group).begin(isStormLong) || rosterChanges != null) {
+                stormy.add(watch);
+            } else {
+                watch.begin();
+            }
+        }
+        if (rosterChanges != null) {
+            changeRosterDuring(storms, rosterChanges);
+        }
+        world.repeat(World.SECOND / 4, () -> true, this::noteRecoveries);
+        exchange.runFor(durationMicros);
+        storms.forEach(RandomFaults::end);
+        stormy.forEach(StandingAudit::begin);
+        separateTwins();
+    }
+
+    private void separateTwins() {
+        groups.forEach(group -> group.network().block(this::separatesTwins));
+    }
+
+    /** Chooses the liars' victims, and which of each pair of twins each other machine deals with. */
+    private void pickSides() {
+        List<Integer> honest =
+                dice.shuffled(exchange.context().checker().honestMembers().honest());
+        List<Integer> victims =
+                honest.subList(0, dice.nextBoolean() ? founders.maxFaulty() : dice.nextInt(1, honest.size() + 1));
+        groups.forEach(group -> group.conspiracy().targets(victims));
+        world.trace("liars", () -> "target " + victims);
+    }
+
+    /** Victims deal with the second twins, and the rest with the first. */
+    private boolean separatesTwins(SimulatedMachine from, SimulatedMachine to, PeerMessage message) {
+        return exchange.conspiracy().isLying()
+                ? (hasTwin(from) || hasTwin(to)) && isOnSecondSide(from) != isOnSecondSide(to)
+                : isSecondTwin(from) || isSecondTwin(to);
+    }
+
+    private boolean isSecondTwin(SimulatedMachine machine) {
+        return !exchange.group(machine.group()).member(machine.member()).equals(machine);
+    }
+
+    private boolean hasTwin(SimulatedMachine machine) {
+        List<SimulatedMachine> all = exchange.machines();
+        return all.subList(founders.size(), all.size()).stream().anyMatch(twin -> twin.member() == machine.member());
+    }
+
+    private boolean isOnSecondSide(SimulatedMachine machine) {
+        return isSecondTwin(machine) || exchange.conspiracy().isVictim(machine.member());
+    }
+
+    private void noteRecoveries() {
+        for (SimulatedMachine machine : honestMachines().toList()) {
+            if (machine.storage().isDamaged() && machine.isVoting()) {
+                machine.storage().markRecovered();
+            }
+        }
+    }
+
+    /**
+     * P8 owes progress if a quorum of honest members remember their votes, and then the liars get no pause. With fewer, a
+     * member needs a liar's vote to rejoin, so the liars stop until it has. They may have done lasting harm to their own nodes, so nothing is owed unless that works.
+     */
+    private boolean awaitAQuorumOfHonestVoters() {
+        BooleanSupplier hasQuorum = () -> groups.stream()
+                .allMatch(group -> group.honest().stream()
+                                .filter(machine -> !machine.storage().hasLostVotes())
+                                .count()
+                        >= founders.quorum());
+        if (hasQuorum.getAsBoolean()) {
+            return true;
+        }
+        world.record(Milestone.LIARS_PAUSED_FOR_A_REJOIN, "calm");
+        setLying(false);
+        boolean isOwed = exchange.reaches(hasQuorum, SimulatedExchange.PATIENCE_MICROS / 2);
+        setLying(true);
+        return isOwed;
+    }
+
+    /** Those that can be spared stay down, so that nothing can wait for their return. */
+    private void leaveABareQuorum(SimulatedExchange group) {
+        List<SimulatedMachine> sound = dice.shuffled(group.honest()).stream()
+                .filter(machine -> !machine.storage().isImpaired())
+                .toList();
+        if (group.honest().stream().noneMatch(machine -> machine.storage().mayNeedAWitness())) {
+            sound.stream().skip(founders.quorum()).forEach(SimulatedMachine::cutPower);
+        }
+    }
+
+    private void readFromOneMemberAlone(SimulatedMachine alone) {
+        exchange.group(alone.group()).machines().stream()
+                .filter(machine -> !machine.equals(alone))
+                .forEach(SimulatedMachine::cutPower);
+        if (dice.nextBoolean()) {
+            alone.cutPower();
+            alone.start();
+        }
+        Publication hopeless = traffic.publishOne();
+        Invariant.P5_READABLE_WHEN_CUT_OFF.require(
+                exchange.reaches(() -> alone.is(Standing.CUT_OFF), SimulatedExchange.PATIENCE_MICROS),
+                () -> alone + " does not say that it is cut off");
+        Topic topic = traffic.topics().getFirst();
+        SubscriberApp reader = exchange.readerOfOnly(alone.member(), topic);
+        BooleanSupplier hasReadAll = () -> IntStream.range(0, topic.partitionCount())
+                .allMatch(index -> reader.nextOffset(index) >= endOffsetAt(alone, topic.partitionId(index)));
+        Invariant.P5_READABLE_WHEN_CUT_OFF.require(
+                exchange.reaches(hasReadAll, SimulatedExchange.PATIENCE_MICROS)
+                        && reader.received().stream().allMatch(Message::possiblyStale),
+                () -> alone + " did not serve all that it holds, or served it as fresh");
+        Invariant.P5_NO_ACKNOWLEDGEMENT_WITHOUT_QUORUM.require(
+                !hopeless.isAcknowledged(), () -> alone + " alone acknowledged a message");
+    }
+
+    private long endOffsetAt(SimulatedMachine machine, int partition) {
+        int height = (int) machine.height(partition);
+        return height == 0
+                ? 0
+                : exchange.context()
+                        .messageRecord()
+                        .log(partition)
+                        .get(height - 1)
+                        .header()
+                        .nextOffset();
+    }
+}

@@ -1,0 +1,189 @@
+package org.tallystick.simulator.app;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.tallystick.client.engine.ClientEngine;
+import org.tallystick.client.engine.Identity;
+import org.tallystick.client.engine.Network;
+import org.tallystick.client.engine.Network.Connection;
+import org.tallystick.client.engine.Network.Receiver;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.MemberChange;
+import org.tallystick.ledger.proof.ProofCache;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.trust.LatestRoster;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.simulator.invariant.Invariant;
+import org.tallystick.simulator.invariant.InvariantViolation;
+import org.tallystick.simulator.machine.GroupContext;
+import org.tallystick.simulator.machine.LoopTimer;
+import org.tallystick.simulator.machine.SimulatedClock;
+import org.tallystick.simulator.machine.SimulatedConnection;
+import org.tallystick.simulator.world.Accident;
+import org.tallystick.simulator.world.SimulatedMembers;
+import org.tallystick.simulator.world.World;
+
+/** One run of an application: a client engine, its clock and its connections. */
+public final class AppProcess {
+    private final GroupContext context;
+    private final SimulatedMembers.App app;
+    private final SimulatedClock clock;
+    private final LoopTimer loopTimer;
+    private final LatestRoster rosters;
+    private final ClientEngine engine;
+    private final List<SimulatedConnection> connections = new ArrayList<>();
+    private boolean isAlive = true;
+    private Predicate<ToClient> isLost = _ -> false;
+
+    public AppProcess(GroupContext context, SimulatedMembers.App app, ClientOptions options) {
+        this.context = context;
+        this.app = app;
+        clock = new SimulatedClock(context.world(), 1);
+        clock.setDateError(context.dice().nextLong(-60_000, 60_000));
+        loopTimer = new LoopTimer(context.world(), this, this::takeTurn);
+        rosters = new LatestRoster(context.founders().roster().asFounded());
+        engine = new ClientEngine(
+                new Identity(rosters.get(), app.credential(), app.keys()),
+                options.withProofs(new ProofCache(context.signatures()))
+                        .withRequestTimeout(Duration.ofHours(1))
+                        .withListener(this::onLeft),
+                new Network() {
+                    @Override
+                    public Connection connect(int group, int member, Receiver receiver) {
+                        return AppProcess.this.connect(group, member, receiver);
+                    }
+
+                    @Override
+                    public Roster latest(Roster known) {
+                        return rosters.get();
+                    }
+
+                    @Override
+                    public void rosterGrew(Roster roster) {
+                        rosters.learn(roster);
+                    }
+                },
+                context.dice());
+    }
+
+    long dateMillis() {
+        return clock.dateMillis();
+    }
+
+    /** Gives the engine an input. */
+    public void use(Consumer<ClientEngine> input) {
+        guard(() -> input.accept(engine));
+        loopTimer.ringWithin(context.dice().around(200));
+    }
+
+    /** Handles a future's outcome in an event of its own, where no future can swallow a violation. */
+    public <T> void whenDone(CompletableFuture<T> future, Consumer<T> onSuccess, Consumer<ClientException> onFailure) {
+        future.whenComplete((value, thrown) -> context.world().after(0, () -> {
+            if (!isAlive) {
+                return;
+            }
+            if (thrown == null) {
+                onSuccess.accept(value);
+            } else if ((thrown instanceof ClientException ? thrown : thrown.getCause()) instanceof ClientException e) {
+                context.world().trace(this, () -> "is told: " + e.getMessage());
+                onFailure.accept(e);
+            } else {
+                throw new InvariantViolation(Invariant.NO_CRASH, this + " failed with " + thrown, thrown);
+            }
+        }));
+    }
+
+    /** For the calls that have no true reason to fail. */
+    public void onUnexpected(ClientException failure) {
+        Invariant.P6_NO_FALSE_FAILURE.require(false, () -> this + " was told: " + failure.getMessage());
+    }
+
+    private void takeTurn() {
+        guard(() -> loopTimer.ringWithin(clock.trueMicrosUntil(engine.finishTurn())));
+    }
+
+    private void guard(Runnable productCode) {
+        if (!isAlive) {
+            return;
+        }
+        try {
+            engine.setTime(clock.monotonicMicros(), clock.dateMillis());
+            productCode.run();
+        } catch (RuntimeException e) {
+            throw new InvariantViolation(Invariant.NO_CRASH, this + " stopped: " + e, e);
+        }
+    }
+
+    private void onLeft(MemberChange change) {
+        context.world().trace(this, change::toString);
+        context.world().after(0, () -> context.checker().apps().onMemberLeft(change));
+    }
+
+    private Connection connect(int group, int member, Receiver receiver) {
+        var connection =
+                new SimulatedConnection(context.group(group), app.credential().app(), rosters, member, new Receiver() {
+                    @Override
+                    public void onMessage(ToClient message) {
+                        if (!isLost.test(message)) {
+                            use(_ -> receiver.onMessage(message));
+                        }
+                    }
+
+                    @Override
+                    public void onMalformed(String problem) {
+                        use(_ -> receiver.onMalformed(problem));
+                    }
+
+                    @Override
+                    public void onClosed(String reason) {
+                        use(_ -> receiver.onClosed(reason));
+                    }
+                });
+        connections.removeIf(SimulatedConnection::isClosed);
+        connections.add(connection);
+        return connection;
+    }
+
+    /** The groups to which it has a connection open. */
+    public Set<Integer> groupsInUse() {
+        return connections.stream()
+                .filter(connection -> !connection.isClosed())
+                .map(SimulatedConnection::group)
+                .collect(Collectors.toSet());
+    }
+
+    /** From now on it hears no such answers, from any member. */
+    public void loseAnswers(Predicate<ToClient> which) {
+        isLost = which;
+    }
+
+    /** Breaks or stalls some of its connections. */
+    public void disturb() {
+        for (SimulatedConnection connection : context.dice().someOf(connections, 0.7)) {
+            context.world().record(Accident.CONNECTION_BROKEN, this);
+            if (context.dice().nextBoolean()) {
+                connection.breakWith("connection reset");
+            } else {
+                connection.stall(context.dice().anyScale(50 * World.MILLISECOND, 5 * World.SECOND));
+            }
+        }
+    }
+
+    /** What it has sent may still arrive. */
+    public void kill() {
+        isAlive = false;
+        connections.forEach(SimulatedConnection::close);
+    }
+
+    @Override
+    public String toString() {
+        return app.credential().app().name();
+    }
+}

@@ -1,0 +1,181 @@
+package org.tallystick.simulator.app;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.engine.ClientEngine;
+import org.tallystick.client.engine.PublisherEngine;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.OutgoingMessage;
+import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.client.model.Receipt;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.roster.AppId;
+import org.tallystick.simulator.invariant.AppAudit;
+import org.tallystick.simulator.machine.GroupContext;
+import org.tallystick.simulator.world.Accident;
+import org.tallystick.simulator.world.SimulatedMembers;
+
+/** Publishes messages, and after a restart either sends the unacknowledged ones again or forgets them. */
+public final class PublisherApp implements SimulatedApp {
+    private final GroupContext context;
+    private final AppAudit audit;
+    private final SimulatedMembers.App identity;
+    private final ClientOptions options;
+    private final boolean keepsAnOutbox;
+    private final Map<Integer, List<Publication>> byPartition = new TreeMap<>();
+    private final Set<Publication> waiting = new LinkedHashSet<>();
+    private AppProcess process;
+    private @Nullable PublisherEngine engine;
+    private boolean hasForgotten;
+    private long latestDateMillis;
+    private boolean isBehindAnEarlierRun;
+
+    /** @param keepsAnOutbox if so, it knows each message's sequence number, and resends under it */
+    public PublisherApp(
+            GroupContext context, SimulatedMembers.App identity, ClientOptions options, boolean keepsAnOutbox) {
+        this.context = context;
+        this.audit = context.checker().apps();
+        this.identity = identity;
+        this.options = options;
+        this.keepsAnOutbox = keepsAnOutbox;
+        process = new AppProcess(context, identity, options);
+    }
+
+    public AppId id() {
+        return identity.credential().app();
+    }
+
+    public Publication publish(Topic topic, int partitionIndex, String text, int paddingBytes) {
+        var publication = new Publication(text, topic, partitionIndex, paddingBytes);
+        byPartition
+                .computeIfAbsent(publication.partition(), _ -> new ArrayList<>())
+                .add(publication);
+        if (keepsAnOutbox && isBehindAnEarlierRun) {
+            resend(publication);
+        } else {
+            send(publication, publication.message());
+        }
+        return publication;
+    }
+
+    /** Sends a message again under its first sequence number. It must get its first offset. */
+    public void resend(Publication publication) {
+        long sequence = publication.isAcknowledged()
+                ? publication.receipt().sequence()
+                : byPartition.getOrDefault(publication.partition(), List.of()).indexOf(publication);
+        send(publication, publication.message().withSequence(sequence));
+    }
+
+    public void resendAnOldMessage() {
+        List<Publication> old = byPartition.values().stream()
+                .flatMap(List::stream)
+                .filter(Publication::isAcknowledged)
+                .toList();
+        if (!old.isEmpty()) {
+            resend(context.dice().oneOf(old));
+        }
+    }
+
+    private void send(Publication publication, OutgoingMessage message) {
+        waiting.add(publication);
+        process.use(client -> {
+            audit.onSent(engineOf(client).id(), publication.text);
+            process.whenDone(
+                    engineOf(client).send(message),
+                    receipt -> onReceipt(publication, receipt),
+                    failure -> onFailure(publication, failure));
+        });
+    }
+
+    /** Asks for the next sequence number in a partition. */
+    public void askForSequence(Topic topic, int partitionIndex, LongConsumer answer) {
+        process.use(client -> {
+            PublisherEngine publisher = engineOf(client);
+            process.whenDone(
+                    publisher.nextSequence(new TopicPartition(topic.name(), partitionIndex)),
+                    next -> {
+                        audit.onNextSequence(publisher.id(), topic.partitionId(partitionIndex), next);
+                        answer.accept(next);
+                    },
+                    process::onUnexpected);
+        });
+    }
+
+    private PublisherEngine engineOf(ClientEngine client) {
+        if (engine == null) {
+            engine = client.newPublisher(PublisherOptions.DEFAULT.withInstance(0));
+        }
+        return engine;
+    }
+
+    private void onReceipt(Publication publication, Receipt receipt) {
+        context.world().trace(process, () -> "'" + publication.text + "' is at offset " + receipt.offset());
+        audit.onAcknowledged(publication.text, publication.partition(), receipt);
+        publication.receipt = receipt;
+        waiting.remove(publication);
+    }
+
+    /** A receipt may expire, and a message of its earlier run may take the number. Nothing else is a reason to fail. */
+    private void onFailure(Publication publication, ClientException failure) {
+        if (failure.failure() == Failure.RECEIPT_EXPIRED) {
+            audit.onExpired(publication.text, publication.partition());
+            publication.hasExpired = true;
+            waiting.remove(publication);
+            return;
+        }
+        if (failure.failure() == Failure.OUTCOME_UNKNOWN && isBehindAnEarlierRun && !keepsAnOutbox) {
+            // An earlier run with a later date looks like a successor, and what it logged can no longer be compared.
+            audit.requireTrimmedSliceOf(Objects.requireNonNull(engine).id(), publication.partition());
+            waiting.remove(publication);
+            return;
+        }
+        if (!hasForgotten || (failure.failure() != Failure.SEQUENCE_CONFLICT && failure.failure() != Failure.FENCED)) {
+            process.onUnexpected(failure);
+        }
+        audit.onDisowned(publication.text);
+        waiting.remove(publication);
+    }
+
+    @Override
+    public void restart() {
+        context.world().record(Accident.APP_RESTART, process);
+        latestDateMillis = Math.max(latestDateMillis, process.dateMillis());
+        process.kill();
+        process = new AppProcess(context, identity, options);
+        isBehindAnEarlierRun = process.dateMillis() <= latestDateMillis;
+        engine = null;
+        List<Publication> unacknowledged = List.copyOf(waiting);
+        waiting.clear();
+        if (keepsAnOutbox) {
+            byPartition
+                    .values()
+                    .forEach(sent ->
+                            sent.stream().filter(unacknowledged::contains).forEach(this::resend));
+        } else {
+            hasForgotten |= !unacknowledged.isEmpty();
+        }
+    }
+
+    @Override
+    public AppProcess process() {
+        return process;
+    }
+
+    @Override
+    public Optional<String> unfinished() {
+        return waiting.stream()
+                .findFirst()
+                .map(first -> "'" + first.text + "' is not acknowledged in partition " + first.partition());
+    }
+}

@@ -1,0 +1,123 @@
+package org.tallystick.simulator.app;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.Gap;
+import org.tallystick.client.model.Message;
+import org.tallystick.client.model.MessageHandler;
+import org.tallystick.client.model.Position;
+import org.tallystick.client.model.Start;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.ledger.governance.Topic;
+import org.tallystick.simulator.invariant.AppAudit;
+import org.tallystick.simulator.machine.GroupContext;
+import org.tallystick.simulator.world.Accident;
+import org.tallystick.simulator.world.SimulatedMembers;
+
+/** Reads every partition of a topic, and after a restart goes on from its saved positions. */
+public final class SubscriberApp implements SimulatedApp {
+    private final GroupContext context;
+    private final AppAudit audit;
+    private final SimulatedMembers.App identity;
+    private final ClientOptions options;
+    private final Topic topic;
+    private final Map<Integer, Position> positions = new HashMap<>();
+    private final List<Message> received = new ArrayList<>();
+    private AppProcess process;
+
+    public SubscriberApp(GroupContext context, SimulatedMembers.App identity, ClientOptions options, Topic topic) {
+        this.context = context;
+        this.audit = context.checker().apps();
+        this.identity = identity;
+        this.options = options;
+        this.topic = topic;
+        process = new AppProcess(context, identity, options);
+        subscribe();
+    }
+
+    private void subscribe() {
+        AppProcess run = process;
+        var handler = new MessageHandler() {
+            @Override
+            public void onMessage(Message message) {
+                int index = message.partition();
+                long expected = nextOffset(index);
+                context.world().after(0, () -> audit.onDelivered(topic.partitionId(index), expected, message));
+                positions.put(index, message.positionAfter());
+                received.add(message);
+            }
+
+            @Override
+            public void onGap(Gap gap) {
+                int index = gap.topicPartition().partition();
+                long expected = nextOffset(index);
+                context.world().after(0, () -> audit.onGap(topic.partitionId(index), expected, gap));
+                positions.put(index, gap.resumeAt());
+            }
+
+            @Override
+            public void onError(ClientException error) {
+                context.world().after(0, () -> run.onUnexpected(error));
+            }
+        };
+        run.use(client -> {
+            var subscriber = client.newSubscriber(handler);
+            for (int index = 0; index < topic.partitionCount(); index++) {
+                var partition = new TopicPartition(topic.name(), index);
+                run.whenDone(subscriber.seek(partition, startOf(index)), _ -> {}, run::onUnexpected);
+            }
+        });
+    }
+
+    private Start startOf(int index) {
+        Position saved = positions.get(index);
+        return saved == null || context.dice().nextBoolean()
+                ? Start.offset(nextOffset(index))
+                : Position.decode(saved.encode());
+    }
+
+    public long nextOffset(int index) {
+        Position position = positions.get(index);
+        return position == null ? 0 : position.nextOffset();
+    }
+
+    public List<Message> received() {
+        return Collections.unmodifiableList(received);
+    }
+
+    public List<String> texts() {
+        return received.stream()
+                .map(message -> AppAudit.textOf(message.record()))
+                .toList();
+    }
+
+    @Override
+    public void restart() {
+        context.world().record(Accident.APP_RESTART, process);
+        process.kill();
+        process = new AppProcess(context, identity, options);
+        subscribe();
+    }
+
+    @Override
+    public AppProcess process() {
+        return process;
+    }
+
+    @Override
+    public Optional<String> unfinished() {
+        for (int index = 0; index < topic.partitionCount(); index++) {
+            int partition = topic.partitionId(index);
+            if (nextOffset(index) < audit.endOffset(partition)) {
+                return Optional.of(process + " waits at offset " + nextOffset(index) + " of partition " + partition);
+            }
+        }
+        return Optional.empty();
+    }
+}

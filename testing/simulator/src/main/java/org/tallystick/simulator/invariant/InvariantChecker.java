@@ -1,0 +1,340 @@
+package org.tallystick.simulator.invariant;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.consensus.durable.RecoveredState;
+import org.tallystick.consensus.message.BadSignature;
+import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.EvidenceNotice;
+import org.tallystick.consensus.message.HistoryReply;
+import org.tallystick.consensus.message.LockChain;
+import org.tallystick.consensus.message.NewView;
+import org.tallystick.consensus.message.NewViews;
+import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.consensus.message.Proposal;
+import org.tallystick.consensus.message.Statement;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.evidence.Evidence;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.LeafSet;
+import org.tallystick.ledger.proof.LogStart;
+import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.proof.SignedVote;
+import org.tallystick.simulator.world.MessageRecord;
+import org.tallystick.simulator.world.Milestone;
+import org.tallystick.simulator.world.SimulatedMembers;
+import org.tallystick.simulator.world.TraceFormat;
+import org.tallystick.simulator.world.World;
+
+/** Watches every wire and disk, and throws a {@link InvariantViolation} at the first broken {@link Invariant}. */
+public final class InvariantChecker {
+    private record Term(int partition, long view) {}
+
+    private final World world;
+    private final MessageRecord messageRecord;
+    private final HonestMembers honestMembers;
+    private final int group;
+    private final LogAudit log;
+    private final RetentionAudit retention;
+    private final AppAudit apps;
+    private final RightsAudit rights;
+    private final Map<Integer, VoteAudit> votes = new HashMap<>();
+    private final List<SyncedState> synced = new ArrayList<>();
+    private final Map<Integer, Map<Integer, Long>> heightsOwed = new HashMap<>();
+    private final Map<Digest, BitSet> attesters;
+    private final Set<Term> begun = new HashSet<>();
+    private final long[] highestCounterSent;
+    private final long[] highestGovernanceSynced;
+
+    /** Watches one group. What concerns the whole exchange it shares with group 0's checker, if it is given that. */
+    public InvariantChecker(
+            World world, SimulatedMembers founders, MessageRecord messageRecord, @Nullable InvariantChecker root) {
+        this.world = world;
+        this.messageRecord = messageRecord;
+        honestMembers = root == null ? new HonestMembers(founders) : root.honestMembers;
+        attesters = root == null ? new HashMap<>() : root.attesters;
+        log = root == null ? new LogAudit(world, honestMembers, messageRecord, founders.roster()) : root.log;
+        retention = root == null ? new RetentionAudit(world, founders, messageRecord) : root.retention;
+        apps = root == null ? new AppAudit(world, honestMembers, messageRecord) : root.apps;
+        rights = new RightsAudit(world, honestMembers, messageRecord, founders.roster());
+        this.group = founders.group();
+        founders.members().forEach(_ -> synced.add(new SyncedState(messageRecord, RecoveredState.EMPTY)));
+        highestCounterSent = new long[founders.size()];
+        highestGovernanceSynced = new long[founders.size()];
+    }
+
+    public HonestMembers honestMembers() {
+        return honestMembers;
+    }
+
+    public AppAudit apps() {
+        return apps;
+    }
+
+    public RightsAudit rights() {
+        return rights;
+    }
+
+    public int groupsInLog() {
+        return log.groups();
+    }
+
+    public int groupOf(int partition) {
+        return log.groupOf(partition);
+    }
+
+    /** True for the partitions that this group orders, and for the governance log. */
+    public boolean holds(int partition) {
+        return partition == Catalog.GOVERNANCE_PARTITION || log.groupOf(partition) == group;
+    }
+
+    public long highestCounterSentBy(int member) {
+        return highestCounterSent[member];
+    }
+
+    /** The highest of a member's counters that the witness has on its disk. */
+    public long counterWitnessed(int witness, int member) {
+        return synced.get(witness).counterSeenFrom(member);
+    }
+
+    public void onHonestClock(long dateMillis, long toleranceMillis) {
+        log.allowDate(dateMillis + toleranceMillis);
+        retention.onHonestClock(dateMillis);
+    }
+
+    public void onSynced(int member, List<JournalRecord> records) {
+        if (honestMembers.isHonest(member)) {
+            synced.get(member).beginFlush();
+            for (JournalRecord record : records) {
+                synced.get(member).apply(record);
+                noteGovernance(member);
+                if (record instanceof JournalRecord.Amnesia(boolean isPresent) && !isPresent) {
+                    // What it forgot no longer matters, so a later start needs no witness of it.
+                    highestCounterSent[member] = Math.min(
+                            highestCounterSent[member], synced.get(member).counter());
+                }
+                if (record instanceof JournalRecord.Skipped(LogStart start)) {
+                    retention.onJump(honestMembers.nameOf(member), start);
+                }
+            }
+            Optional<Leaf> needed = synced.get(member).firstReleasedThatIsNeeded();
+            Invariant.LOCKED_BATCHES_ARE_KEPT.require(
+                    needed.isEmpty(), () -> honestMembers.nameOf(member) + " let go of " + needed.orElseThrow());
+        }
+    }
+
+    private void noteGovernance(int member) {
+        rights.onGovernanceHeld(member, synced.get(member).partition(Catalog.GOVERNANCE_PARTITION).certifiedHeight);
+        if (group != 0) {
+            highestGovernanceSynced[member] = Math.max(
+                    highestGovernanceSynced[member],
+                    synced.get(member).partition(Catalog.GOVERNANCE_PARTITION).certifiedHeight);
+        }
+    }
+
+    public void onDamaged(int member, RecoveredState left) {
+        synced.set(member, new SyncedState(messageRecord, left));
+        noteGovernance(member);
+        votes.values().forEach(audit -> audit.onDamage(member));
+        // What others owe may have rested on this member's word.
+        heightsOwed.clear();
+    }
+
+    public void onRecovered(int member, RecoveredState recovered, boolean isDamaged) {
+        if (!honestMembers.isHonest(member)) {
+            return;
+        }
+        recovered.partitions().forEach(partition -> log.checkRecovered(member, partition));
+        var now = new SyncedState(messageRecord, recovered);
+        Optional<String> loss = synced.set(member, now).firstLossIn(now);
+        Invariant.RECOVERY_KEEPS_WHAT_WAS_SYNCED.require(
+                isDamaged || loss.isEmpty(), () -> honestMembers.nameOf(member) + " lost " + loss.orElseThrow());
+        noteGovernance(member);
+        if (loss.isPresent()) {
+            onDamaged(member, recovered);
+        }
+        var owed = new TreeMap<Integer, Long>();
+        messageRecord
+                .partitions()
+                .forEach(partition -> owed.put(partition, heightThatAnyQuorumShows(member, partition)));
+        heightsOwed.put(member, owed);
+    }
+
+    private long heightThatAnyQuorumShows(int asker, int partition) {
+        return honestMembers.honest().stream()
+                .filter(member -> member != asker)
+                .map(member -> synced.get(member).partition(partition).certifiedHeight)
+                .sorted()
+                .toList()
+                .get(honestMembers.honestInQuorum() - 2);
+    }
+
+    /** The member has begun to answer as current, holding these heights. */
+    public void onCurrent(int member, Map<Integer, Long> heights) {
+        heightsOwed.getOrDefault(member, Map.of()).forEach((partition, owed) -> {
+            long height = heights.getOrDefault(partition, 0L);
+            Invariant.P7_CATCH_UP_BEFORE_ANSWERING.require(
+                    height >= owed,
+                    () -> honestMembers.nameOf(member) + " is at " + height + " of " + owed + " in partition "
+                            + partition);
+        });
+    }
+
+    /** The member has taken this doubt for proof against an app. */
+    public void onSuspicion(int member, BadSignature badSignature) {
+        Invariant.NO_APP_IS_FRAMED.require(
+                messageRecord.isUnsigned(Slice.digestOf(badSignature.header(), badSignature.authorship())),
+                () -> honestMembers.nameOf(member) + " suspects the publisher of "
+                        + TraceFormat.slice(badSignature.header()));
+        world.record(Milestone.MALICE_PROVEN, honestMembers.nameOf(member));
+    }
+
+    public void onCertified(int member, CertifiedRange range) {
+        Batch last = range.last();
+        int commits = attesters.getOrDefault(last.hash(), new BitSet()).cardinality();
+        Invariant.P1_CERTIFIED_MEANS_DURABLE.require(
+                honestMembers.isQuorumWithLiars(commits),
+                () -> honestMembers.nameOf(member) + " certified " + TraceFormat.batch(last) + " on " + commits
+                        + " honest commits");
+        for (Batch fresh : log.onCertified(member, range)) {
+            apps.onCertified(fresh);
+            retention.onCertified(fresh);
+            rights.onCertified(fresh);
+        }
+    }
+
+    public void onSent(int member, PeerMessage message) {
+        switch (message) {
+            case Proposal proposal -> {
+                messageRecord.add(proposal);
+                if (honestMembers.isHonest(member)) {
+                    proposal.entries().stream()
+                            .map(entry -> Leaf.of(entry.view(), entry.batch()))
+                            .forEach(leaf -> votesOf(leaf.partition()).onProposal(member, leaf));
+                }
+                if (proposal.entries().size() > 1) {
+                    world.coverage().count(Milestone.BUNDLE_OF_MANY_PARTITIONS);
+                }
+            }
+            case Envelope envelope
+            when honestMembers.isHonest(member) ->
+                envelope.statements().stream()
+                        .sorted(Comparator.comparingInt(InvariantChecker::causalOrder))
+                        .forEachOrdered(statement -> onStatement(member, statement));
+            case NewViews starts
+            when honestMembers.isHonest(member) -> starts.views().forEach(start -> onNewView(member, start));
+            case EvidenceNotice(Evidence evidence)
+            when honestMembers.isHonest(member) -> {
+                for (SignedVote vote : evidence.first().votes()) {
+                    Invariant.NO_MEMBER_IS_FRAMED.require(
+                            !honestMembers.isHonest(vote.signer()),
+                            () -> honestMembers.nameOf(member) + " holds evidence against "
+                                    + honestMembers.nameOf(vote.signer()));
+                }
+                world.coverage().count(Milestone.LIAR_NAMED);
+            }
+            case LockChain chain -> {
+                chain.batches().forEach(messageRecord::add);
+                world.coverage().count(Milestone.LOCK_FETCHED);
+            }
+            case HistoryReply reply
+            when !reply.ranges().isEmpty() -> world.coverage().count(Milestone.HISTORY_FETCHED);
+            default -> {}
+        }
+    }
+
+    /** An envelope is signed at once, so its statements count as made in the order that excuses them best. */
+    private static int causalOrder(Statement statement) {
+        return statement instanceof Statement.Vote vote ? vote.phase().ordinal() : Phase.values().length;
+    }
+
+    private void onStatement(int member, Statement statement) {
+        SyncedState disk = synced.get(member);
+        switch (statement) {
+            case Statement.Vote vote -> onVote(member, vote);
+            case Statement.ViewChange viewChange -> {
+                requireSynced(member, disk.partition(viewChange.partition()).view >= viewChange.view(), statement);
+                votesOf(viewChange.partition()).onReport(member, viewChange);
+            }
+            case Statement.Progress progress -> {
+                requireSynced(member, disk.counter() >= progress.counter(), statement);
+                highestCounterSent[member] = progress.counter();
+            }
+            case Statement.AskView ask -> votesOf(ask.partition()).onAsk(member);
+        }
+    }
+
+    private void onVote(int member, Statement.Vote vote) {
+        if (messageRecord.bundle(vote.bundle()).isEmpty()) {
+            throw new IllegalStateException(
+                    honestMembers.nameOf(member) + " voted on a bundle that the checks have not seen");
+        }
+        if (!vote.leaves().equals(LeafSet.ALL)) {
+            world.coverage().count(Milestone.VOTE_ON_PART_OF_A_BUNDLE);
+        }
+        apps.onVote(member);
+        for (Leaf leaf : messageRecord.leavesOf(vote)) {
+            requireSynced(member, synced.get(member).backs(vote.phase(), leaf), vote);
+            requireOwnPartition(member, leaf);
+            votesOf(leaf.partition())
+                    .onVote(member, vote.phase(), leaf, synced.get(member).partition(leaf.partition()).certifiedHeight);
+            if (vote.phase() == Phase.ATTEST) {
+                attesters.computeIfAbsent(leaf.batchHash(), _ -> new BitSet()).set(member);
+            }
+        }
+    }
+
+    /** In a following group, a node that loses its disk finds the partitions that it voted in only if this holds. */
+    private void requireOwnPartition(int member, Leaf leaf) {
+        Invariant.P2_ONE_LOG.require(
+                log.groupOf(leaf.partition()) == group,
+                () -> honestMembers.nameOf(member) + " of group " + group + " voted for " + leaf);
+        if (group != 0) {
+            long createdAt = log.createdAt(leaf.partition());
+            long holders = honestMembers.honest().stream()
+                    .filter(peer -> highestGovernanceSynced[peer] >= createdAt)
+                    .count();
+            Invariant.NO_STATEMENT_BEFORE_ITS_SYNC.require(
+                    honestMembers.isQuorumWithLiars(holders),
+                    () -> honestMembers.nameOf(member) + " voted for " + leaf + ", whose creation only " + holders
+                            + " honest members have stored");
+        }
+    }
+
+    private void requireSynced(int member, boolean isSynced, Statement statement) {
+        Invariant.NO_STATEMENT_BEFORE_ITS_SYNC.require(
+                isSynced,
+                () -> honestMembers.nameOf(member) + " sent " + TraceFormat.statement(statement, messageRecord));
+    }
+
+    private void onNewView(int member, NewView start) {
+        if (begun.add(new Term(start.partition(), start.view()))) {
+            world.record(Milestone.VIEW_CHANGE, honestMembers.nameOf(member));
+            long inherited =
+                    start.base().height() - messageRecord.log(start.partition()).size();
+            if (inherited > 0) {
+                world.record(
+                        inherited > 1 ? Milestone.LONG_CHAIN_INHERITED : Milestone.CHAIN_INHERITED,
+                        honestMembers.nameOf(member));
+            }
+        }
+    }
+
+    private VoteAudit votesOf(int partition) {
+        return votes.computeIfAbsent(partition, _ -> new VoteAudit(world, honestMembers, messageRecord));
+    }
+}

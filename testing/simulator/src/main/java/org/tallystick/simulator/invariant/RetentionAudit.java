@@ -1,0 +1,134 @@
+package org.tallystick.simulator.invariant;
+
+import java.util.List;
+import org.tallystick.ledger.crypto.MerkleTree;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.BatchHeader;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Checkpoint;
+import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.log.RowKey;
+import org.tallystick.ledger.log.RowRemoval;
+import org.tallystick.ledger.log.SequenceEntry;
+import org.tallystick.ledger.log.SequenceTable;
+import org.tallystick.ledger.log.Snapshot;
+import org.tallystick.ledger.proof.LogStart;
+import org.tallystick.simulator.world.MessageRecord;
+import org.tallystick.simulator.world.Milestone;
+import org.tallystick.simulator.world.SimulatedMembers;
+import org.tallystick.simulator.world.TraceFormat;
+import org.tallystick.simulator.world.World;
+
+/** Checks each certified checkpoint against the whole log, which only the simulator still has. */
+final class RetentionAudit {
+    private final World world;
+    private final MessageRecord messageRecord;
+    private final Catalog catalog;
+    private long leastDateErrorMillis;
+    private long greatestDateErrorMillis;
+
+    RetentionAudit(World world, SimulatedMembers founders, MessageRecord messageRecord) {
+        this.world = world;
+        this.messageRecord = messageRecord;
+        catalog = new Catalog(founders.roster());
+    }
+
+    void onHonestClock(long dateMillis) {
+        long error = dateMillis - world.trueDateMillis();
+        leastDateErrorMillis = Math.min(leastDateErrorMillis, error);
+        greatestDateErrorMillis = Math.max(greatestDateErrorMillis, error);
+    }
+
+    void onCertified(Batch batch) {
+        if (batch.partition() == Catalog.GOVERNANCE_PARTITION) {
+            catalog.apply(batch);
+        }
+        Checkpoint checkpoint = batch.checkpoint();
+        if (checkpoint == null) {
+            return;
+        }
+        world.coverage().count(Milestone.CHECKPOINT_CERTIFIED);
+        List<Batch> before = messageRecord.log(batch.partition()).subList(0, (int) batch.height() - 1);
+        Invariant.CHECKPOINTS_ARE_TRUE.require(
+                checkpoint.here().height() == before.size()
+                        && describes(checkpoint.here(), before)
+                        && describes(checkpoint.start(), before),
+                () -> TraceFormat.batch(batch) + " holds " + checkpoint);
+        checkTrim(batch, before, (int) checkpoint.start().height());
+        List<SequenceEntry> rows = SequenceModel.after(before);
+        checkpoint.removal().rows().stream()
+                .forEach(place -> checkRemoved(batch, rows.get(place).key()));
+    }
+
+    /** Otherwise an old slice of that ID could be logged again. */
+    private void checkRemoved(Batch checkpoint, RowKey key) {
+        BatchHeader header = checkpoint.header();
+        boolean isTopicDeleted = catalog.historyOf(header.partition())
+                .filter(topic -> topic.at(header.governanceHeight()).isDeleted())
+                .isPresent();
+        Invariant.P4_EXACTLY_ONCE.require(
+                key.expiresAtMillis() <= header.timeMillis() - RowRemoval.GRACE_MILLIS
+                        || catalog.publisherRules().endedAt(key) <= header.governanceHeight()
+                        || isTopicDeleted,
+                () -> TraceFormat.batch(checkpoint) + " removes the row of an ID that has not ended: " + key);
+    }
+
+    /** The snapshot itself was checked when its checkpoint was certified. */
+    void onJump(String member, LogStart start) {
+        Invariant.CHECKPOINTS_ARE_TRUE.require(
+                new SequenceTable(start.sequences())
+                        .root()
+                        .equals(start.snapshot().sequencesRoot()),
+                () -> member + " stored false sequence numbers for partition "
+                        + start.trim().partition());
+    }
+
+    private static boolean describes(Snapshot snapshot, List<Batch> log) {
+        if (snapshot.height() == 0 || snapshot.height() > log.size()) {
+            return snapshot.height() == 0 && snapshot.publishers() == 0;
+        }
+        List<Batch> covered = log.subList(0, (int) snapshot.height());
+        List<SequenceEntry> sequences = SequenceModel.after(covered);
+        return snapshot.head().equals(covered.getLast().head())
+                && snapshot.totalBytes() == bytesOf(covered)
+                && snapshot.historyRoot()
+                        .equals(MerkleTree.rootOf(
+                                covered.stream().map(Batch::hash).toList()))
+                && snapshot.publishers() == sequences.size()
+                && snapshot.sequencesRoot().equals(new SequenceTable(sequences).root());
+    }
+
+    /** Age is measured in true time, less the most that honest clocks have disagreed. No batch's own date is believed. */
+    private void checkTrim(Batch checkpoint, List<Batch> before, int trimHeight) {
+        int youngest = trimHeight - 1;
+        while (youngest >= 0 && before.get(youngest).slices().isEmpty()) {
+            youngest--;
+        }
+        // What an earlier checkpoint dropped was judged then, perhaps under a shorter retention.
+        long droppedBefore = messageRecord
+                .trimPoint(checkpoint.partition(), before.size())
+                .map(ChainHead::height)
+                .orElse(0L);
+        if (youngest < droppedBefore) {
+            return;
+        }
+        Batch dropped = before.get(youngest);
+        Retention retention = catalog.historyOf(checkpoint.partition())
+                .map(history ->
+                        history.at(checkpoint.header().governanceHeight()).retention())
+                .orElse(Retention.FOREVER);
+        long ageMillis = world.trueDateMillis() - messageRecord.firstSeenMillis(dropped);
+        long bytesKept = bytesOf(before.subList(youngest + 1, before.size()));
+        Invariant.NOTHING_IS_DROPPED_EARLY.require(
+                ageMillis + greatestDateErrorMillis - leastDateErrorMillis >= retention.millis()
+                        || bytesKept >= retention.bytes(),
+                () -> TraceFormat.batch(checkpoint) + " drops " + TraceFormat.batch(dropped) + " after " + ageMillis
+                        + " ms and " + bytesKept + " bytes, under " + retention);
+        world.coverage().count(bytesKept >= retention.bytes() ? Milestone.TRIMMED_BY_SIZE : Milestone.TRIMMED_BY_AGE);
+    }
+
+    private static long bytesOf(List<Batch> batches) {
+        return batches.stream().mapToLong(Batch::sizeBytes).sum();
+    }
+}

@@ -1,0 +1,322 @@
+package org.tallystick.simulator.machine;
+
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.DiskSpace;
+import org.tallystick.consensus.Seat;
+import org.tallystick.consensus.durable.RecoveredState;
+import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.consensus.recovery.StoppedReplica;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.wire.Standing;
+import org.tallystick.serving.AdmissionSizes;
+import org.tallystick.simulator.invariant.Invariant;
+import org.tallystick.simulator.invariant.InvariantViolation;
+import org.tallystick.simulator.world.Accident;
+import org.tallystick.simulator.world.Milestone;
+import org.tallystick.simulator.world.World;
+import org.tallystick.storage.Store;
+import org.tallystick.storage.archive.BatchLocation;
+import org.tallystick.storage.device.StorageException;
+
+/** One member's computer. It outlives the node processes that run on it. */
+public final class SimulatedMachine {
+    /** The few simulated apps would never wait at a door of the usual size. */
+    private static final AdmissionSizes NARROW_ADMISSION = new AdmissionSizes(6_000, 8_000, 4_000);
+
+    private final GroupContext context;
+    private final World world;
+    private final Seat seat;
+    private final String name;
+    private final SimulatedClock clock;
+    private final SimulatedStorage storage;
+    private final NetworkCosts networkCosts = new NetworkCosts();
+    private Behaviour behaviour = Behaviour.HONEST;
+    private @Nullable SimulatedNode process;
+    private boolean isHiddenFromApps;
+    private boolean hasRun;
+    private AdmissionSizes admissionSizes;
+    private DiskSpace diskSpace = DiskSpace.ENOUGH;
+
+    /** A second machine for one member is its twin. */
+    public SimulatedMachine(GroupContext context, int member) {
+        this.context = context;
+        this.world = context.world();
+        seat = new Seat(context.founders().nodesRoster(), context.founders().group(), member);
+        boolean isTwin =
+                context.network().machines().size() >= context.founders().size();
+        name = context.founders().nameOf(member) + (isTwin ? "'" : "");
+        clock = new SimulatedClock(world, context.dice().nextDouble(0.95, 1.05));
+        storage = new SimulatedStorage(context, seat, name);
+        admissionSizes = member % 2 == 0 ? AdmissionSizes.DEFAULT : NARROW_ADMISSION;
+        context.network().add(this);
+    }
+
+    /** Like an operator out of patience, it first ends a process that is still handing over. */
+    public void start() {
+        if (process != null && process.isLeaving()) {
+            exit();
+        }
+        if (process == null) {
+            if (hasRun) {
+                world.record(Milestone.RESTART, this);
+            }
+            hasRun = true;
+            guard(() -> process = new SimulatedNode(context, this));
+        }
+    }
+
+    /** Runs an operator's tool on the disk, as {@code tally recover} does. A node that is running is killed first. */
+    public <T> T whileStopped(Function<StoppedReplica, T> tool) {
+        kill();
+        Store store = storage.openStore(Runnable::run, _ -> {});
+        RecoveredState recovered = store.recovered();
+        storage.onRecovered(recovered);
+        try {
+            var seatNow = new Seat(storage.roster(), group(), member());
+            return tool.apply(new StoppedReplica(seatNow, recovered, records -> storage.append(store, records), store));
+        } finally {
+            storage.crash(true);
+        }
+    }
+
+    /** Like kill -9: what was written but not synced is still in the operating system's cache. */
+    public void kill() {
+        stop(Accident.PROCESS_KILLED);
+    }
+
+    /** Like SIGTERM. The process ends by itself, a little later. */
+    public void askToStop() {
+        if (process != null) {
+            world.record(Accident.GRACEFUL_STOP, this);
+            process.leave(this::exit);
+        }
+    }
+
+    private void exit() {
+        world.trace(this, () -> "exits");
+        Objects.requireNonNull(process).die(true);
+        process = null;
+        storage.crash(false);
+    }
+
+    public void cutPower() {
+        stop(Accident.POWER_LOSS);
+    }
+
+    private void stop(Accident how) {
+        if (process != null) {
+            world.record(how, this);
+            process.die(how == Accident.PROCESS_KILLED);
+            process = null;
+        }
+        storage.crash(how != Accident.PROCESS_KILLED);
+    }
+
+    public void setPaused(boolean pauses) {
+        if (process != null) {
+            world.trace(this, () -> pauses ? "pauses" : "resumes");
+            process.setPaused(pauses);
+        }
+    }
+
+    /** What its replica is told. The simulated disk itself has no limit. */
+    public void setDiskSpace(DiskSpace space) {
+        diskSpace = space;
+    }
+
+    /** From its next start on. */
+    public void setAdmissionSizes(AdmissionSizes sizes) {
+        admissionSizes = sizes;
+    }
+
+    AdmissionSizes admissionSizes() {
+        return admissionSizes;
+    }
+
+    DiskSpace diskSpace() {
+        return diskSpace;
+    }
+
+    /** Breaks its apps' connections and refuses new ones, or lets them in again. */
+    public void setHiddenFromApps(boolean hides) {
+        isHiddenFromApps = hides;
+        if (hides && process != null) {
+            process.hangUpOnApps();
+        }
+    }
+
+    /** Runs product code, and tells the ways in which it may stop from those in which it may not. */
+    void guard(Runnable productCode) {
+        try {
+            productCode.run();
+        } catch (PowerLoss e) {
+            stop(storage.takeFault());
+        } catch (InvariantViolation e) {
+            throw e;
+        } catch (RuntimeException | AssertionError e) {
+            if (!(e instanceof StorageException && storage.hasSyncFailed())) {
+                throw new InvariantViolation(Invariant.NO_CRASH, name + " stopped: " + e, e);
+            }
+            stop(Accident.FAILED_SYNC);
+        }
+    }
+
+    void receive(SimulatedMachine from, PresentedIdentity identity, PeerMessage message) {
+        if (process != null) {
+            process.receive(from, identity, message);
+        }
+    }
+
+    PresentedIdentity identity() {
+        return process != null
+                ? process.identity()
+                : new PresentedIdentity(
+                        group(), member(), storage.roster().keyEpoch(group(), member()), storage.roster());
+    }
+
+    /** As the real node does once its keys are retired: it stops, and starts again with the next ones. */
+    void retire(SimulatedNode retired) {
+        if (retired.equals(process)) {
+            world.record(Milestone.NODE_RETIRED, this);
+            boolean wasLeaving = retired.isLeaving();
+            exit();
+            if (!wasLeaving) {
+                start();
+            }
+        }
+    }
+
+    /** True if it is up, knows of that epoch, and has sealed every partition. */
+    public boolean hasRekeyed(int epoch) {
+        return process != null
+                && process.replica().epoch() == epoch
+                && process.replica().partitionsAwaitingRekeyCheckpoint() == 0;
+    }
+
+    /** A message from this machine failed to decode, or failed inspection. */
+    void onRejected(Exception reason) {
+        if (reason instanceof InvalidProofException invalid && invalid.isOutdated()) {
+            world.trace(this, () -> "   outdated: " + reason.getMessage());
+            return;
+        }
+        Invariant.HONEST_MEMBERS_ARE_BELIEVED.require(!isHonest(), () -> name + " was told: " + reason.getMessage());
+        world.trace(this, () -> "   rejected: " + reason.getMessage());
+        world.coverage().count(Milestone.MESSAGE_REJECTED);
+    }
+
+    public void setBehaviour(Behaviour behaviour) {
+        context.checker().honestMembers().addLiar(member());
+        this.behaviour = behaviour;
+    }
+
+    public boolean isHonest() {
+        return context.checker().honestMembers().isHonest(member());
+    }
+
+    public boolean isRunning() {
+        return process != null;
+    }
+
+    public boolean is(Standing standing) {
+        return process != null && process.standing() == standing;
+    }
+
+    /** True if it is current, and says that it votes in every partition. */
+    public boolean isVoting() {
+        return process != null
+                && is(Standing.CURRENT)
+                && process.replica().status().abstaining() == 0;
+    }
+
+    /** How far a partition is certified on its disk, or 0 while it is down. */
+    public long height(int partition) {
+        return process == null ? 0 : process.store().height(partition);
+    }
+
+    public long scrubRounds() {
+        return process == null ? 0 : process.upkeep().scrubRounds();
+    }
+
+    public boolean knowsOfDamage() {
+        return process != null && !process.store().damage().isEmpty();
+    }
+
+    public Map<Integer, Long> views() {
+        return process == null ? Map.of() : process.replica().views();
+    }
+
+    /** How often its node has held that member to have proposed two batches for one place. */
+    public long equivocationsOf(int member) {
+        return process == null ? 0 : process.replica().conduct(member).equivocations();
+    }
+
+    /** What its replica and its serving of clients keep on the heap. */
+    public long bytesInMemory() {
+        return process == null ? 0 : HeapWalk.bytesReachableFrom(process.replica(), process.serving());
+    }
+
+    public String status() {
+        return name + " "
+                + (process == null ? "is down" : process.replica().status() + " views " + new TreeMap<>(views()));
+    }
+
+    /** Flips a bit in the last byte of a certified batch. */
+    public void rotBatch(int partition, long height) {
+        BatchLocation place = Objects.requireNonNull(process)
+                .store()
+                .locate(partition, height)
+                .orElseThrow();
+        storage.rot(new SimulatedDisk.Bit(place.file(), (int) place.position() + place.length() - 1, 0), true);
+    }
+
+    /** Flips a bit in the directory at the end of the oldest history file. */
+    public void rotADirectory() {
+        storage.rotEndOfFirst("history-");
+    }
+
+    public int member() {
+        return seat.member();
+    }
+
+    public NetworkCosts costs() {
+        return networkCosts;
+    }
+
+    public int group() {
+        return seat.groupId();
+    }
+
+    public SimulatedClock clock() {
+        return clock;
+    }
+
+    public SimulatedStorage storage() {
+        return storage;
+    }
+
+    Seat seat() {
+        return seat;
+    }
+
+    Behaviour behaviour() {
+        return behaviour;
+    }
+
+    boolean isHiddenFromApps() {
+        return isHiddenFromApps;
+    }
+
+    @Nullable
+    SimulatedNode process() {
+        return process;
+    }
+
+    @Override
+    public String toString() {
+        return name;
+    }
+}

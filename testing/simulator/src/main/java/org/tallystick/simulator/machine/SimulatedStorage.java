@@ -1,0 +1,329 @@
+package org.tallystick.simulator.machine;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.Seat;
+import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.consensus.durable.RecoveredState;
+import org.tallystick.consensus.message.Heartbeat;
+import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.simulator.invariant.Invariant;
+import org.tallystick.simulator.world.Accident;
+import org.tallystick.simulator.world.Keyring;
+import org.tallystick.simulator.world.Milestone;
+import org.tallystick.simulator.world.World;
+import org.tallystick.storage.Store;
+import org.tallystick.storage.StoreOptions;
+import org.tallystick.storage.archive.KeepPolicy;
+
+/**
+ * A machine's disk and index, and all that can befall them. Damage stays within the fault model: if recovery cannot see
+ * that votes were lost, an honest peer must have seen one of them, and the node must hear from that peer.
+ */
+public final class SimulatedStorage {
+    /** A copy of the drives, to roll back to. */
+    public static final class Backup {
+        private final SimulatedDisk disk;
+        private final SimulatedIndex index;
+
+        private final Roster roster;
+
+        private Backup(SimulatedDisk disk, SimulatedIndex index, Roster roster) {
+            this.roster = roster;
+            this.disk = disk.copy();
+            this.index = index.copy();
+        }
+    }
+
+    private final GroupContext context;
+    private final World world;
+    private final Seat seat;
+    private final String name;
+    private final PowerSupply power = new PowerSupply();
+    private final Set<Integer> surveysHeard = new HashSet<>();
+    private SimulatedDisk disk = new SimulatedDisk(power);
+    private SimulatedIndex index = new SimulatedIndex(power);
+    private long syncMicros = 500;
+    private @Nullable SharedDevice sharedDevice;
+    private long longestChoreMicros = World.SECOND;
+    private long writingUntilMicros;
+    private Accident comingFault = Accident.POWER_LOSS;
+    /** The file beside the store, in which the node keeps the latest roster. */
+    private Roster roster;
+
+    private boolean isRotten;
+    private boolean isDamaged;
+    private boolean hasLostVotes;
+    private boolean knowsOfAmnesia;
+    private boolean needsWitness;
+
+    SimulatedStorage(GroupContext context, Seat seat, String name) {
+        this.context = context;
+        this.world = context.world();
+        this.seat = seat;
+        this.roster = seat.roster();
+        this.name = name;
+    }
+
+    Store openStore(Executor background, Consumer<String> notes) {
+        // Both ways of making history are tried in every run.
+        StoreOptions options = seat.member() % 2 == 0 ? StoreOptions.TINY : StoreOptions.TINY.with(KeepPolicy.OFTEN);
+        return Store.open(disk, index, seat, options, background, context.dice(), notes);
+    }
+
+    void onRecovered(RecoveredState recovered) {
+        isDamaged |= isRotten;
+        context.checker().onRecovered(seat.member(), recovered, isDamaged);
+        knowsOfAmnesia = false;
+        if (recovered.hasAmnesia()) {
+            onAmnesia(true);
+        }
+        needsWitness = isDamaged && isSilentLoss(recovered);
+        hasLostVotes |= needsWitness || recovered.hasAmnesia();
+        surveysHeard.clear();
+    }
+
+    void append(Store store, List<JournalRecord> records) {
+        long syncsBefore = disk.syncs();
+        store.appendAndSync(records);
+        if (sharedDevice != null) {
+            writingUntilMicros = sharedDevice.write(records, world.nowMicros());
+        }
+        if (disk.syncs() > syncsBefore) {
+            context.checker().onSynced(seat.member(), records);
+        }
+        for (JournalRecord record : records) {
+            if (record instanceof JournalRecord.Amnesia(boolean isPresent)) {
+                onAmnesia(isPresent);
+            }
+        }
+    }
+
+    private void onAmnesia(boolean isPresent) {
+        knowsOfAmnesia = isPresent;
+        world.record(isPresent ? Milestone.AMNESIA_FOUND : Milestone.REJOINED, name);
+    }
+
+    void onDamageFound(String damage) {
+        Invariant.RECOVERY_KEEPS_WHAT_WAS_SYNCED.require(isRotten, () -> name + " found: " + damage);
+        world.record(Milestone.DAMAGED_HISTORY_FOUND, name);
+    }
+
+    /** Holds back the last survey that the node needs, until one has shown it that its disk is old. */
+    boolean admitsSurvey(int peer, PeerMessage message, long boot, long recoveredCounter) {
+        Heartbeat.Survey survey = message instanceof Heartbeat heartbeat ? heartbeat.survey() : null;
+        if (!needsWitness || survey == null || survey.askerBoot() != boot) {
+            return true;
+        }
+        if (context.checker().honestMembers().isHonest(peer)
+                && survey.lastSeen() != null
+                && survey.lastSeen().statement().counter() > recoveredCounter) {
+            needsWitness = false;
+        } else if (surveysHeard.size() < context.founders().quorum() - 2) {
+            surveysHeard.add(peer);
+        }
+        return !needsWitness || surveysHeard.contains(peer);
+    }
+
+    Roster roster() {
+        return roster;
+    }
+
+    /** By the node, or by an operator who sets up a new machine. */
+    public void keep(Roster later) {
+        roster = Keyring.amend(roster, later);
+    }
+
+    public long bytesOnDisk() {
+        return disk.sizeBytes("");
+    }
+
+    public long bytesOfHistory() {
+        return disk.sizeBytes("history-");
+    }
+
+    public long bytesInIndex() {
+        return index.sizeBytes();
+    }
+
+    public long syncs() {
+        return disk.syncs();
+    }
+
+    public void setSyncTime(long micros) {
+        syncMicros = micros;
+    }
+
+    /** From now on that device is its only limit: the store's chores are prompt. */
+    public void putOn(SharedDevice device) {
+        longestChoreMicros = World.MILLISECOND;
+        sharedDevice = device;
+    }
+
+    /** How much longer the last append takes, for lack of speed. */
+    long writingMicros() {
+        return Math.max(0, writingUntilMicros - world.nowMicros());
+    }
+
+    long drawSyncMicros() {
+        return syncMicros / 2 + context.dice().around(syncMicros / 2);
+    }
+
+    long drawBackgroundMicros() {
+        return context.dice().anyScale(100, longestChoreMicros);
+    }
+
+    /** Arranges for the node to stop in the midst of its writing: by a power loss, a kill or a failed sync. */
+    public void failSoon(Accident how) {
+        comingFault = how;
+        if (how == Accident.FAILED_SYNC) {
+            disk.failNextSync(true);
+        } else {
+            power.failAfter(
+                    (int) context.dice().anyScale(1, 16) - context.dice().nextInt(2));
+        }
+    }
+
+    public void cancelFailure() {
+        power.restore();
+        disk.failNextSync(false);
+        comingFault = Accident.POWER_LOSS;
+    }
+
+    Accident takeFault() {
+        return comingFault == Accident.PROCESS_KILLED ? comingFault : Accident.POWER_LOSS;
+    }
+
+    boolean hasSyncFailed() {
+        return disk.hasSyncFailed();
+    }
+
+    void crash(boolean losesPower) {
+        cancelFailure();
+        index.crash(context.dice());
+        if ((losesPower || disk.hasSyncFailed()) && disk.losePower(context.dice())) {
+            world.record(Accident.TORN_WRITE, name);
+        }
+    }
+
+    public Backup backUp() {
+        return new Backup(disk, index, roster);
+    }
+
+    /** For a stopped machine. Like the other kinds of damage, it returns false if the fault model forbids it now. */
+    public boolean wipe() {
+        return replaceWith(
+                new Backup(new SimulatedDisk(power), new SimulatedIndex(power), seat.roster()), Accident.WIPED_DISK);
+    }
+
+    /** For a stopped machine. */
+    public boolean rollBackTo(Backup backup) {
+        return replaceWith(backup, Accident.ROLLED_BACK_DISK);
+    }
+
+    private boolean replaceWith(Backup backup, Accident accident) {
+        if (!admitDamage(backup, accident, true)) {
+            return false;
+        }
+        disk = backup.disk.copy();
+        index = backup.index.copy();
+        roster = backup.roster;
+        return true;
+    }
+
+    public boolean rot(boolean isRunning) {
+        if (context.dice().chance(0.2) && index.rot(context.dice())) {
+            isRotten = true;
+            world.record(Accident.BIT_ROT, name);
+            return true;
+        }
+        return disk.anyBit(context.dice()).map(bit -> rot(bit, isRunning)).orElse(false);
+    }
+
+    void rotEndOfFirst(String namePrefix) {
+        rot(disk.lastBitOfFirst(namePrefix), true);
+    }
+
+    /** For a stopped machine. The store must rebuild it. */
+    public void loseIndex() {
+        index.clear();
+    }
+
+    boolean rot(SimulatedDisk.Bit bit, boolean isRunning) {
+        Backup rotten = backUp();
+        rotten.disk.flip(bit);
+        if (!admitDamage(rotten, Accident.BIT_ROT, !isRunning)) {
+            return false;
+        }
+        world.trace(name, bit::toString);
+        disk.flip(bit);
+        isRotten = true;
+        return true;
+    }
+
+    /** Tries recovery on a copy, to learn what the node would be left with. */
+    private boolean admitDamage(Backup damaged, Accident accident, boolean isStopped) {
+        cancelFailure();
+        RecoveredState left = Store.open(
+                        damaged.disk.copy(),
+                        damaged.index.copy(),
+                        seat,
+                        StoreOptions.TINY,
+                        _ -> {},
+                        context.dice(),
+                        _ -> {})
+                .recovered();
+        if (isSilentLoss(left) && !(isStopped && isWitnessedAbove(left.counter()))) {
+            return false;
+        }
+        if (isStopped) {
+            isDamaged = true;
+            knowsOfAmnesia = false;
+            context.checker().onDamaged(seat.member(), left);
+        }
+        world.record(accident, name);
+        return true;
+    }
+
+    private boolean isSilentLoss(RecoveredState left) {
+        return !left.hasAmnesia() && left.counter() < context.checker().highestCounterSentBy(seat.member());
+    }
+
+    private boolean isWitnessedAbove(long counter) {
+        return context.network().machines().stream()
+                .filter(peer -> peer.isHonest() && !peer.storage().isImpaired() && peer.member() != seat.member())
+                .anyMatch(peer -> context.checker().counterWitnessed(peer.member(), seat.member()) > counter);
+    }
+
+    /** It may have forgotten votes, and has not been seen to vote in every partition since. */
+    public boolean isDamaged() {
+        return isDamaged;
+    }
+
+    public boolean mayNeedAWitness() {
+        return isDamaged && !knowsOfAmnesia;
+    }
+
+    /** Whether damage has cost it a vote, as of its last start, and it has not been seen to vote everywhere since. */
+    public boolean hasLostVotes() {
+        return isDamaged && hasLostVotes;
+    }
+
+    public void markRecovered() {
+        isDamaged = false;
+        hasLostVotes = false;
+    }
+
+    public boolean isRotten() {
+        return isRotten;
+    }
+
+    public boolean isImpaired() {
+        return isDamaged || isRotten;
+    }
+}
