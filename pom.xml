@@ -16,6 +16,7 @@
   </licenses>
 
   <modules>
+    <module>testing/architecture</module>
     <module>core/ledger</module>
     <module>core/config</module>
     <module>core/transport</module>

@@ -1,0 +1,12 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.tallystick</groupId>
+    <artifactId>tallystick</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>tallystick-architecture</artifactId>
+  <description>Test code: the rules for packages and names. It reads the sources and needs no other module, so it runs first.</description>
+</project>
