@@ -1,5 +1,7 @@
 package org.tallystick.serving;
 
+import org.tallystick.ledger.rate.TokenBucket;
+
 /**
  * The rate at which a sender sends while nothing holds it back. When the exchange slows down, that rate is what tells a busy
  * publisher from a flood: the one sends what it always did, and the other is held from the moment that it sends more.
@@ -14,12 +16,11 @@ final class BaselineRate {
 
     private static final long SAVED_UP_MICROS = 2_000_000;
 
+    private final TokenBucket unusedMicros = TokenBucket.ofTime(SAVED_UP_MICROS);
     private double bytesPerMicro;
     private long periodStartMicros;
     private long periodBytes;
     private boolean wasHeld;
-    /** The time up to which the habit has been drawn on. */
-    private long spentUntilMicros = Long.MIN_VALUE / 2;
 
     BaselineRate(long nowMicros) {
         periodStartMicros = nowMicros;
@@ -46,12 +47,11 @@ final class BaselineRate {
 
     /** Whether the sender would, at its usual rate, have sent so much more by now. */
     boolean covers(int bytes, long nowMicros) {
-        return bytes <= LEEWAY * bytesPerMicro * Math.min(nowMicros - spentUntilMicros, SAVED_UP_MICROS);
+        return bytes <= LEEWAY * bytesPerMicro * unusedMicros.tokens(nowMicros);
     }
 
     /** Only for what it {@link #covers}. */
     void spend(int bytes, long nowMicros) {
-        spentUntilMicros =
-                Math.max(spentUntilMicros, nowMicros - SAVED_UP_MICROS) + (long) (bytes / (LEEWAY * bytesPerMicro));
+        unusedMicros.spendExactly(nowMicros, bytes / (LEEWAY * bytesPerMicro));
     }
 }

@@ -2,6 +2,7 @@ package org.tallystick.node.work;
 
 import java.util.concurrent.atomic.AtomicLong;
 import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.rate.TokenBucket;
 
 /**
  * Spreads out the reads of subscribers that are far behind, so that a crowd of them does not take the processors and the
@@ -19,16 +20,16 @@ final class BacklogThrottle {
     private final AtomicLong liveSlices = new AtomicLong();
     private final AtomicLong liveBytes = new AtomicLong();
 
-    private double allowanceBytes;
-    private long refilledAtNanos;
-    private long refilledAtLiveBytes;
+    private final TokenBucket allowanceNanos;
+    private long countedLiveBytes;
+    private long askedAtNanos;
     private long windowStartNanos;
     private long windowStartSlices;
     private boolean isBusy;
 
     BacklogThrottle(int mibPerSecond, long nowNanos) {
         bytesPerNano = (double) mibPerSecond * Limits.MIB / 1e9;
-        refilledAtNanos = nowNanos;
+        allowanceNanos = TokenBucket.ofTime((long) (MAX_BURST_BYTES / bytesPerNano));
         windowStartNanos = nowNanos;
     }
 
@@ -45,15 +46,16 @@ final class BacklogThrottle {
             windowStartSlices = slices;
         }
         long live = liveBytes.get();
-        double earned =
-                (nowNanos - refilledAtNanos) * bytesPerNano + (live - refilledAtLiveBytes) * BYTES_PER_LIVE_BYTE;
-        allowanceBytes = isBusy ? Math.min(allowanceBytes + earned, MAX_BURST_BYTES) : MAX_BURST_BYTES;
-        refilledAtNanos = nowNanos;
-        refilledAtLiveBytes = live;
-        return allowanceBytes > 0;
+        allowanceNanos.add((live - countedLiveBytes) * BYTES_PER_LIVE_BYTE / bytesPerNano);
+        countedLiveBytes = live;
+        askedAtNanos = nowNanos;
+        if (!isBusy) {
+            allowanceNanos.fill();
+        }
+        return allowanceNanos.tokens(nowNanos) > 0;
     }
 
     synchronized void onRead(int bytes) {
-        allowanceBytes -= bytes;
+        allowanceNanos.spendExactly(askedAtNanos, bytes / bytesPerNano);
     }
 }

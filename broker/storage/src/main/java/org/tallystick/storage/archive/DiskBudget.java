@@ -1,17 +1,26 @@
 package org.tallystick.storage.archive;
 
+import org.tallystick.ledger.rate.TokenBucket;
+
 /** How much of the disk's time is left for sorting. The journal comes first, because votes wait for it. Thread-safe. */
 final class DiskBudget {
     private final long bytesPerSecond;
     private final long maxSavedBytes;
     private volatile long journalBytesPerSecond;
-    private long savedBytes;
+    /** Its clock is {@link #spareBytes}, because how much a second brings depends on the journal. */
+    private final TokenBucket saved;
+
+    /** What the disk could have written besides the journal and its sorted copy, since the start. */
+    private long spareBytes;
+
     private volatile boolean isTight;
 
     /** A fifth of the disk stays free, or queues would form in front of the syncs. */
     DiskBudget(long diskBytesPerSecond, long maxSavedBytes) {
         this.bytesPerSecond = diskBytesPerSecond * 4 / 5;
         this.maxSavedBytes = maxSavedBytes;
+        saved = TokenBucket.ofTime(maxSavedBytes);
+        saved.empty(spareBytes);
     }
 
     /** @param isStrained the disk has shown that it cannot keep up, whatever it was said to take */
@@ -20,8 +29,11 @@ final class DiskBudget {
         journalBytesPerSecond += (latestBytesPerSecond - journalBytesPerSecond)
                 / (latestBytesPerSecond > journalBytesPerSecond ? 2 : 32);
         isTight = isStrained || 2 * journalBytesPerSecond > bytesPerSecond;
-        long earned = Math.min(maxSavedBytes, bytesPerSecond - 2 * journalBytesPerSecond) * millis / 1000;
-        savedBytes = isTight() || !hasRoom ? 0 : Math.min(maxSavedBytes, savedBytes + earned);
+        if (isTight || !hasRoom) {
+            saved.empty(spareBytes);
+        } else {
+            spareBytes += Math.min(maxSavedBytes, bytesPerSecond - 2 * journalBytesPerSecond) * millis / 1000;
+        }
     }
 
     long journalBytesPerSecond() {
@@ -35,8 +47,8 @@ final class DiskBudget {
 
     /** Whether there is time for this much extra work. If so, it is counted. */
     synchronized boolean spend(long bytes) {
-        boolean isEnough = savedBytes >= Math.min(bytes, maxSavedBytes);
-        savedBytes -= isEnough ? bytes : 0;
+        boolean isEnough = saved.tokens(spareBytes) >= Math.min(bytes, maxSavedBytes);
+        saved.spend(spareBytes, isEnough ? bytes : 0);
         return isEnough;
     }
 }

@@ -4,31 +4,53 @@ import java.util.Arrays;
 import java.util.function.LongSupplier;
 
 /**
- * A token bucket, which bounds how often something costly is done. A short burst goes at once, so a lone message never
- * waits. Times are in microseconds.
+ * The one rate limiter. It holds up to {@code burst} tokens and gains one in each interval, so a short burst goes at once and a
+ * lasting flow is held to the rate. Spending never fails: the bucket runs into debt, and the caller decides how much debt to allow.
+ *
+ * <p>It has no clock, so the simulator can replay it. Each call takes the time, in the same unit as the interval. Not thread-safe.
  */
 public final class TokenBucket {
-    private final LongSupplier intervalMicros;
-    private final int burst;
-    private long paidUntil = Long.MIN_VALUE / 4;
+    private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
-    public TokenBucket(LongSupplier intervalMicros, int burst) {
-        this.intervalMicros = intervalMicros;
+    private final LongSupplier interval;
+    private final long burst;
+
+    /** When it will be full again. It has a fraction, because a few bytes at a high rate cost less than one tick of the clock. */
+    private double fullAt = LONG_AGO;
+
+    /** @param interval asked at every call, so that it can follow the load */
+    public TokenBucket(LongSupplier interval, long burst) {
+        this.interval = interval;
         this.burst = burst;
     }
 
-    public static TokenBucket[] several(int count, long intervalMicros, int burst) {
-        var pacers = new TokenBucket[count];
-        Arrays.setAll(pacers, index -> new TokenBucket(() -> intervalMicros, burst));
-        return pacers;
+    /** A bucket whose tokens are ticks of its clock. To limit bytes, spend the time that they take at the allowed rate. */
+    public static TokenBucket ofTime(long burst) {
+        return new TokenBucket(() -> 1, burst);
     }
 
-    /** The earliest time for the next. */
+    public static TokenBucket[] several(int count, long interval, long burst) {
+        var buckets = new TokenBucket[count];
+        Arrays.setAll(buckets, index -> new TokenBucket(() -> interval, burst));
+        return buckets;
+    }
+
+    /** The earliest time at which it has a whole token. */
     public long nextAt() {
-        return paidUntil - (burst - 1) * intervalMicros.getAsLong();
+        return (long) Math.ceil(fullAt) - (burst - 1) * interval.getAsLong();
     }
 
-    /** Spends one, if one is due. */
+    /** How many tokens it has, which is negative while it is in debt. */
+    public double tokens(long now) {
+        return burst - Math.max(0, fullAt - now) / interval.getAsLong();
+    }
+
+    /** How long it will take to be full again. */
+    public long timeToFill(long now) {
+        return (long) Math.max(0, fullAt - now);
+    }
+
+    /** Spends one token if it has one. */
     public boolean trySpend(long now) {
         boolean isDue = now >= nextAt();
         if (isDue) {
@@ -41,11 +63,37 @@ public final class TokenBucket {
         spend(now, 1);
     }
 
-    /** It may run into debt. */
-    public void spend(long now, long count) {
-        long interval = intervalMicros.getAsLong();
-        // Pacers of one interval keep one beat. So a proposal and a relay leave together, and wake each peer only once.
-        long next = Math.max(paidUntil, now) + count * interval;
-        paidUntil = next - Math.floorMod(next, interval);
+    /**
+     * Spends whole tokens, which come back at multiples of the interval. So buckets of one interval keep one beat: a proposal and
+     * a relay leave together, and wake each peer only once.
+     */
+    public void spend(long now, long tokens) {
+        long step = interval.getAsLong();
+        long next = Math.max((long) fullAt, now) + tokens * step;
+        fullAt = (double) (next - Math.floorMod(next, step));
+    }
+
+    /** Spends any amount, and keeps no beat. */
+    public void spendExactly(long now, double tokens) {
+        fullAt = Math.max(fullAt, (double) now) + tokens * interval.getAsLong();
+    }
+
+    /** Adds tokens besides those that time brings. What does not fit is lost. */
+    public void add(double tokens) {
+        fullAt -= tokens * interval.getAsLong();
+    }
+
+    public void fill() {
+        fullAt = LONG_AGO;
+    }
+
+    /** Takes away its tokens, and forgives any debt. */
+    public void empty(long now) {
+        fullAt = (double) (now + burst * interval.getAsLong());
+    }
+
+    /** Multiplies what the bucket lacks. Call it when the rate changes at which bytes are turned into time. */
+    public void scaleSpent(long now, double factor) {
+        fullAt = now + Math.max(0, fullAt - now) * factor;
     }
 }
