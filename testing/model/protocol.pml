@@ -188,7 +188,7 @@ inline commitAndLosePower(r, v, b) {
  * is. The liar's ATTEST and one honest one are f + 1.
  */
 #ifdef BUG_ATTEST_WITHOUT_COMMITS
-#define attestable(v)  proofs.prepared[v]
+#define attestable(v)  (proofs.prepared[v] & ~only(GENESIS))
 #else
 #define attestable(v)  (proofs.committed[v] | replica[0].attests[v] | replica[1].attests[v] | replica[2].attests[v])
 #endif
