@@ -2,6 +2,7 @@ package org.tallystick.consensus;
 
 import java.util.ArrayDeque;
 import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.ledger.roster.Seat;
 
 /** What every part of a replica needs: who it is, the time, and the list of partitions to look at again. */
 final class Context {

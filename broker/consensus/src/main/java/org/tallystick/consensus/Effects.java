@@ -3,6 +3,7 @@ package org.tallystick.consensus;
 import java.util.List;
 import java.util.function.Supplier;
 import org.tallystick.consensus.durable.Flush;
+import org.tallystick.consensus.durable.History;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.RecoveryBases;

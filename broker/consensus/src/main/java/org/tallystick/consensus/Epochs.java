@@ -7,6 +7,7 @@ import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.roster.Seat;
 import org.tallystick.ledger.trust.EpochProof;
 import org.tallystick.ledger.wire.Standing;
 

@@ -18,6 +18,7 @@ import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.roster.Seat;
 
 /** The partitions that this node hosts, as the governance log has created them. */
 final class Partitions {

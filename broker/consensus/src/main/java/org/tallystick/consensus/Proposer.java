@@ -18,6 +18,7 @@ import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.rate.TokenBucket;
+import org.tallystick.ledger.roster.Seat;
 
 /** The leader's part: closes a batch for each partition that has something waiting, and proposes them as one bundle. */
 final class Proposer {

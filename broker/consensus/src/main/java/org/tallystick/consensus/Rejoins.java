@@ -2,6 +2,7 @@ package org.tallystick.consensus;
 
 import java.util.Arrays;
 import org.tallystick.consensus.message.Rejoin;
+import org.tallystick.ledger.roster.Seat;
 
 /** The other side of {@link Amnesia}: moves partitions to a fresh view for a peer, keeping their leaders where it can. */
 final class Rejoins {

@@ -32,6 +32,7 @@ import org.tallystick.consensus.message.WaitNotice;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.roster.Seat;
 import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.Standing;
 

@@ -4,6 +4,7 @@ import org.agrona.collections.Object2LongHashMap;
 import org.tallystick.ledger.governance.Courier;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.roster.Seat;
 
 /** Bounds the memory that waiting slices take: for this node's clients, for each of their apps, and for each peer. */
 final class RequestMemory {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.message.WaitNotice;
+import org.tallystick.ledger.roster.Seat;
 import org.tallystick.ledger.wire.Standing;
 
 /** The times here are simulated, so they are the same on any machine. */

@@ -28,6 +28,7 @@ import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.roster.Seat;
 import org.tallystick.ledger.wire.Refusal;
 
 /**

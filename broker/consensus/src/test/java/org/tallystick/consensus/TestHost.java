@@ -9,6 +9,7 @@ import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.roster.Seat;
 import org.tallystick.ledger.wire.Standing;
 
 /** What surrounds a replica of group 0 in memory, however it is driven. */

@@ -6,8 +6,8 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.tallystick.config.ConfigException;
-import org.tallystick.consensus.Seat;
 import org.tallystick.ledger.roster.Address;
+import org.tallystick.ledger.roster.Seat;
 
 /** Checks a configuration against this machine, without touching the node's ports or data. */
 public final class Preflight {

@@ -2,9 +2,9 @@ package org.tallystick.serving;
 
 import java.util.HashMap;
 import java.util.Map;
-import org.tallystick.consensus.Seat;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.Seat;
 
 /**
  * Shares out the memory for what connections want to hear of: their subscriptions and their publisher IDs (P9). A member's apps

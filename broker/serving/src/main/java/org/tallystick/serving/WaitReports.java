@@ -3,8 +3,8 @@ package org.tallystick.serving;
 import java.util.ArrayList;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.consensus.Seat;
 import org.tallystick.ledger.proof.WaitReport;
+import org.tallystick.ledger.roster.Seat;
 import org.tallystick.ledger.wire.ToClient;
 
 /** What each member, this one included, has last reported of its clients' wait. One for all shards, and thread-safe. */

@@ -10,7 +10,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import org.tallystick.consensus.Seat;
+import org.tallystick.ledger.roster.Seat;
 import org.tallystick.storage.device.Disk;
 import org.tallystick.storage.device.FileDisk;
 import org.tallystick.storage.device.KeyValueStore;

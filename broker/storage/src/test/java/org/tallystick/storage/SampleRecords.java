@@ -5,7 +5,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
-import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.durable.Quorum;
 import org.tallystick.consensus.durable.SequenceState;
 import org.tallystick.ledger.codec.ByteReader;
@@ -32,6 +31,7 @@ import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.roster.Seat;
 import org.tallystick.storage.journal.AppNumbers;
 
 /** Well-formed values. The store checks no signature, so theirs are random. */

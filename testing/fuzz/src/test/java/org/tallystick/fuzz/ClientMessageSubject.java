@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Receipt;
-import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.inspect.AuthenticSlice;
 import org.tallystick.consensus.inspect.Inspector;
 import org.tallystick.ledger.crypto.SignatureCache;
@@ -19,6 +18,7 @@ import org.tallystick.ledger.proof.SliceProof;
 import org.tallystick.ledger.proof.Verifier;
 import org.tallystick.ledger.proof.WaitReport;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.roster.Seat;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 

@@ -2,7 +2,6 @@ package org.tallystick.fuzz;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.inspect.InspectedMessage;
 import org.tallystick.consensus.inspect.Inspector;
 import org.tallystick.consensus.message.BadSignature;
@@ -17,6 +16,7 @@ import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.WaitReport;
+import org.tallystick.ledger.roster.Seat;
 
 /** Any bytes from a peer, through the decoder and the inspector. Slices and history that pass must be the true ones. */
 final class PeerMessageSubject implements Subject {

@@ -2,9 +2,9 @@ package org.tallystick.consensus.durable;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.roster.Seat;
 
 /** The only way from a {@link Flush} to an envelope, so no statement can leave before its sync. Runs on the disk thread. */
 public final class EnvelopeSigner {

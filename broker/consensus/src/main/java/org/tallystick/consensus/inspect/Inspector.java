@@ -11,7 +11,6 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.message.BadSignature;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.EvidenceNotice;
@@ -50,6 +49,7 @@ import org.tallystick.ledger.proof.WaitReport;
 import org.tallystick.ledger.roster.KeyPeriod;
 import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.roster.Seat;
 
 /**
  * Checks all that can be checked without a replica's state: signatures, tags and proofs. It is thread-safe, so this

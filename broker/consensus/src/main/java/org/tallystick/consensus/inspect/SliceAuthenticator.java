@@ -8,7 +8,6 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.inspect.KnownApps.App;
 import org.tallystick.consensus.message.BadSignature;
 import org.tallystick.consensus.message.PeerMessage;
@@ -27,6 +26,7 @@ import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.rate.TokenBucket;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.roster.Seat;
 
 /**
  * Decides whether a slice comes from its publisher: by this node's tag if that will do, and else by the signature. Only

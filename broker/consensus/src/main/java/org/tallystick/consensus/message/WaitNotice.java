@@ -1,10 +1,10 @@
 package org.tallystick.consensus.message;
 
-import org.tallystick.consensus.Seat;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.proof.WaitReport;
+import org.tallystick.ledger.roster.Seat;
 
 /** Says that the sender's clients wait unusually long. Its peers show that to theirs, who then know that moving is no use. */
 public record WaitNotice(WaitReport report) implements PeerMessage {

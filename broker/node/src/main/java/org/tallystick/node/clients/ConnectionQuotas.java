@@ -3,9 +3,9 @@ package org.tallystick.node.clients;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.consensus.Seat;
 import org.tallystick.ledger.governance.Courier;
 import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.Seat;
 import org.tallystick.node.work.Statistics;
 
 /**

@@ -3,13 +3,13 @@ package org.tallystick.node.console;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.durable.History;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Decision;
 import org.tallystick.ledger.governance.Difference;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.roster.Seat;
 
 /**
  * The console's own replay of the governance log, read from the store when somebody asks. It shares nothing with the

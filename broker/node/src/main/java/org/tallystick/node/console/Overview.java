@@ -6,8 +6,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.Leadership;
 import org.tallystick.consensus.ReplicaStatus;
-import org.tallystick.consensus.Seat;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.roster.Seat;
 import org.tallystick.node.monitor.HealthSampler;
 
 /** What the console asks for twice a second: this node's word about itself, its peers and its partitions' leaders. */

@@ -8,7 +8,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.config.ClientProfile;
 import org.tallystick.config.ConfigException;
-import org.tallystick.consensus.Seat;
+import org.tallystick.ledger.roster.Seat;
 import org.tallystick.node.NodeConfig;
 import org.tallystick.node.clients.OpenFiles;
 

@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.config.ClientProfile;
-import org.tallystick.consensus.Seat;
+import org.tallystick.ledger.roster.Seat;
 import org.tallystick.ledger.wire.NodeStatus;
 import org.tallystick.node.NodeConfig;
 import org.tallystick.node.local.StatusProbe;

@@ -9,8 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.tallystick.consensus.Seat;
 import org.tallystick.ledger.roster.Address;
+import org.tallystick.ledger.roster.Seat;
 import org.tallystick.node.NodeConfig;
 
 /** Whether the node can listen, and reach the others. It never takes a port, in case the node is starting. */

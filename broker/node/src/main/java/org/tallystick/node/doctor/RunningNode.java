@@ -8,7 +8,7 @@ import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
 import java.util.Optional;
-import org.tallystick.consensus.Seat;
+import org.tallystick.ledger.roster.Seat;
 import org.tallystick.node.NodeConfig;
 
 /** What the configured node says at {@code /ready}. */

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.KeyValuePair;
-import org.tallystick.consensus.Seat;
+import org.tallystick.ledger.roster.Seat;
 
 /** Writes an event as text for people, or as one JSON object on one line. In neither can a message pass for another event. */
 public final class LogLines extends LayoutBase<ILoggingEvent> {

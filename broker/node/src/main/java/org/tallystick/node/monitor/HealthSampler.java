@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 import org.tallystick.consensus.MemberConduct;
 import org.tallystick.consensus.Replica;
 import org.tallystick.consensus.ReplicaStatus;
-import org.tallystick.consensus.Seat;
+import org.tallystick.ledger.roster.Seat;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.node.work.ReplicaInbox;
 import org.tallystick.node.work.Statistics;

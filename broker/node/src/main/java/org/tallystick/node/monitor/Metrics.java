@@ -20,7 +20,7 @@ import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.tallystick.consensus.Seat;
+import org.tallystick.ledger.roster.Seat;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.node.work.Statistics;
 

@@ -5,7 +5,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.consensus.Seat;
+import org.tallystick.ledger.roster.Seat;
 import org.tallystick.node.clients.OpenFiles;
 import org.tallystick.node.http.HttpRoutes;
 import org.tallystick.node.http.Response;

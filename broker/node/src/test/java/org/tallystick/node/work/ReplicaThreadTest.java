@@ -12,10 +12,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.consensus.Effects;
 import org.tallystick.consensus.Replica;
-import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.Tuning;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.roster.Seat;
 import org.tallystick.node.local.Founding;
 
 class ReplicaThreadTest {

@@ -5,10 +5,10 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.NavigableMap;
 import java.util.random.RandomGenerator;
-import org.tallystick.consensus.Seat;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.roster.Seat;
 import org.tallystick.storage.device.Disk;
 import org.tallystick.storage.device.StorageException;
 

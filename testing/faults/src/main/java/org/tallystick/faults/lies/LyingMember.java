@@ -2,13 +2,13 @@ package org.tallystick.faults.lies;
 
 import java.util.BitSet;
 import java.util.List;
-import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.faults.Fault;
 import org.tallystick.faults.FaultSwitches;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.log.Submission;
+import org.tallystick.ledger.roster.Seat;
 
 /**
  * A member that lies, and what it has to lie with.

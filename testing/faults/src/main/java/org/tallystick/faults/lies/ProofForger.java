@@ -5,7 +5,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.faults.Fault;
 import org.tallystick.ledger.log.Batch;
@@ -23,6 +22,7 @@ import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.SignedVote;
 import org.tallystick.ledger.proof.SliceProof;
+import org.tallystick.ledger.roster.Seat;
 
 /** Makes false history and false proofs. All of it decodes, so that only verification can tell. Thread-safe. */
 public final class ProofForger {

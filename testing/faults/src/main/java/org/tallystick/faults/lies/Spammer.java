@@ -7,7 +7,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.message.BadSignature;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Height;
@@ -32,6 +31,7 @@ import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.StatementProof;
 import org.tallystick.ledger.roster.LeaderSchedule;
+import org.tallystick.ledger.roster.Seat;
 
 /**
  * Makes the flood: well-signed demands for new leaders, and badly signed messages for every lane. It listens to the

@@ -5,7 +5,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.consensus.Seat;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.crypto.Accumulator;
@@ -24,6 +23,7 @@ import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.SequenceProof;
+import org.tallystick.ledger.roster.Seat;
 
 /** Makes false checkpoints, and on them false claims that data is gone or that a message is logged. Thread-safe. */
 final class TrimForger {

@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntPredicate;
 import org.tallystick.config.ClientProfile;
-import org.tallystick.consensus.Seat;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.crypto.TagKey;
 import org.tallystick.ledger.log.Authenticator;
@@ -15,6 +14,7 @@ import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.roster.Seat;
 import org.tallystick.transport.LocalIdentity;
 
 /** A new app of a lying member. Its credential is real, and its signatures never are. */

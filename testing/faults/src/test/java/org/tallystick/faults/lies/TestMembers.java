@@ -7,7 +7,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.tallystick.config.KeyFile;
-import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.inspect.Inspector;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Proposal;
@@ -42,6 +41,7 @@ import org.tallystick.ledger.proof.SignedVote;
 import org.tallystick.ledger.proof.Verifier;
 import org.tallystick.ledger.roster.Credential;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.roster.Seat;
 import org.tallystick.node.local.Founding;
 
 /** Seven members and one app, with no processes: enough to make true messages and to judge false ones. */

@@ -1,8 +1,4 @@
-package org.tallystick.consensus;
-
-import org.tallystick.ledger.roster.Group;
-import org.tallystick.ledger.roster.GroupTree;
-import org.tallystick.ledger.roster.Roster;
+package org.tallystick.ledger.roster;
 
 /** Which node of which exchange this is. */
 public record Seat(Roster roster, int groupId, int member) {
@@ -12,7 +8,7 @@ public record Seat(Roster roster, int groupId, int member) {
 
     /** False in the groups that only follow the governance log. */
     public boolean ordersGovernance() {
-        return groupId == GroupTree.ROOT;
+        return groupId == 0;
     }
 
     public int size() {
