@@ -1,7 +1,9 @@
 package org.tallystick.consensus;
 
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.tallystick.consensus.core.Partition;
 
 /**
  * Who leads each hosted partition, for operators. It is flat, so that the replica's thread makes it in one quick pass.
@@ -11,7 +13,7 @@ import java.util.stream.IntStream;
  * @param leaderless the IDs of those that have work and wait for a new leader
  */
 public record Leadership(int[] partitions, int[] leaders, int[] leaderless) {
-    static Leadership of(List<Partition> all) {
+    static Leadership of(List<Partition> all, Predicate<Partition> awaitsLeader) {
         int[] partitions = new int[all.size()];
         int[] leaders = new int[all.size()];
         var leaderless = IntStream.builder();
@@ -19,7 +21,7 @@ public record Leadership(int[] partitions, int[] leaders, int[] leaderless) {
             Partition partition = all.get(i);
             partitions[i] = partition.id;
             leaders[i] = partition.leader();
-            if (partition.awaitsLeader()) {
+            if (awaitsLeader.test(partition)) {
                 leaderless.add(partition.id);
             }
         }

@@ -2,6 +2,8 @@ package org.tallystick.consensus;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.tallystick.consensus.core.Partition;
+import org.tallystick.consensus.rules.Sequences;
 
 /**
  * How much one member's apps have used of their budgets of publisher IDs, in the partitions that this node hosts.
@@ -19,7 +21,7 @@ public record PublisherIdsInUse(long rows, long budget, long fullestPercent) {
             int budget = sequences.budgetAt(Long.MAX_VALUE);
             budgets += budget;
             for (int member = 0; member < members; member++) {
-                int held = sequences.tableAtTip().rowsHeldFor(member);
+                int held = sequences.rowsHeldFor(member);
                 rows[member] += held;
                 fullest[member] = Math.max(fullest[member], 100L * held / budget);
             }

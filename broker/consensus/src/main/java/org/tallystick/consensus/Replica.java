@@ -4,12 +4,57 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.catchup.AbandonedBatches;
+import org.tallystick.consensus.catchup.CatchUp;
+import org.tallystick.consensus.catchup.GovernanceFetcher;
+import org.tallystick.consensus.catchup.LockExchange;
+import org.tallystick.consensus.catchup.RecoveryBaseFetcher;
+import org.tallystick.consensus.catchup.UncertifiedBytes;
+import org.tallystick.consensus.core.Core;
+import org.tallystick.consensus.core.CoreListener;
+import org.tallystick.consensus.core.Partition;
+import org.tallystick.consensus.core.Partitions;
+import org.tallystick.consensus.core.PeerStatus;
+import org.tallystick.consensus.core.Vetoes;
 import org.tallystick.consensus.durable.RecoveredState;
+import org.tallystick.consensus.env.Clock;
+import org.tallystick.consensus.env.DiskSpace;
+import org.tallystick.consensus.env.Effects;
+import org.tallystick.consensus.env.Environment;
+import org.tallystick.consensus.env.Tuning;
+import org.tallystick.consensus.evidence.EvidenceFinder;
+import org.tallystick.consensus.health.Accusations;
+import org.tallystick.consensus.health.CheckpointTimers;
+import org.tallystick.consensus.health.ControlledShutdown;
+import org.tallystick.consensus.health.DiskState;
+import org.tallystick.consensus.health.FlushTimer;
+import org.tallystick.consensus.health.Heartbeats;
+import org.tallystick.consensus.health.HeightTable;
+import org.tallystick.consensus.health.Lag;
+import org.tallystick.consensus.health.LeaderTimeout;
+import org.tallystick.consensus.health.MemberConduct;
+import org.tallystick.consensus.health.Pacemaker;
+import org.tallystick.consensus.health.PartitionTimes;
+import org.tallystick.consensus.health.Peer;
+import org.tallystick.consensus.health.Peers;
+import org.tallystick.consensus.health.PerPartition;
+import org.tallystick.consensus.health.PreferredLeaders;
+import org.tallystick.consensus.health.Rejoins;
+import org.tallystick.consensus.health.SendInterval;
+import org.tallystick.consensus.health.ShutdownProgress;
 import org.tallystick.consensus.inspect.AuthenticSlice;
 import org.tallystick.consensus.inspect.InspectedMessage;
+import org.tallystick.consensus.intake.Backlog;
+import org.tallystick.consensus.intake.BadSignatures;
+import org.tallystick.consensus.intake.DeferredProposals;
+import org.tallystick.consensus.intake.DiskShares;
+import org.tallystick.consensus.intake.Proposer;
+import org.tallystick.consensus.intake.RateQuotas;
+import org.tallystick.consensus.intake.RelaySender;
+import org.tallystick.consensus.intake.RequestTimers;
+import org.tallystick.consensus.intake.Requests;
 import org.tallystick.consensus.message.BadSignature;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.EvidenceNotice;
@@ -30,8 +75,10 @@ import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.message.ViewQuery;
 import org.tallystick.consensus.message.WaitNotice;
 import org.tallystick.ledger.evidence.ProvenOffence;
+import org.tallystick.ledger.governance.ApprovedRecovery;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.roster.LeaderSchedule;
-import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.Standing;
@@ -40,168 +87,202 @@ import org.tallystick.ledger.wire.Standing;
  * One node's part in the protocol, for all its partitions. It has no I/O, clock or thread: the same inputs give the same
  * effects. One thread drives it: {@link #setTime}, any number of inputs, {@link #finishTurn}, and again.
  *
- * <p>A slice passes through {@link Requests}, {@link Proposer}, {@link Ordering} and {@link Certification}. When it does
- * not, {@link RequestTimers} notices, {@link ViewChanges} leaves the view and {@link ViewStarts} begins the next.
+ * <p>This class only connects the safety {@link Core} with the heuristics around it. A slice passes through {@link Requests} and
+ * the {@link Proposer} to the core, which orders and certifies it. When it does not, {@link RequestTimers} notices, the {@link
+ * Pacemaker} asks for another view, and the core changes to that.
  */
 public final class Replica {
     private static final long TICK_MICROS = 20_000;
 
-    private final Context context;
+    private final TurnClock clock = new TurnClock();
+    private final Environment env;
+    private final Core core;
     private final Partitions partitions;
+    private final EvidenceFinder evidence;
+
+    // Health.
+    private final PerPartition<PartitionTimes> times = new PerPartition<>(PartitionTimes::new);
+    private final SendInterval sendInterval;
+    private final DiskState disk;
+    private final FlushTimer flushes;
+    private final Accusations accusations;
     private final Peers peers;
     private final Heartbeats heartbeats;
-    private final RelaySender relaySender;
-    private final Requests requests;
-    private final Certification certification;
-    private final Rounds rounds;
-    private final Ordering ordering;
-    private final DeferredProposals deferred;
-    private final Proposer proposer;
-    private final CatchUp catchUp;
-    private final ViewChanges viewChanges;
-    private final ViewStarts viewStarts;
-    private final RequestTimers requestTimers;
+    private final Lag lag;
+    private final Pacemaker pacemaker;
     private final CheckpointTimers checkpointTimers;
-    private final AbandonedBatches abandoned;
     private final PreferredLeaders preferredLeaders;
-    private final ControlledShutdown controlledShutdown;
-    private final Amnesia amnesia;
+    private final ControlledShutdown shutdown;
     private final Rejoins rejoins;
-    private final Recoveries recoveries;
-    private final BadSignatures badSignatures;
-    private final EvidenceFinder evidenceFinder;
-    private final RetiredKeys retiredKeys;
-    /** Null in group 0. */
-    private final @Nullable GovernanceFollower follower;
 
-    private long tickedAt = Context.NEVER;
-    private long nextHeartbeatAt = Context.NEVER;
+    // Intake.
+    private final DiskShares diskShares;
+    private final RateQuotas quotas;
+    private final RelaySender relays;
+    private final Requests requests;
+    private final RequestTimers requestTimers;
+    private final Proposer proposer;
+    private final DeferredProposals deferred;
+    private final BadSignatures badSignatures;
+
+    // Catching up.
+    private final CatchUp catchUp;
+    private final UncertifiedBytes uncertifiedBytes;
+    private final LockExchange locks;
+    private final AbandonedBatches abandoned;
+    private final RecoveryBaseFetcher recoveryBases;
+    /** Null in group 0. */
+    private final @Nullable GovernanceFetcher governanceFetcher;
+
+    private long tickedAt = Clock.NEVER;
+    private long nextHeartbeatAt = Clock.NEVER;
     private long governanceFollowedUp;
+    private long leaderChanges;
+    private long certifiedBatches;
 
     /** @param boot a random number, new at each start */
     public Replica(Seat seat, Tuning tuning, long boot, RecoveredState recovered, Effects effects) {
-        context = new Context(seat, tuning, boot, recovered.counter(), effects);
-        context.recovery = recovered.recovery();
-        partitions = new Partitions(context, recovered);
-        var accusations = new Accusations(context);
-        var leaderTimeout = new LeaderTimeout(context, accusations, recovered.counter() > 0);
-        peers = new Peers(context, leaderTimeout, accusations);
-        recovered.witnessed().forEach(progress -> peers.get(progress.signer()).witness(progress));
-        var heights = new HeightTable();
-        heartbeats = new Heartbeats(context, heights, peers);
-        partitions.all().forEach(heartbeats::announce);
+        env = new Environment(seat, boot, tuning, clock, effects);
+        core = new Core(
+                env,
+                tuning.clockToleranceMillis(),
+                recovered,
+                new HeuristicVetoes(),
+                new HeardStatus(),
+                new CoreEvents());
+        partitions = core.partitions();
+        evidence = new EvidenceFinder(env, core.epochs());
 
-        follower = seat.ordersGovernance() ? null : new GovernanceFollower(context, partitions, peers, heartbeats);
-        relaySender = new RelaySender(context);
-        requests = new Requests(context, partitions, leaderTimeout, relaySender);
-        evidenceFinder = new EvidenceFinder(context);
-        certification = new Certification(context, partitions, requests, heartbeats, accusations, evidenceFinder);
-        rounds = new Rounds(seat.size());
-        ordering = new Ordering(context, partitions, rounds, certification);
-        deferred = new DeferredProposals(context, ordering);
-        proposer = new Proposer(context, partitions, rounds, ordering, requests);
-        catchUp = new CatchUp(context, partitions, heights, peers, certification);
-        viewChanges = new ViewChanges(context, peers, leaderTimeout, evidenceFinder);
-        viewStarts = new ViewStarts(context, certification);
-        requestTimers = new RequestTimers(context, peers, leaderTimeout, requests, catchUp, viewChanges);
-        checkpointTimers = new CheckpointTimers(context, partitions, peers, leaderTimeout, catchUp, viewChanges);
-        abandoned = new AbandonedBatches(context, partitions);
-        preferredLeaders = new PreferredLeaders(context, partitions, peers, viewChanges);
-        controlledShutdown = new ControlledShutdown(context, partitions, peers, viewChanges);
-        amnesia = new Amnesia(context, partitions, peers, recovered);
-        recoveries = new Recoveries(context, partitions, peers);
-        badSignatures = new BadSignatures(context, partitions, requests, viewChanges);
-        retiredKeys = new RetiredKeys(context, partitions, rounds, requests, viewChanges);
-        rejoins = new Rejoins(seat, partitions, peers, viewChanges);
-        partitions.all().forEach(Partition::markChanged);
+        sendInterval = new SendInterval(tuning.paceMicros());
+        disk = new DiskState(seat.size(), core.groupCommit());
+        flushes = new FlushTimer(clock, core, disk, sendInterval);
+        accusations = new Accusations(env, core.epochs());
+        var timeout = new LeaderTimeout(env, accusations, flushes, times, recovered.counter() > 0);
+        peers = new Peers(env, timeout, accusations);
+        var heights = new HeightTable();
+        heartbeats = new Heartbeats(env, core, heights, peers, flushes);
+        lag = new Lag(env, heights, peers, disk, sendInterval);
+
+        var backlogs = new PerPartition<>(Backlog::new);
+        diskShares = new DiskShares(core.holdings(), seat.size());
+        quotas = new RateQuotas(env, partitions.catalog());
+        relays = new RelaySender(env, sendInterval);
+        requests = new Requests(
+                env, partitions, core.epochs(), backlogs, times, timeout, disk, diskShares, quotas, relays);
+
+        pacemaker = new Pacemaker(
+                env, core, peers, timeout, times, requests::hasInheritedSlices, evidence::onBlamingLeader);
+        checkpointTimers =
+                new CheckpointTimers(env, partitions, core.checkpoints(), peers, timeout, times, lag, pacemaker);
+        preferredLeaders = new PreferredLeaders(env, partitions, peers, pacemaker);
+        shutdown = new ControlledShutdown(env, partitions, peers, pacemaker);
+        rejoins = new Rejoins(env, core, peers, pacemaker);
+
+        requestTimers =
+                new RequestTimers(env, backlogs, times, peers, timeout, lag, disk, diskShares, requests, pacemaker);
+        proposer = new Proposer(env, core, backlogs, requests, checkpointTimers, pacemaker, disk, sendInterval);
+        deferred = new DeferredProposals(seat.size(), core, disk);
+        badSignatures = new BadSignatures(env, core, requests, proposer);
+
+        catchUp = new CatchUp(env, core, peers, disk);
+        uncertifiedBytes = new UncertifiedBytes(core.holdings(), seat.size(), tuning.uncertifiedBytes());
+        locks = new LockExchange(env, core, disk, uncertifiedBytes, times);
+        abandoned = new AbandonedBatches(env, core, times);
+        recoveryBases = new RecoveryBaseFetcher(env, peers);
+        governanceFetcher = seat.ordersGovernance() ? null : new GovernanceFetcher(env, core, peers, disk);
+
+        core.restore(recovered);
+        followCatalog(partitions.all());
+        if (awaitedRecovery() > 0) {
+            effects.note("This node has reported for recovery " + awaitedRecovery()
+                    + ". It serves what it holds, and takes no other part until `tally recover enact` has been run on its"
+                    + " data. See docs/recovery.md.");
+        }
     }
 
     /** The monotonic time drives timers. The wall clock only dates batches. */
     public void setTime(long monotonicMicros, long wallMillis) {
-        context.now = monotonicMicros;
-        context.sendInterval.onTurnBegun(monotonicMicros);
-        context.wallMillis = wallMillis;
+        clock.now = monotonicMicros;
+        clock.wallMillis = wallMillis;
+        sendInterval.onTurnBegun(monotonicMicros);
     }
 
     /** While it is, the replica proposes and takes no batches, but goes on voting for those that it has. */
     public void setStoreFull(boolean isFull) {
-        context.isStoreFull = isFull;
+        disk.setStoreFull(isFull);
     }
 
     public void setDiskSpace(DiskSpace space) {
-        if (space != context.diskSpace) {
-            context.diskSpace = space;
+        if (space != disk.space()) {
+            disk.setSpace(space);
             partitions.all().forEach(Partition::markChanged);
         }
     }
 
     /** Begins to give up all its partitions, for good, and says how far that has come. Call it until it is done. */
     public ShutdownProgress leave() {
-        return controlledShutdown.proceed();
+        return shutdown.proceed();
     }
 
-    /** A slice from a client of this node. */
+    /** A slice from a client of this node. Without a quorum in reach it is refused (P5). */
     public void onSubmission(AuthenticSlice slice) {
         if (peers.standing() == Standing.CURRENT) {
-            requests.add(slice, context.self());
+            requests.add(slice, env.self());
         } else {
-            context.effects.refused(slice.submission().header(), Refusal.UNAVAILABLE);
+            env.effects().refused(slice.submission().header(), Refusal.UNAVAILABLE);
         }
     }
 
-    public void onPeerMessage(InspectedMessage inspectedMessage) {
-        int sender = inspectedMessage.sender();
-        learn(inspectedMessage.roster());
-        // A halted replica hears no survey, so it never speaks, and what it has reported stays all that it holds.
-        if (context.recovery.isHalted()
-                || context.epochs.isRekeyedAfter(inspectedMessage.roster().epoch(), sender)) {
+    /** Messages about a partition that is not known here are dropped. Their senders repeat what matters. */
+    public void onPeerMessage(InspectedMessage inspected) {
+        int sender = inspected.sender();
+        if (!core.hears(sender, inspected.roster())) {
             return;
         }
         Peer peer = peers.get(sender);
         peers.onHeard(peer);
-        if (inspectedMessage.isProofOfMalice() && inspectedMessage.message() instanceof BadSignature badSignature) {
+        if (inspected.isProofOfMalice() && inspected.message() instanceof BadSignature badSignature) {
             badSignatures.onProofOfMalice(badSignature);
         }
-        badSignatures.raise(inspectedMessage);
-        switch (inspectedMessage.message()) {
-            case Relay _ -> inspectedMessage.slices().forEach(slice -> requests.add(slice, sender));
+        badSignatures.raise(inspected);
+        switch (inspected.message()) {
+            case Relay _ -> inspected.slices().forEach(slice -> requests.add(slice, sender));
             case BadSignature _ -> {}
-            case WaitNotice waitNotice -> {
-                peers.onWaitReported(peer, waitNotice.report().waitMillis());
-                context.effects.waitReported(waitNotice.report());
+            case WaitNotice notice -> {
+                peers.onWaitReported(peer, notice.report().waitMillis());
+                env.effects().waitReported(notice.report());
             }
             case Proposal proposal -> {
                 catchUp.onProposal(proposal);
-                deferred.takeOrDefer(sender, proposal, inspectedMessage.admitted());
+                deferred.takeOrDefer(sender, proposal, inspected.admitted());
             }
-            case Envelope envelope -> onEnvelope(envelope);
-            case Heartbeat heartbeat -> onHeartbeat(peer, heartbeat);
+            case Envelope envelope -> core.onEnvelope(envelope);
+            case Heartbeat heartbeat -> {
+                heartbeats.receive(peer, heartbeat);
+                core.onHeartbeat(sender, heartbeat);
+                catchUp.onHeartbeat(sender, heartbeat);
+                lag.onHeights(peer, heartbeat.heights());
+            }
             case NewViews starts -> {
                 for (int i = 0; i < starts.views().size(); i++) {
                     NewView start = starts.views().get(i);
-                    ifHonoured(
-                            start.partition(),
-                            inspectedMessage.keysThrough(i),
-                            partition -> viewStarts.onNewView(partition, start));
+                    int keysThrough = inspected.keysThrough(i);
+                    partitions.ifHosted(start.partition(), in -> core.onNewView(in, start, keysThrough));
                 }
             }
-            case ViewQuery query -> in(query.partition(), partition -> viewStarts.onViewQuery(sender, partition));
+            case ViewQuery query -> partitions.ifHosted(query.partition(), in -> locks.onViewQuery(sender, in));
             case LockQuery(Height certified) ->
-                in(certified.partition(), partition -> viewStarts.onLockQuery(sender, partition, certified.height()));
+                partitions.ifHosted(certified.partition(), in -> locks.onLockQuery(sender, in, certified.height()));
             case LockChain chain ->
-                ifHonoured(
+                partitions.ifHosted(
                         chain.proof().leaf().partition(),
-                        inspectedMessage.keysThrough(0),
-                        partition -> viewStarts.onLockChain(sender, partition, chain, inspectedMessage.keysThrough(0)));
+                        in -> locks.onLockChain(sender, in, chain, inspected.keysThrough(0)));
             case Rejoin rejoin -> rejoins.onRejoin(sender, rejoin);
-            case HistoryQuery query -> context.effects.serveHistory(sender, query);
-            case EvidenceNotice _ -> evidenceFinder.keep(inspectedMessage.proven());
-            case LeaderVote leaderVote ->
-                in(
-                        leaderVote.vote().leaf().partition(),
-                        partition -> evidenceFinder.onExhibit(sender, partition, leaderVote));
-            case HistoryReply reply
-            when reply.id() == HistoryQuery.FOR_COMPARISON -> evidenceFinder.onAnswer(sender, reply);
+            case HistoryQuery query -> env.effects().serveHistory(sender, query);
+            case EvidenceNotice _ -> evidence.keep(inspected.proven());
+            case LeaderVote shown ->
+                partitions.ifHosted(shown.vote().leaf().partition(), in -> evidence.onLeaderVote(sender, in, shown));
+            case HistoryReply reply when reply.id() == HistoryQuery.FOR_COMPARISON -> evidence.onAnswer(sender, reply);
             case HistoryReply reply -> {
                 follow(reply);
                 catchUp.onReply(peer, reply);
@@ -211,91 +292,28 @@ public final class Replica {
 
     /** Evidence that a client has brought, or that this node kept before its start. */
     public void onEvidence(ProvenOffence proven) {
-        evidenceFinder.keep(proven);
+        evidence.keep(proven);
     }
 
     /** An answer to {@link Effects#askParent}. */
-    public void onGovernance(InspectedMessage inspectedMessage) {
-        learn(inspectedMessage.roster());
-        if (inspectedMessage.message() instanceof HistoryReply reply) {
+    public void onGovernance(InspectedMessage inspected) {
+        core.learn(inspected.roster());
+        if (inspected.message() instanceof HistoryReply reply) {
             follow(reply);
         }
     }
 
-    private void learn(Roster roster) {
-        context.epochs.learn(roster);
-        retiredKeys.followUp();
-    }
-
-    private void ifHonoured(int id, int keysThrough, Consumer<Partition> action) {
-        Partition partition = partitions.get(id);
-        if (partition != null && context.epochs.honours(keysThrough, partition, peers.standing())) {
-            action.accept(partition);
-        }
-    }
-
     private void follow(HistoryReply reply) {
-        if (follower != null) {
-            follower.onReply(reply);
+        if (governanceFetcher != null) {
+            governanceFetcher.onReply(reply);
             followUpGovernance();
         }
     }
 
-    /** The flush last asked for is on the disk, and these came of it. A replica's own votes count only from now. */
+    /** The flush last asked for is on the disk, and these came of it. */
     public void onFlushed(List<Envelope> envelopes) {
-        context.groupCommit.onFlushed();
         proposer.onFlushed();
-        if (follower != null) {
-            follower.onFlushed();
-        }
-        if (!context.epochs.isOwnKeyRetired()) {
-            envelopes.forEach(this::onEnvelope);
-        }
-    }
-
-    private void onEnvelope(Envelope envelope) {
-        int signer = envelope.signer();
-        for (int i = 0; i < envelope.statements().size(); i++) {
-            int index = i;
-            switch (envelope.statements().get(i)) {
-                case Statement.Vote vote -> ordering.onVote(vote, envelope, i);
-                case Statement.AskView ask ->
-                    in(ask.partition(), partition -> viewChanges.onAsk(signer, partition, ask.view(), ask.blames()));
-                case Statement.ViewChange viewChange ->
-                    in(viewChange.partition(), partition -> {
-                        viewChanges.onAsk(signer, partition, viewChange.view(), true);
-                        if (viewStarts.wantsReport(partition, viewChange)) {
-                            viewStarts.onReport(partition, new Signed<>(viewChange, envelope.endorsementOf(index)));
-                        }
-                    });
-                case Statement.Progress progress -> {
-                    var signed = new Signed<>(progress, envelope.endorsementOf(i));
-                    if (signer != context.self() && peers.get(signer).witness(signed)) {
-                        context.groupCommit.witness(signed);
-                    }
-                }
-            }
-        }
-    }
-
-    private void onHeartbeat(Peer peer, Heartbeat heartbeat) {
-        Heartbeat.Survey survey = heartbeats.receive(peer, heartbeat);
-        if (survey != null) {
-            recoveries.onSurvey(peer.member, survey.recovery());
-            amnesia.onSurvey(peer.member, survey);
-        }
-        catchUp.onHeights(peer, heartbeat.heights(), heartbeat.survey() != null);
-        if (follower != null) {
-            follower.onHeights(peer, heartbeat.heights());
-        }
-    }
-
-    /** Messages about a partition that is not known here are dropped. Their senders repeat what matters. */
-    private void in(int id, Consumer<Partition> action) {
-        Partition partition = partitions.get(id);
-        if (partition != null) {
-            action.accept(partition);
-        }
+        core.onFlushed(envelopes);
     }
 
     /** Runs the timers and sends what the inputs led to. Returns the monotonic time by which to take another turn. */
@@ -303,18 +321,18 @@ public final class Replica {
         deferred.resume();
         requests.takeUpWhatWaits();
         followUpChanges();
-        if (context.now >= nextTickAt()) {
+        if (clock.now >= nextTickAt()) {
             tick();
             followUpChanges();
         }
-        viewChanges.startWanted();
-        viewStarts.broadcastStarts();
+        pacemaker.startWanted();
+        core.broadcastNewViews();
         proposer.proposeIfDue();
         followUpChanges();
         long next = Math.min(nextTickAt(), proposer.nextProposalAt());
-        next = Math.min(next, relaySender.sendIfDue());
-        next = Math.min(next, context.groupCommit.flushIfDue(context.now, context.wallMillis));
-        context.sendInterval.onTurnEnded(next);
+        next = Math.min(next, relays.sendIfDue());
+        next = Math.min(next, flushes.flushIfDue());
+        sendInterval.onTurnEnded(next);
         return next;
     }
 
@@ -323,51 +341,43 @@ public final class Replica {
     }
 
     private void tick() {
-        tickedAt = context.now;
-        boolean isHeartbeatDue = context.now >= nextHeartbeatAt;
+        tickedAt = clock.now;
+        boolean isHeartbeatDue = clock.now >= nextHeartbeatAt;
         if (isHeartbeatDue) {
+            lag.step();
             catchUp.step();
         }
         boolean wasCutOff = peers.standing() == Standing.CUT_OFF;
-        peers.update(amnesia.remembersItsVotes());
+        peers.update(core.amnesia().remembersItsVotes());
         if (wasCutOff && peers.standing() != Standing.CUT_OFF) {
-            partitions.all().forEach(Partition::giveUpLostProposals);
+            // What it proposed while cut off never reached a quorum. Renewing is quicker than being timed out.
+            partitions.all().forEach(core::abandonProposals);
         }
-        viewChanges.tick(partitions.all());
+        pacemaker.tick(partitions.all());
         requestTimers.tick();
-
-        viewStarts.tick();
+        locks.tick();
         if (isHeartbeatDue) {
-            nextHeartbeatAt = context.now + context.tuning.heartbeatMicros();
+            nextHeartbeatAt = clock.now + env.tuning().heartbeatMicros();
             heartbeats.send();
             checkpointTimers.tick();
-            rounds.expire(context.now, catchUp.isChasing());
+            core.onHeartbeatDue(catchUp.isChasing());
             abandoned.tick();
-            rounds.forEach(viewStarts::askForMissedStarts);
-            if (follower != null) {
-                follower.step();
+            locks.askForMissedStarts();
+            if (governanceFetcher != null) {
+                governanceFetcher.step();
             }
-            amnesia.step();
             rejoins.step();
-            recoveries.step();
-            evidenceFinder.step();
+            recoveryBases.step();
+            evidence.step();
             preferredLeaders.step();
-            controlledShutdown.step();
+            shutdown.step();
         }
     }
 
     private void followUpChanges() {
-        while (!context.changed.isEmpty()) {
-            Partition partition = context.changed.removeFirst();
-            partition.isChanged = false;
-            recoveries.speakIfCovered(partition);
-            amnesia.rejoinIfSafe(partition);
-            viewStarts.advance(partition);
-            ordering.retry(partition);
-            if (partition.hasNewLeader) {
-                partition.hasNewLeader = false;
-                requests.sendToNewLeader(partition);
-            }
+        for (Partition partition = core.advanceNext(); partition != null; partition = core.advanceNext()) {
+            recoveryBases.watch(partition);
+            requests.sendToNewLeader(partition);
             proposer.consider(partition);
             requestTimers.watch(partition);
             followUpGovernance();
@@ -375,44 +385,53 @@ public final class Replica {
     }
 
     private void followUpGovernance() {
-        retiredKeys.followUp();
+        core.retireKeys();
         if (governanceFollowedUp != partitions.governanceHeight()) {
-            if (partitions.publishRights.revisedAtHeight() > governanceFollowedUp) {
+            if (partitions.catalog().revisedAtHeight() > governanceFollowedUp) {
                 requests.dropForbidden();
             }
             governanceFollowedUp = partitions.governanceHeight();
-            ordering.retryAll();
+            core.retryAll();
             requests.retryEarly();
         }
     }
 
+    private void followCatalog(List<Partition> created) {
+        quotas.onGovernance();
+        diskShares.onGovernance(partitions.catalog());
+        created.forEach(heartbeats::announce);
+    }
+
     /** The number of the recovery that it has reported for and not enacted, or 0. */
     public int awaitedRecovery() {
-        return context.recovery.isHalted() ? context.recovery.reportedFor() : 0;
+        return core.recovery().isHalted() ? core.recovery().reportedFor() : 0;
     }
 
     /** The number of its last recovery if the governance log does not list that, or 0. */
     public int unloggedRecovery() {
-        int number = context.recovery.enacted().number();
-        return partitions.hasLoggedRecovery(number) ? 0 : number;
+        int number = core.recovery().enacted().number();
+        boolean isLogged = partitions.catalog().recoveries().all().stream()
+                .map(ApprovedRecovery::plan)
+                .anyMatch(plan -> plan.group() == env.seat().groupId() && plan.number() == number);
+        return isLogged ? 0 : number;
     }
 
     public ReplicaStatus status() {
         int abstaining = 0;
         int changingView = 0;
-        int[] led = new int[context.seat.size()];
+        int[] led = new int[env.seat().size()];
         for (Partition partition : partitions.all()) {
             abstaining += partition.maySpeak() ? 0 : 1;
-            changingView += partition.awaitsLeader() ? 1 : 0;
+            changingView += requestTimers.awaitsLeader(partition) ? 1 : 0;
             led[partition.leader()]++;
         }
         return new ReplicaStatus(
                 peers.standing(),
                 partitions.all().size(),
-                Math.max(abstaining, amnesia.isRejoining() ? 1 : 0),
+                Math.max(abstaining, core.amnesia().isRejoining() ? 1 : 0),
                 changingView,
-                context.leaderChanges,
-                certification.certifiedBatches(),
+                leaderChanges,
+                certifiedBatches,
                 partitions.governanceHeight(),
                 IntStream.range(0, led.length).mapToObj(peers::isAlive).toList(),
                 Arrays.stream(led).boxed().toList(),
@@ -422,18 +441,18 @@ public final class Replica {
 
     /** By member. */
     public List<SharesInUse> sharesInUse() {
-        return IntStream.range(0, context.seat.size())
-                .mapToObj(partitions::sharesInUse)
+        return IntStream.range(0, env.seat().size())
+                .mapToObj(member -> SharesInUse.of(member, core, clock.wallMillis))
                 .toList();
     }
 
     /** By member. */
     public List<PublisherIdsInUse> publisherIdsInUse() {
-        return PublisherIdsInUse.in(partitions.all(), context.seat.size());
+        return PublisherIdsInUse.in(partitions.all(), env.seat().size());
     }
 
     public Leadership leadership() {
-        return Leadership.of(partitions.all());
+        return Leadership.of(partitions.all(), requestTimers::awaitsLeader);
     }
 
     public MemberConduct conduct(int member) {
@@ -442,17 +461,17 @@ public final class Replica {
 
     /** That of the latest roster that it has proof of. */
     public int epoch() {
-        return context.epochs.roster().epoch();
+        return core.epochs().roster().epoch();
     }
 
     /** While there are any, the last change of this group's keys is not complete here. */
     public int partitionsAwaitingRekeyCheckpoint() {
-        return retiredKeys.awaitingRekeyCheckpoint();
+        return core.checkpoints().partitionsAwaitingRekey();
     }
 
     /** How many batches some honest peer has certified that this replica has not, trimmed ones included. */
     public long batchesBehind() {
-        return catchUp.batchesBehind();
+        return lag.batchesBehind();
     }
 
     /** The size of the ranges that it has taken from peers in catching up, since this start. */
@@ -465,5 +484,148 @@ public final class Replica {
         var views = new TreeMap<Integer, Long>();
         partitions.all().forEach(partition -> views.put(partition.id, partition.view()));
         return views;
+    }
+
+    private static final class TurnClock implements Clock {
+        private long now;
+        private long wallMillis;
+
+        @Override
+        public long now() {
+            return now;
+        }
+
+        @Override
+        public long wallMillis() {
+            return wallMillis;
+        }
+    }
+
+    private final class HeuristicVetoes implements Vetoes {
+        @Override
+        public boolean hasRoomFor(int leader, Batch batch) {
+            return disk.space().mayPrepare(batch)
+                    && diskShares.mayPrepare(batch)
+                    && (leader == env.self() || uncertifiedBytes.hasRoomFor(leader, clock.now));
+        }
+
+        @Override
+        public boolean isWithinRates(int leader, Batch batch) {
+            return quotas.admitsAll(batch, leader);
+        }
+
+        @Override
+        public boolean mayStore(Batch batch) {
+            return disk.space().mayStore(List.of(batch));
+        }
+
+        @Override
+        public long oldestLiveAsk(Partition partition) {
+            return pacemaker.oldestLiveAsk(partition);
+        }
+
+        @Override
+        public boolean delaysStart(Partition partition, List<Signed<Statement.ViewChange>> viewChanges) {
+            return locks.awaitsEchoes(partition, viewChanges);
+        }
+    }
+
+    private final class HeardStatus implements PeerStatus {
+        @Override
+        public boolean isCurrent() {
+            return peers.standing() == Standing.CURRENT;
+        }
+
+        @Override
+        public boolean isRejoining(int member, long boot) {
+            return peers.isRejoining(member, boot);
+        }
+
+        @Override
+        public boolean remembersItsVotes(int member) {
+            return peers.get(member).remembersItsVotes();
+        }
+
+        @Override
+        public long governanceHeight(int member) {
+            return peers.get(member).governanceHeight();
+        }
+    }
+
+    private final class CoreEvents implements CoreListener {
+        @Override
+        public void onCertified(Partition partition, List<Batch> batches) {
+            certifiedBatches += batches.size();
+            requests.onCertified(partition, batches);
+            times.of(partition).onCertificate(clock.now, batches);
+            heartbeats.announce(partition);
+        }
+
+        @Override
+        public void onLiveBatch(int leader, Batch batch) {
+            quotas.onLogged(batch, leader);
+        }
+
+        @Override
+        public void onSkipped(Partition partition) {
+            requests.reconsider(partition);
+        }
+
+        @Override
+        public void onAbandoned(Batch batch, int member) {
+            uncertifiedBytes.onAbandoned(member, batch, clock.now);
+        }
+
+        @Override
+        public void onProof(Partition partition, QuorumProof proof, List<Batch> batches) {
+            accusations.onProof(partition, proof.leaf());
+            evidence.onProof(partition, proof, batches);
+        }
+
+        @Override
+        public void onFork(Partition partition, long height, QuorumProof proof, List<Batch> batches) {
+            evidence.onContradicted(partition, height, proof, batches);
+        }
+
+        @Override
+        public void onAsk(int member, Partition partition, long view, boolean blames) {
+            pacemaker.onAsk(member, partition, view, blames);
+        }
+
+        @Override
+        public void onViewWanted(Partition partition, long view, boolean blames) {
+            pacemaker.join(partition, view, blames);
+        }
+
+        @Override
+        public void onEntered(Partition partition, int formerLeader, Cause cause) {
+            pacemaker.onEntered(partition, formerLeader, cause);
+            locks.onEntered(partition);
+            if (partition.leader() != formerLeader) {
+                leaderChanges++;
+                requests.onNewLeader(partition);
+            }
+        }
+
+        @Override
+        public void onLocksMissing(Partition partition, List<Integer> members) {
+            locks.queryLocks(partition, members);
+        }
+
+        @Override
+        public void onGovernance(List<Partition> created) {
+            flushes.hurry();
+            followCatalog(created);
+        }
+
+        @Override
+        public void onGovernanceSynced(long height) {
+            heartbeats.announceGovernance(height);
+        }
+
+        @Override
+        public void onEpoch() {
+            proposer.dropVoidSlices();
+        }
     }
 }

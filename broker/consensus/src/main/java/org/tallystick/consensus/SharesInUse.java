@@ -1,5 +1,6 @@
 package org.tallystick.consensus;
 
+import org.tallystick.consensus.core.Core;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.GovernanceShares;
 import org.tallystick.ledger.governance.Limit;
@@ -8,14 +9,13 @@ import org.tallystick.ledger.governance.Limit;
 public record SharesInUse(Share disk, Share governanceByApps, Share governanceByAuthority) {
     public record Share(long usedBytes, long limitBytes) {}
 
-    static SharesInUse of(int member, Catalog catalog, Context context) {
+    static SharesInUse of(int member, Core core, long wallMillis) {
+        Catalog catalog = core.partitions().catalog();
         String name = catalog.roster().memberName(member);
         GovernanceShares log = catalog.shares();
         return new SharesInUse(
-                new Share(
-                        context.diskShares.retainedBytes(member),
-                        catalog.rules().limit(Limit.RETAINED_BYTES, name)),
-                new Share(log.usedBytes(name, false, context.wallMillis), log.shareBytes(name, false)),
-                new Share(log.usedBytes(name, true, context.wallMillis), log.shareBytes(name, true)));
+                new Share(core.holdings().retainedBytes(member), catalog.rules().limit(Limit.RETAINED_BYTES, name)),
+                new Share(log.usedBytes(name, false, wallMillis), log.shareBytes(name, false)),
+                new Share(log.usedBytes(name, true, wallMillis), log.shareBytes(name, true)));
     }
 }

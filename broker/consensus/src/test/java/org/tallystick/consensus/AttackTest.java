@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.tallystick.consensus.core.Rounds;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.LockChain;

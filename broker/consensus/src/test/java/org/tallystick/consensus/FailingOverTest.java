@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.tallystick.consensus.health.ShutdownProgress;
 import org.tallystick.consensus.message.WaitNotice;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.ledger.wire.Standing;

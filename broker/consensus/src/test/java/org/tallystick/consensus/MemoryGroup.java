@@ -24,6 +24,7 @@ import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.LogSummary;
 import org.tallystick.consensus.durable.RecoveredPartition;
 import org.tallystick.consensus.durable.RecoveredState;
+import org.tallystick.consensus.env.Tuning;
 import org.tallystick.consensus.inspect.AuthenticSlice;
 import org.tallystick.consensus.inspect.Inspector;
 import org.tallystick.consensus.message.Envelope;

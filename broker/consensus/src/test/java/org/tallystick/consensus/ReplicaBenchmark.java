@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.tallystick.consensus.durable.EnvelopeSigner;
 import org.tallystick.consensus.durable.Flush;
 import org.tallystick.consensus.durable.RecoveredState;
+import org.tallystick.consensus.env.Tuning;
 import org.tallystick.consensus.inspect.AuthenticSlice;
 import org.tallystick.consensus.inspect.InspectedMessage;
 import org.tallystick.consensus.message.Envelope;

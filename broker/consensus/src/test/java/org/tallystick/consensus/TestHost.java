@@ -3,6 +3,7 @@ package org.tallystick.consensus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.tallystick.consensus.env.Effects;
 import org.tallystick.consensus.inspect.InspectedMessage;
 import org.tallystick.consensus.inspect.Inspector;
 import org.tallystick.consensus.message.PeerMessage;

@@ -11,7 +11,7 @@ import org.tallystick.config.JsonFile;
 import org.tallystick.config.JsonSection;
 import org.tallystick.config.KeyFile;
 import org.tallystick.config.RosterFile;
-import org.tallystick.consensus.Tuning;
+import org.tallystick.consensus.env.Tuning;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.roster.Address;

@@ -2,7 +2,7 @@ package org.tallystick.serving;
 
 import java.util.List;
 import java.util.function.Supplier;
-import org.tallystick.consensus.Effects;
+import org.tallystick.consensus.env.Effects;
 import org.tallystick.consensus.message.RecoveryBases;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.SliceHeader;

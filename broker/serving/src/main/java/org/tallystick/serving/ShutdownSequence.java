@@ -1,7 +1,7 @@
 package org.tallystick.serving;
 
 import org.tallystick.consensus.Replica;
-import org.tallystick.consensus.ShutdownProgress;
+import org.tallystick.consensus.health.ShutdownProgress;
 
 /**
  * A node's last seconds: it hands its partitions over, and then sends its clients away. It works as usual until the end, so

@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import org.tallystick.consensus.HistoryServer;
+import org.tallystick.consensus.catchup.HistoryServer;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.HistoryReply;

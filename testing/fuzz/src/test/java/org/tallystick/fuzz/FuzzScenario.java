@@ -2,7 +2,7 @@ package org.tallystick.fuzz;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.tallystick.consensus.Tuning;
+import org.tallystick.consensus.env.Tuning;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.Statement;

@@ -12,7 +12,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.tallystick.client.model.ClientOptions;
-import org.tallystick.consensus.Tuning;
+import org.tallystick.consensus.env.Tuning;
 import org.tallystick.ledger.governance.Change;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Topic;

@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Message;
-import org.tallystick.consensus.Tuning;
+import org.tallystick.consensus.env.Tuning;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Limits;

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.tallystick.consensus.DiskSpace;
+import org.tallystick.consensus.env.DiskSpace;
 import org.tallystick.ledger.governance.Change;
 import org.tallystick.ledger.governance.DeleteTopic;
 import org.tallystick.ledger.governance.SetRetention;

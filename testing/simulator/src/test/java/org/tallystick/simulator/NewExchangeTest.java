@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
-import org.tallystick.consensus.Tuning;
+import org.tallystick.consensus.env.Tuning;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.simulator.machine.SimulatedMachine;
 import org.tallystick.simulator.world.Milestone;

@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
-import org.tallystick.consensus.Tuning;
+import org.tallystick.consensus.env.Tuning;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.simulator.lie.Lie;

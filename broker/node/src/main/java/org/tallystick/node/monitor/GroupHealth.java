@@ -3,7 +3,7 @@ package org.tallystick.node.monitor;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import org.tallystick.consensus.Tuning;
+import org.tallystick.consensus.env.Tuning;
 import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.wire.NodeStatus;
 import org.tallystick.ledger.wire.Standing;

@@ -5,7 +5,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
-import org.tallystick.consensus.HistoryServer;
+import org.tallystick.consensus.catchup.HistoryServer;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.node.work.Statistics;
 import org.tallystick.node.work.Threads;

@@ -4,7 +4,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.tallystick.consensus.DiskSpace;
+import org.tallystick.consensus.env.DiskSpace;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.node.work.ReplicaInbox;
 import org.tallystick.node.work.Statistics;

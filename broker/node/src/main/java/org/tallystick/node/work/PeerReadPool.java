@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import org.tallystick.consensus.HistoryServer;
+import org.tallystick.consensus.catchup.HistoryServer;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.node.peers.PeerSender;
 

@@ -3,7 +3,7 @@ package org.tallystick.simulator.machine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
-import org.tallystick.consensus.Tuning;
+import org.tallystick.consensus.env.Tuning;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.simulator.invariant.InvariantChecker;
 import org.tallystick.simulator.invariant.RosterAudit;

@@ -1,0 +1,198 @@
+package org.tallystick.consensus.catchup;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.tallystick.consensus.core.Core;
+import org.tallystick.consensus.core.Partition;
+import org.tallystick.consensus.env.Clock;
+import org.tallystick.consensus.env.DiskSpace;
+import org.tallystick.consensus.env.Environment;
+import org.tallystick.consensus.health.DiskState;
+import org.tallystick.consensus.health.Lag;
+import org.tallystick.consensus.health.Peer;
+import org.tallystick.consensus.health.Peers;
+import org.tallystick.consensus.health.PerPartition;
+import org.tallystick.consensus.message.Heartbeat;
+import org.tallystick.consensus.message.Height;
+import org.tallystick.consensus.message.HistoryQuery;
+import org.tallystick.consensus.message.HistoryReply;
+import org.tallystick.consensus.message.Proposal;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.wire.Standing;
+
+/** Fetches the certified batches that peers say they have. A false claim wastes only the liar's own turn. */
+public final class CatchUp {
+    /** If the next batch is here already, its certificate is probably on its way too. */
+    private static final long GRACE_IN_ROUND_MICROS = 400_000;
+
+    private static final long RESERVATION_MICROS = 1_000_000;
+    private static final long LEFT_TO_OTHERS_MICROS = 2 * Lag.GRACE_MICROS;
+    private static final long REPLY_TIMEOUT_MICROS = 2_000_000;
+
+    /** The one query that may be open with a peer, and when the next may go. */
+    private static final class Source {
+        long queryId;
+        List<Partition> asked = List.of();
+        long busyUntil = Clock.NEVER;
+    }
+
+    /** Who is fetching one partition, and who has tried. */
+    private static final class Turns {
+        long reservedUntil = Clock.NEVER;
+        /** Bit m is set if member m has had its turn to supply the partition's missing batches. */
+        int fetchedFrom;
+    }
+
+    private final PerPartition<Turns> turns = new PerPartition<>(Turns::new);
+    private final Environment env;
+    private final Core core;
+    private final Peers peers;
+    private final DiskState disk;
+    private final List<Source> sources;
+    private final CatchUpThrottle throttle;
+    private long lastQueryId;
+    private int firstToAsk;
+    private long bytesFetched;
+
+    public CatchUp(Environment env, Core core, Peers peers, DiskState disk) {
+        this.env = env;
+        this.core = core;
+        this.peers = peers;
+        this.disk = disk;
+        throttle = new CatchUpThrottle(env);
+        sources = IntStream.range(0, env.seat().size())
+                .mapToObj(_ -> new Source())
+                .toList();
+    }
+
+    public void onProposal(Proposal proposal) {
+        for (int i = 0; throttle.isBehind() && i < proposal.entries().size(); i++) {
+            throttle.onProposal(proposal.entries().get(i).batch().sizeBytes());
+        }
+    }
+
+    public void onHeartbeat(int member, Heartbeat heartbeat) {
+        if (heartbeat.survey() == null && !heartbeat.heights().isEmpty()) {
+            throttle.onProgress(member);
+        }
+    }
+
+    public void step() {
+        throttle.setBehind(peers.standing() == Standing.CATCHING_UP);
+        fetch();
+    }
+
+    public void onReply(Peer peer, HistoryReply reply) {
+        boolean helped = false;
+        boolean lacksRoom = false;
+        long replyBytes = 0;
+        var starts = reply.startsByPartition();
+        for (CertifiedRange range : reply.ranges()) {
+            replyBytes += range.sizeBytes();
+            Partition partition = core.partitions().get(range.partition());
+            if (partition != null && range.last().height() > partition.certifiedHeight() && !disk.isBehind()) {
+
+                long heightBefore = partition.certifiedHeight();
+                if (!disk.space().mayStore(range.batches())) {
+                    lacksRoom = true;
+                } else if (core.onRange(partition, range, starts.get(partition.id))) {
+                    helped = true;
+                }
+                bytesFetched += partition.certifiedHeight() > heightBefore ? range.sizeBytes() : 0;
+                // To the back of the line, so that a long partition does not starve the others.
+                Peer.Claim claim = peer.claims.get(partition.id);
+                if (claim != null) {
+                    peer.claims.putLast(partition.id, claim);
+                }
+            }
+        }
+        Source source = sources.get(peer.member);
+        if (reply.id() == source.queryId && !source.asked.isEmpty()) {
+            source.asked.stream()
+                    .map(turns::of)
+                    .forEach(turn -> turn.reservedUntil = Math.min(turn.reservedUntil, env.now()));
+            source.asked = List.of();
+            throttle.charge(helped ? replyBytes - HistoryServer.REPLY_BYTES : -HistoryServer.REPLY_BYTES);
+            // A full disk goes on asking, for governance and checkpoints, but most of what comes is wasted on it.
+            source.busyUntil = env.now() + (lacksRoom ? REPLY_TIMEOUT_MICROS : helped ? 0 : Lag.GRACE_MICROS);
+            if (helped) {
+                fetch();
+            }
+        }
+    }
+
+    /** True while this replica is catching up with peers that are moving on without it. */
+    public boolean isChasing() {
+        return throttle.isBehind() && throttle.isLive();
+    }
+
+    public long bytesFetched() {
+        return bytesFetched;
+    }
+
+    /** Peers take turns at first pick, so that a slow one cannot keep the same partitions to itself. */
+    private void fetch() {
+        List<Peer> others = peers.others();
+        firstToAsk = (firstToAsk + 1) % others.size();
+        for (int i = 0; i < others.size() && !disk.isBehind() && throttle.allowsQuery(); i++) {
+            Peer peer = others.get((firstToAsk + i) % others.size());
+            if (peers.isAlive(peer.member) && env.now() >= sources.get(peer.member).busyUntil) {
+                fetchFrom(peer);
+            }
+        }
+    }
+
+    private void fetchFrom(Peer peer) {
+        var asked = new ArrayList<Partition>();
+        Peer.Claim governance = peer.claims.get(Catalog.GOVERNANCE_PARTITION);
+        if (governance != null && disk.space() == DiskSpace.EXHAUSTED) {
+            peer.claims.putFirst(Catalog.GOVERNANCE_PARTITION, governance);
+        }
+        for (Map.Entry<Integer, Peer.Claim> entry : peer.claims.entrySet()) {
+            Partition partition = core.partitions().get(entry.getKey());
+            if (partition != null && isDue(partition, entry.getValue()) && tryReserve(partition, peer)) {
+                asked.add(partition);
+                if (asked.size() == HistoryQuery.MAX_PARTITIONS) {
+                    break;
+                }
+            }
+        }
+        if (!asked.isEmpty()) {
+            Source source = sources.get(peer.member);
+            source.queryId = ++lastQueryId;
+            throttle.charge(HistoryServer.REPLY_BYTES);
+            source.asked = asked;
+            source.busyUntil = env.now() + REPLY_TIMEOUT_MICROS;
+            List<Height> after = asked.stream()
+                    .map(partition -> new Height(partition.id, partition.certifiedHeight()))
+                    .toList();
+            env.effects().send(peer.member, new HistoryQuery(source.queryId, after));
+        }
+    }
+
+    private boolean isDue(Partition partition, Peer.Claim claim) {
+        boolean hasNextBatch = !partition.slots().isEmpty()
+                && partition.slots().getFirst().leaf.height() <= partition.certifiedHeight() + 1;
+        return claim.height() > partition.certifiedHeight()
+                && env.since(claim.since()) >= (hasNextBatch ? GRACE_IN_ROUND_MICROS : Lag.GRACE_MICROS);
+    }
+
+    /**
+     * A partition is fetched from one peer at a time, and from more than f in turn, so one of them is honest. A peer gets a second
+     * turn sooner only if no other has wanted it. Liars could otherwise pass the partition back and forth, and never answer.
+     */
+    private boolean tryReserve(Partition partition, Peer peer) {
+        Turns turn = turns.of(partition);
+        boolean hasHadTurn = (turn.fetchedFrom >> peer.member & 1) != 0;
+        if (env.since(turn.reservedUntil) < (hasHadTurn ? LEFT_TO_OTHERS_MICROS : 0)) {
+            return false;
+        }
+        int tried = turn.fetchedFrom | 1 << peer.member;
+        turn.fetchedFrom = Integer.bitCount(tried) > env.seat().maxFaulty() ? 0 : tried;
+        turn.reservedUntil = env.now() + RESERVATION_MICROS;
+        return true;
+    }
+}

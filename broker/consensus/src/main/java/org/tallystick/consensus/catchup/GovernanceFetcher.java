@@ -1,0 +1,67 @@
+package org.tallystick.consensus.catchup;
+
+import java.util.List;
+import org.tallystick.consensus.core.Core;
+import org.tallystick.consensus.env.Environment;
+import org.tallystick.consensus.health.DiskState;
+import org.tallystick.consensus.health.Peer;
+import org.tallystick.consensus.health.Peers;
+import org.tallystick.consensus.message.Height;
+import org.tallystick.consensus.message.HistoryQuery;
+import org.tallystick.consensus.message.HistoryReply;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.proof.CertifiedRange;
+
+/**
+ * Fetches the governance log in a group that does not order it. It asks the parent group and its own peers, so one honest path to
+ * any node of the group is enough, and a bad source costs only time.
+ */
+public final class GovernanceFetcher {
+    /** Another member's node in the parent group is asked at every so many steps, in case its own is down or stale. */
+    private static final int STEPS_PER_SECOND_OPINION = 5;
+    /** Catch-up numbers its queries from 1 up, and repairs count down. */
+    private static final long QUERY_ID = 0;
+
+    private final Environment env;
+    private final Core core;
+    private final Peers peers;
+    private final DiskState disk;
+    private long steps;
+
+    public GovernanceFetcher(Environment env, Core core, Peers peers, DiskState disk) {
+        this.env = env;
+        this.core = core;
+        this.peers = peers;
+        this.disk = disk;
+    }
+
+    /** Once for each heartbeat. */
+    public void step() {
+        long height = core.partitions().governanceHeight();
+        List<Peer> others = peers.others();
+        steps++;
+        env.effects().askParent(env.self(), height);
+        if (steps % STEPS_PER_SECOND_OPINION == 0) {
+            env.effects().askParent(inTurn(others, steps / STEPS_PER_SECOND_OPINION).member, height);
+        }
+        List<Peer> ahead =
+                others.stream().filter(peer -> peer.governanceHeight() > height).toList();
+        if (!ahead.isEmpty()) {
+            var after = new Height(Catalog.GOVERNANCE_PARTITION, height);
+            env.effects().send(inTurn(ahead, steps).member, new HistoryQuery(QUERY_ID, List.of(after)));
+        }
+    }
+
+    /** Nodes start at different places, so that they do not all ask the same one. */
+    private Peer inTurn(List<Peer> sources, long turn) {
+        return sources.get((int) ((turn + env.self()) % sources.size()));
+    }
+
+    public void onReply(HistoryReply reply) {
+        for (CertifiedRange range : reply.ranges()) {
+            if (range.partition() == Catalog.GOVERNANCE_PARTITION && !disk.isBehind()) {
+                core.onGovernanceRange(range);
+            }
+        }
+    }
+}

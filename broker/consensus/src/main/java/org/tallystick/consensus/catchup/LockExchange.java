@@ -1,0 +1,148 @@
+package org.tallystick.consensus.catchup;
+
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.tallystick.consensus.core.Core;
+import org.tallystick.consensus.core.Partition;
+import org.tallystick.consensus.env.Clock;
+import org.tallystick.consensus.env.Environment;
+import org.tallystick.consensus.health.DiskState;
+import org.tallystick.consensus.health.PartitionTimes;
+import org.tallystick.consensus.health.PerPartition;
+import org.tallystick.consensus.message.Height;
+import org.tallystick.consensus.message.LockChain;
+import org.tallystick.consensus.message.LockQuery;
+import org.tallystick.consensus.message.NewView;
+import org.tallystick.consensus.message.NewViews;
+import org.tallystick.consensus.message.Signed;
+import org.tallystick.consensus.message.Statement;
+import org.tallystick.consensus.message.ViewQuery;
+import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.Phase;
+
+/** Fetches the locks and the new view messages that a view needs in order to start here, and gives peers this replica's. */
+public final class LockExchange {
+    private static final long QUERY_INTERVAL_MICROS = 250_000;
+    private static final long ECHO_WAIT_MICROS = 200_000;
+    private static final long GIVE_UP_MICROS = 30_000_000;
+
+    private final Environment env;
+    private final Core core;
+    private final DiskState disk;
+    private final UncertifiedBytes uncertifiedBytes;
+    private final PerPartition<PartitionTimes> partitionTimes;
+    private final AnswerLimiter limiter;
+    private final Map<Partition, Long> queriedAt = new HashMap<>();
+    private final Set<Partition> waiting = new LinkedHashSet<>();
+
+    public LockExchange(
+            Environment env,
+            Core core,
+            DiskState disk,
+            UncertifiedBytes uncertifiedBytes,
+            PerPartition<PartitionTimes> partitionTimes) {
+        this.env = env;
+        this.core = core;
+        this.disk = disk;
+        this.uncertifiedBytes = uncertifiedBytes;
+        this.partitionTimes = partitionTimes;
+        this.limiter = new AnswerLimiter(env);
+    }
+
+    public void onViewQuery(int member, Partition partition) {
+        NewView start = partition.isLeader() ? partition.viewVotes().start() : null;
+        if (start != null && limiter.allows(member)) {
+            limiter.spend(member, 0);
+            env.effects().send(member, new NewViews(List.of(start)));
+        }
+    }
+
+    public void onLockQuery(int member, Partition partition, long askerHeight) {
+        LockChain lock = limiter.allows(member) ? partition.lockChainAbove(askerHeight) : null;
+        if (lock != null) {
+            limiter.spend(member, lock.batchBytes());
+            env.effects().send(member, lock);
+        }
+    }
+
+    /**
+     * It is either what a view must start from, or a lock that its sender is stuck with: see {@link AbandonedBatches}. If the
+     * batches do not reach this replica's chain, it is behind. Catch-up mends that, and they come again.
+     */
+    public void onLockChain(int member, Partition partition, LockChain chain, int keysThrough) {
+        if (!core.honours(keysThrough, partition)) {
+            return;
+        }
+        // Certified batches count against no member, so only the state of the disk bounds them, as in catching up.
+        if (chain.proof().phase() == Phase.ATTEST
+                && (disk.isBehind() || !disk.space().mayStore(chain.batches()))) {
+            return;
+        }
+        Leaf own = partition.lock().leaf();
+        if (chain.proof().leaf().outranks(own) || bringsBase(partition, chain)) {
+            if (uncertifiedBytes.admitsLock(member, chain.batchBytes(), env.now())) {
+                core.onLock(member, partition, chain, keysThrough);
+            }
+        } else if (own.outranks(chain.proof().leaf())) {
+            // No view will inherit the sender's lock, and it must hold those batches until it has a higher one.
+            onLockQuery(member, partition, partition.certifiedHeight());
+        }
+    }
+
+    /** Any other lock that is not higher would be written to the disk and let go again, as often as a liar liked. */
+    private static boolean bringsBase(Partition partition, LockChain chain) {
+        NewView start = partition.viewVotes().start();
+        return start != null
+                && partition.awaitsBase()
+                && chain.batches().stream()
+                        .anyMatch(batch -> batch.hash().equals(start.base().batchHash()));
+    }
+
+    /** A rejoining member needs the locks in a quorum of echoing view changes settled, so the base had better cover them. */
+    public boolean awaitsEchoes(Partition partition, List<Signed<Statement.ViewChange>> viewChanges) {
+        long echoing = viewChanges.stream()
+                .filter(signed -> !signed.statement().echoes().isEmpty())
+                .count();
+        if (echoing > env.seat().maxFaulty()
+                && echoing < env.seat().quorum()
+                && env.since(partitionTimes.of(partition).viewEnteredAt()) < ECHO_WAIT_MICROS) {
+            waiting.add(partition);
+            return true;
+        }
+        return false;
+    }
+
+    public void queryLocks(Partition partition, List<Integer> members) {
+        if (env.since(partitionTimes.of(partition).viewEnteredAt()) < GIVE_UP_MICROS) {
+            waiting.add(partition);
+        }
+        if (env.since(queriedAt.getOrDefault(partition, Clock.NEVER)) >= QUERY_INTERVAL_MICROS) {
+            queriedAt.put(partition, env.now());
+            var query = new LockQuery(new Height(partition.id, partition.certifiedHeight()));
+            members.stream()
+                    .filter(member -> member != env.self())
+                    .forEach(member -> env.effects().send(member, query));
+        }
+    }
+
+    /** A proposal that has waited a while for its view means that the view's start was missed. */
+    public void askForMissedStarts() {
+        core.forEachLateSlot(env.now() - QUERY_INTERVAL_MICROS, (partition, slot) -> {
+            if (slot.leaf.view() >= partition.view() + (partition.isStarted() ? 1 : 0)) {
+                env.effects().send(slot.proposer(), new ViewQuery(partition.id));
+            }
+        });
+    }
+
+    public void onEntered(Partition partition) {
+        queriedAt.remove(partition);
+    }
+
+    public void tick() {
+        waiting.forEach(Partition::markChanged);
+        waiting.clear();
+    }
+}

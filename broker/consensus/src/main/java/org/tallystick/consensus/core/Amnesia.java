@@ -1,0 +1,143 @@
+package org.tallystick.consensus.core;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.consensus.env.Effects;
+import org.tallystick.consensus.message.Heartbeat;
+import org.tallystick.consensus.message.Signed;
+import org.tallystick.consensus.message.Statement;
+import org.tallystick.ledger.roster.Seat;
+
+/**
+ * Finds out whether this node's disk has forgotten votes, and if so keeps it silent in each partition until nothing that
+ * it forgot can matter there (P7). It also keeps the counters by which peers find that out. docs/protocol.md has the argument.
+ */
+public final class Amnesia {
+    private final Seat seat;
+    private final long boot;
+    private final long counterAtStart;
+    private final Partitions partitions;
+    private final Epochs epochs;
+    private final Eligibility eligibility;
+    private final GroupCommit groupCommit;
+    private final Effects effects;
+    private final BitSet vouching = new BitSet();
+
+    // By member, the highest counter that it has signed, and the highest from before that start.
+    private final Map<Integer, Signed<Statement.Progress>> latest = new HashMap<>();
+    private final Map<Integer, Signed<Statement.Progress>> latestOfEarlierBoot = new HashMap<>();
+
+    private boolean isPresent;
+    private boolean wasFound;
+    private long endedByFlush;
+
+    Amnesia(long boot, long counter, Partitions partitions, Epochs epochs, Partition.Shared shared, Effects effects) {
+        this.seat = shared.seat();
+        this.boot = boot;
+        this.counterAtStart = counter;
+        this.partitions = partitions;
+        this.epochs = epochs;
+        this.eligibility = shared.eligibility();
+        this.groupCommit = shared.groupCommit();
+        this.effects = effects;
+    }
+
+    public boolean isPresent() {
+        return isPresent;
+    }
+
+    public boolean remembersItsVotes() {
+        return eligibility.isDiskVouchedFor() && !isPresent;
+    }
+
+    /** True until the end of the amnesia is on the disk. A restart before then forgets every partition again. */
+    public boolean isRejoining() {
+        return isPresent || groupCommit.flushesDone() < endedByFlush;
+    }
+
+    /** The answer to a peer that has started with this nonce. */
+    public Heartbeat.Survey surveyFor(int member, long itsBoot) {
+        Signed<Statement.Progress> last = latest.get(member);
+        boolean isEarlier = last != null && last.statement().boot() != itsBoot;
+        return new Heartbeat.Survey(
+                itsBoot,
+                isEarlier ? last : latestOfEarlierBoot.get(member),
+                eligibility.recovery().enacted());
+    }
+
+    /** Returns true if it is its signer's highest counter yet. */
+    boolean witness(Signed<Statement.Progress> progress) {
+        Signed<Statement.Progress> last = latest.get(progress.signer());
+        if (last != null && progress.statement().counter() <= last.statement().counter()) {
+            return false;
+        }
+        if (last != null && last.statement().boot() != progress.statement().boot()) {
+            latestOfEarlierBoot.put(progress.signer(), last);
+        }
+        latest.put(progress.signer(), progress);
+        return true;
+    }
+
+    /** An old disk looks healthy from inside. Only a peer can show, by this node's own signature, that there was more. */
+    void onSurvey(int member, Heartbeat.Survey survey) {
+        Statement.Progress seen =
+                survey.lastSeen() == null ? null : survey.lastSeen().statement();
+        if (seen != null && seen.boot() != boot && seen.counter() > counterAtStart) {
+            if (!wasFound) {
+                effects.note("This node's disk is empty or older than its last vote, as "
+                        + epochs.roster().memberName(member)
+                        + " has shown. It will catch up, then rejoin each partition before it votes there.");
+                begin();
+            }
+            groupCommit.raiseCounter(seen.counter());
+        }
+        vouching.set(member);
+        if (!eligibility.isDiskVouchedFor() && vouching.cardinality() + 1 >= seat.quorum()) {
+            eligibility.onDiskVouchedFor();
+            partitions.all().forEach(Partition::markChanged);
+        }
+    }
+
+    void begin() {
+        wasFound = true;
+        isPresent = true;
+        groupCommit.record(new JournalRecord.Amnesia(true));
+        eligibility.setMayLackGovernance(!seat.ordersGovernance());
+        partitions.all().forEach(Partition::forget);
+    }
+
+    /**
+     * The echoes show that this view is above any that the node took part in. A batch that was committed with its
+     * forgotten help is locked by one of the members that echo, so the node's own lock must cover each of theirs.
+     */
+    void rejoinIfSafe(Partition partition) {
+        if (!partition.hasForgotten()) {
+            return;
+        }
+        var nonce = new Statement.Echo(seat.member(), boot);
+        long covered = partition.viewVotes().viewChangesFor(partition.view()).stream()
+                .filter(signed -> signed.signer() != seat.member())
+                .map(Signed::statement)
+                .filter(viewChange -> viewChange.echoes().contains(nonce))
+                .map(Statement.ViewChange::lock)
+                .filter(lock -> lock.height() <= partition.certifiedHeight()
+                        || !lock.outranks(partition.lock().leaf()))
+                .count();
+        if (covered >= seat.quorum()) {
+            partition.rejoin();
+        }
+    }
+
+    void endIfRejoined() {
+        if (isPresent
+                && !eligibility.mayLackGovernance()
+                && partitions.all().stream().noneMatch(Partition::hasForgotten)) {
+            isPresent = false;
+            groupCommit.record(new JournalRecord.Amnesia(false));
+            endedByFlush = groupCommit.flushOfLatestRecord();
+            effects.note("This node has rejoined every partition and votes again.");
+        }
+    }
+}

@@ -1,0 +1,74 @@
+package org.tallystick.consensus.core;
+
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Enactment;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.BatchHeader;
+import org.tallystick.ledger.log.Limits;
+
+/** What a voter requires of a new batch before it prepares it. The inspector has already checked all that needs no state. */
+final class BatchRules {
+    private final Partitions partitions;
+    private final Epochs epochs;
+    private final Checkpoints checkpoints;
+    private final Vetoes vetoes;
+    private final long toleranceMillis;
+
+    BatchRules(Partitions partitions, Epochs epochs, Checkpoints checkpoints, Vetoes vetoes, long toleranceMillis) {
+        this.partitions = partitions;
+        this.epochs = epochs;
+        this.checkpoints = checkpoints;
+        this.vetoes = vetoes;
+        this.toleranceMillis = toleranceMillis;
+    }
+
+    /** What fails here may pass later. A batch must follow the tip, so offsets have no gaps (P2). */
+    boolean isNext(Chain chain, Slot slot) {
+        return chain.tip().isFollowedBy(slot.batch.header())
+                && slot.batch.header().governanceHeight() <= partitions.governanceHeight()
+                && !chain.awaitsGovernanceCertificate()
+                && chain.backsLessThan(Limits.MAX_RANGE_BATCHES, Limits.MAX_RANGE_BYTES - Limits.MAX_BATCH_BYTES)
+                && vetoes.hasRoomFor(slot.proposer(), slot.batch);
+    }
+
+    /** What fails here is rejected for good. */
+    boolean isValid(Partition partition, Slot slot) {
+        Batch batch = slot.batch;
+        BatchHeader header = batch.header();
+        long clock = slot.round.arrivedAtWallMillis;
+        if (header.governanceHeight() < Math.max(partition.createdAt, partitions.minGovernanceHeight())
+                // Readers name a publisher's member by the batch's epoch (P10).
+                || header.epoch() != epochs.at(header.governanceHeight())
+                || (partition.id == Catalog.GOVERNANCE_PARTITION
+                        && !(keepsEpochsApart(batch) && fitsShares(partition, batch)))) {
+            return false;
+        }
+        if (batch.checkpoint() != null) {
+            return checkpoints.isValid(partition, batch, clock);
+        }
+        // Each slice comes from its publisher (P6), and carries that publisher's next sequence number (P4).
+        return slot.isAdmitted
+                && !checkpoints.hasUnstatedRecovery(partition)
+                && !(partition.checksSignatures && slot.hasTags)
+                && header.timeMillis() >= clock - toleranceMillis
+                && header.timeMillis()
+                        <= Math.max(
+                                clock + toleranceMillis, partition.chain.tip().timeMillis())
+                && partitions.rights().allowsAll(partition.restrictedTopic(), batch)
+                && vetoes.isWithinRates(slot.proposer(), batch)
+                && partition.chain.sequences().areNext(batch);
+    }
+
+    /** No member can fill the governance log (P9). */
+    private boolean fitsShares(Partition partition, Batch batch) {
+        return batch.slices().stream()
+                .allMatch(
+                        partitions.governanceSharesFor(partition, batch.header().timeMillis()));
+    }
+
+    /** So of all the governance log's batches of one epoch, only the last can prove a change of the roster. */
+    private boolean keepsEpochsApart(Batch batch) {
+        return batch.header().epoch() == partitions.catalog().roster().epoch()
+                && (batch.slices().size() == 1 || batch.slices().stream().noneMatch(Enactment::isBarrier));
+    }
+}

@@ -1,0 +1,135 @@
+package org.tallystick.consensus.core;
+
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.consensus.env.Effects;
+import org.tallystick.consensus.message.RecoveryBases;
+import org.tallystick.consensus.rules.Holdings;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.LogStart;
+import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.proof.QuorumProof;
+
+/** All that follows from a quorum's proof, whether this replica assembled it or fetched it. */
+final class Certification {
+    private final Partitions partitions;
+    private final Epochs epochs;
+    private final Eligibility eligibility;
+    private final GroupCommit groupCommit;
+    private final CoreListener listener;
+    private final Effects effects;
+
+    Certification(Partitions partitions, Epochs epochs, Partition.Shared shared, Effects effects) {
+        this.partitions = partitions;
+        this.epochs = epochs;
+        this.eligibility = shared.eligibility();
+        this.groupCommit = shared.groupCommit();
+        this.listener = shared.listener();
+        this.effects = effects;
+    }
+
+    /**
+     * The only way to an acknowledgement or a delivery of what this group orders, so neither happens without a quorum's
+     * attestations (P1, P5). The caller holds the path's batches and journals the certificate.
+     */
+    void certify(Partition partition, List<Batch> path, Leaf leaf, Supplier<QuorumProof> certificate) {
+        partition.certify(path, new Lock(leaf, certificate));
+        if (partition.id == Catalog.GOVERNANCE_PARTITION) {
+            epochs.onCertified(path.getLast(), certificate);
+            path.forEach(partitions::applyGovernance);
+        }
+        effects.certified(path, () -> new CertifiedRange(path, certificate.get()));
+        listener.onCertified(partition, path);
+    }
+
+    /**
+     * Takes a peer's range, or else takes the partition up at the peer's trim point. A range that cannot be adopted shows that the
+     * chain which the replica backs is shorter than it or contradicts it, and so may be dropped.
+     */
+    boolean adopt(Partition partition, CertifiedRange range, @Nullable LogStart start) {
+        if (adopt(partition, range)) {
+            return true;
+        }
+        if (start == null
+                || start.snapshot().height() <= partition.certifiedHeight()
+                || !start.snapshot().head().isFollowedBy(range.first().header())) {
+            return false;
+        }
+        if (!isBarredByRecovery(partition, range.certificate()) && partition.agreesWithItsCommit(range.batches())) {
+            partition.skipTo(start);
+            adopt(partition, range);
+            listener.onSkipped(partition);
+        }
+        return true;
+    }
+
+    private boolean adopt(Partition partition, CertifiedRange range) {
+        return adopt(
+                partition,
+                range.certificate(),
+                range.batches(),
+                range.last().header().epoch(),
+                Holdings.NOBODY);
+    }
+
+    /**
+     * Takes over a peer's verified proof with the batches that lead to it, unless they do not reach this chain.
+     *
+     * @param keysThrough an epoch by which none of the proof's keys was retired. They prove nothing about a later one
+     * @param onTheWordOf the member to charge for the batches until they are certified
+     */
+    boolean adopt(Partition partition, QuorumProof proof, List<Batch> batches, int keysThrough, int onTheWordOf) {
+        Leaf leaf = proof.leaf();
+        if (isBarredByRecovery(partition, proof)) {
+            return false;
+        }
+        listener.onProof(partition, proof, batches);
+        boolean needsBatches = leaf.height() > partition.certifiedHeight() && !batches.isEmpty();
+        List<Batch> path = needsBatches ? partition.chain.pathThrough(batches) : partition.chain.pathTo(leaf);
+        if (path == null || (!path.isEmpty() && path.getLast().header().epoch() > keysThrough)) {
+            return false;
+        }
+        boolean certifies = proof.phase() == Phase.ATTEST && !path.isEmpty();
+        if (certifies && !partition.agreesWithItsCommit(path)) {
+            listener.onFork(partition, Math.min(leaf.height(), partition.committedHeight()), proof, path);
+            return false;
+        }
+        path.forEach(batch -> partition.hold(batch, onTheWordOf));
+        if (certifies) {
+            groupCommit.record(new JournalRecord.Adopted(proof.bare()));
+            noteLiveBatches(partition, path);
+            certify(partition, path, leaf, () -> proof);
+        } else if (leaf.outranks(partition.lock().leaf())) {
+            groupCommit.record(new JournalRecord.Adopted(proof.bare()));
+            partition.raiseLock(Lock.of(proof));
+        }
+        partition.markChanged();
+        return true;
+    }
+
+    /**
+     * A replica takes no lock of a recovery's views unless it knows that the recovery has kept its certified head. Such a lock
+     * would hide for good that it is on a lost branch.
+     */
+    private boolean isBarredByRecovery(Partition partition, QuorumProof proof) {
+        RecoveryBases recovery = eligibility.recovery().enacted();
+        return recovery.endsBefore(proof.leaf().view())
+                || partition.holdsLostBatches()
+                || (proof.phase() == Phase.ATTEST && recovery.givesUp(proof.leaf()));
+    }
+
+    /** Liars can keep a certificate from this replica, but not an honest leader's proposal. So what it prepared counts as live. */
+    private void noteLiveBatches(Partition partition, List<Batch> path) {
+        for (Batch batch : partition.slots.isEmpty() ? List.<Batch>of() : path) {
+            partition.slots.stream()
+                    .filter(slot -> slot.isPrepared && slot.batch.isSameAs(batch))
+                    .findFirst()
+                    .ifPresent(slot -> listener.onLiveBatch(slot.proposer(), batch));
+        }
+    }
+}

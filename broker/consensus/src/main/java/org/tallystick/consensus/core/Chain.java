@@ -1,0 +1,364 @@
+package org.tallystick.consensus.core;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.durable.LogSummary;
+import org.tallystick.consensus.durable.SequenceState;
+import org.tallystick.consensus.rules.Holdings;
+import org.tallystick.consensus.rules.Sequences;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Checkpoint;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.log.RowRemoval;
+import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.LogStart;
+
+/** One partition's batches at one replica: the certified head, and those above it that it holds, backed or not. */
+public final class Chain {
+    private record Link(Batch batch, int chargedTo) {}
+
+    private final Holdings holdings;
+    private Retention retention;
+
+    /** The one line of held batches that this replica backs in its present view, from the certified head up. */
+    private final List<Link> backed = new ArrayList<>(2);
+
+    private long backedBytes;
+    private long rewinds;
+    private ChainHead certified;
+    private LogSummary summary;
+    private final Sequences sequences;
+    private @Nullable UnbackedBatches unbacked;
+
+    // Copies of what is asked for at every step. With thousands of partitions each further object is a cache miss.
+    private long certifiedHeight;
+    private long checkpointDueAtMillis;
+
+    Chain(Holdings holdings, Retention retention, ChainHead certified, LogSummary summary, Sequences sequences) {
+        this.holdings = holdings;
+        this.retention = retention;
+        this.summary = summary.copy();
+        holdings.charge(summary);
+        this.sequences = sequences;
+        this.certified = certified;
+        onHeadMoved();
+    }
+
+    /** The topic's latest, which tells when to expect a checkpoint. Each checkpoint is made under that of its own height. */
+    void setRetention(Retention latest) {
+        retention = latest;
+        updateCheckpointDue();
+    }
+
+    private void updateCheckpointDue() {
+        checkpointDueAtMillis = Math.min(
+                summary.checkpointDueAtMillis(retention),
+                summary.lastRemoval().dueAtMillis(sequences.firstExpiryMillis()));
+    }
+
+    public Retention retention() {
+        return retention;
+    }
+
+    public ChainHead certified() {
+        return certified;
+    }
+
+    long certifiedHeight() {
+        return certifiedHeight;
+    }
+
+    public Sequences sequences() {
+        return sequences;
+    }
+
+    /** What the next batch must follow. */
+    public ChainHead tip() {
+        return backed.isEmpty() ? certified : backed.getLast().batch().head();
+    }
+
+    /** Rises whenever the tip moves in any other way than by {@link #back}. */
+    public long rewinds() {
+        return rewinds;
+    }
+
+    long tipHeight() {
+        return certifiedHeight + backed.size();
+    }
+
+    public @Nullable Batch lastBacked() {
+        return backed.isEmpty() ? null : backed.getLast().batch();
+    }
+
+    public boolean backsLessThan(int batches, long bytes) {
+        return backed.size() < batches && backedBytes < bytes;
+    }
+
+    /** If so, it holds the batch and all its ancestors. */
+    private boolean backs(Batch batch) {
+        return isFirstBacked(batch) || backedAt(batch.height(), batch.hash()) != null;
+    }
+
+    private boolean isFirstBacked(Batch batch) {
+        return !backed.isEmpty() && backed.getFirst().batch().isSameAs(batch);
+    }
+
+    private @Nullable Batch backedAt(long height, Digest hash) {
+        if (height <= certifiedHeight || height > tipHeight()) {
+            return null;
+        }
+        Batch batch = backed.get((int) (height - certifiedHeight - 1)).batch();
+        return batch.hash().equals(hash) ? batch : null;
+    }
+
+    private @Nullable Batch heldAt(long height, Digest hash) {
+        Batch batch = backedAt(height, hash);
+        return batch != null || unbacked == null ? batch : unbacked.get(hash);
+    }
+
+    private @Nullable Batch heldParentOf(Batch batch) {
+        return heldAt(batch.height() - 1, batch.header().parent());
+    }
+
+    public SequenceState certifiedSequence(PublisherId publisher) {
+        return sequences.certified(publisher);
+    }
+
+    public long checkpointDueAtMillis() {
+        return checkpointDueAtMillis;
+    }
+
+    /**
+     * The governance log takes one batch at a time. So the catalog is at a new batch's parent when that is judged, and whether it
+     * fits its members' shares, or follows a change of the roster, is the same at every replica.
+     */
+    public boolean awaitsGovernanceCertificate() {
+        return certified.partition() == Catalog.GOVERNANCE_PARTITION && !backed.isEmpty();
+    }
+
+    long checkpointedUnder() {
+        return summary.checkpointedUnder();
+    }
+
+    public boolean backsCheckpoint() {
+        for (Link link : backed) {
+            if (link.batch().checkpoint() != null) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Null if none is due by that time. One is due at once if it removes rows, or if the last was judged under a governance height below {@code dueSince}. */
+    @Nullable
+    Checkpoint checkpointAt(long timeMillis, long governanceHeight, Retention inForce, long dueSince) {
+        LogSummary atTip = backed.isEmpty() ? summary : summary.copy();
+        for (Link link : backed) {
+            atTip.add(link.batch());
+        }
+        RowRemoval removal = sequences.removalAt(atTip.lastRemoval(), timeMillis, governanceHeight);
+        boolean isDue = atTip.checkpointedUnder() < dueSince
+                || timeMillis >= atTip.checkpointDueAtMillis(inForce)
+                || !removal.rows().isEmpty()
+                || sequences.isCheckpointDue(atTip.lastRemoval(), timeMillis);
+        return isDue ? atTip.checkpointAt(timeMillis, tip(), sequences.tableAtTip(), inForce, removal) : null;
+    }
+
+    /** Holds a batch without backing it. Returns false if it was held already. */
+    boolean hold(Batch batch, int onTheWordOf) {
+        boolean isNew = !backs(batch) && unbacked().add(batch, onTheWordOf);
+        if (isNew) {
+            holdings.charge(onTheWordOf, batch);
+        }
+        return isNew;
+    }
+
+    boolean holds(Leaf leaf) {
+        return heldAt(leaf.height(), leaf.batchHash()) != null;
+    }
+
+    public boolean holdsUncertified() {
+        return !backed.isEmpty() || unbacked != null;
+    }
+
+    /** Adds the hashes of that batch and of its ancestors, as far as they are held and not certified. */
+    void addHeldLine(long height, Digest hash, Set<Digest> line) {
+        for (Batch batch = heldAt(height, hash); batch != null; batch = heldParentOf(batch)) {
+            line.add(batch.hash());
+        }
+    }
+
+    /** Stops backing the batches that are not in {@code line}. They stay held. Returns true if there were any. */
+    boolean backNoMoreThan(Set<Digest> line) {
+        List<Batch> kept = backed.stream()
+                .map(Link::batch)
+                .takeWhile(batch -> line.contains(batch.hash()))
+                .toList();
+        boolean isShorter = kept.size() < backed.size();
+        if (isShorter) {
+            backOnly(kept);
+        }
+        return isShorter;
+    }
+
+    /** Charges {@code leader} for the backed batches that are not in {@code line}. */
+    void chargeBackedBeyond(Set<Digest> line, int leader) {
+        for (int i = 0; i < backed.size(); i++) {
+            Link link = backed.get(i);
+            if (!line.contains(link.batch().hash())) {
+                holdings.release(link.chargedTo(), link.batch());
+                holdings.charge(leader, link.batch());
+                backed.set(i, new Link(link.batch(), leader));
+            }
+        }
+    }
+
+    /** Lets go of every batch that is neither backed nor in {@code line}, and returns them. */
+    List<Batch> releaseUnbackedBeyond(Set<Digest> line) {
+        if (unbacked == null) {
+            return List.of();
+        }
+        List<Batch> released = unbacked.keepOnly(line);
+        unbacked = unbacked.isEmpty() ? null : unbacked;
+        return released;
+    }
+
+    private UnbackedBatches unbacked() {
+        if (unbacked == null) {
+            unbacked = new UnbackedBatches(holdings);
+        }
+        return unbacked;
+    }
+
+    /**
+     * The held batches from the certified head up to the leaf's. Empty if that height is certified already. Null if one
+     * is missing, or if there are more than one certificate may cover.
+     */
+    @Nullable
+    List<Batch> pathTo(Leaf leaf) {
+        if (leaf.height() <= certifiedHeight) {
+            return List.of();
+        }
+        Batch last = heldAt(leaf.height(), leaf.batchHash());
+        return last == null ? null : pathThrough(List.of(last));
+    }
+
+    /** Like {@link #pathTo}, for a path that ends with these linked batches, which need not be held. */
+    @Nullable
+    List<Batch> pathThrough(List<Batch> end) {
+        if (end.size() == 1 && isFirstBacked(end.getFirst())) {
+            return end;
+        }
+        var reversed = new ArrayList<Batch>(end.size());
+        long bytes = 0;
+        int next = end.size() - 1;
+        for (Batch batch = end.get(next); batch != null; batch = --next >= 0 ? end.get(next) : heldParentOf(batch)) {
+            reversed.add(batch);
+            bytes += batch.sizeBytes();
+            if (reversed.size() > Limits.MAX_RANGE_BATCHES || bytes > Limits.MAX_RANGE_BYTES) {
+                return null;
+            }
+            if (batch.height() <= certifiedHeight + 1) {
+                return certified.isFollowedBy(batch.header()) ? List.copyOf(reversed.reversed()) : null;
+            }
+        }
+        return null;
+    }
+
+    /** True if these linked batches hold, or start from, another batch at that height. */
+    public static boolean contradict(List<Batch> batches, long height, Digest hash) {
+        long next = batches.isEmpty() ? -1 : height + 1 - batches.getFirst().height();
+        return next >= 0
+                && next <= batches.size()
+                && !hash.equals(
+                        next == 0
+                                ? batches.getFirst().header().parent()
+                                : batches.get((int) next - 1).hash());
+    }
+
+    /** True if a held batch and these linked ones are known to be on different branches. */
+    boolean areRivals(long height, Digest hash, List<Batch> end) {
+        Batch last = end.getLast();
+        if (height < end.getFirst().height() - 1) {
+            return contradict(Objects.requireNonNullElse(pathThrough(end), end), height, hash);
+        } else if (height <= last.height()) {
+            return contradict(end, height, hash);
+        }
+        Batch ancestor = heldAt(height, hash);
+        while (ancestor != null && ancestor.height() > last.height()) {
+            ancestor = heldParentOf(ancestor);
+        }
+        return ancestor != null && !ancestor.isSameAs(last);
+    }
+
+    /** Holds and backs the batch that follows the tip. Returns false if it was held already. */
+    boolean back(Batch next, int onTheWordOf) {
+        UnbackedBatches.Entry entry = unbacked == null ? null : unbacked.take(next.hash());
+        if (entry == null) {
+            holdings.charge(onTheWordOf, next);
+        }
+        backed.add(new Link(next, entry == null ? onTheWordOf : entry.chargedTo()));
+        sequences.back(next);
+        backedBytes += next.sizeBytes();
+        return entry == null;
+    }
+
+    /** The path's batches are all held. Those that were backed stay held. */
+    void backOnly(List<Batch> path) {
+        for (Link link : backed) {
+            unbacked().add(link.batch(), link.chargedTo());
+        }
+        if (!backed.isEmpty()) {
+            sequences.giveUpBacked();
+            updateCheckpointDue();
+        }
+        rewinds++;
+        backed.clear();
+        backedBytes = 0;
+        path.forEach(batch -> back(batch, Holdings.NOBODY));
+    }
+
+    /** Jumps to a trim point above the certified head, as the batches in between are gone everywhere. */
+    void skipTo(LogStart start) {
+        backOnly(List.of());
+        certified = start.snapshot().head();
+        holdings.release(summary);
+        summary = LogSummary.at(start);
+        sequences.reset(start.sequences());
+        onHeadMoved();
+    }
+
+    /** Moves the certified head along a path. Backed batches that the path contradicts are given up. */
+    void certify(List<Batch> path) {
+        for (int i = 0; i < path.size(); i++) {
+            Batch batch = path.get(i);
+            if (!isFirstBacked(batch)) {
+                backOnly(List.of(batch));
+            }
+            Link link = backed.removeFirst();
+            backedBytes -= batch.sizeBytes();
+            holdings.release(link.chargedTo(), batch);
+            sequences.certify(batch);
+            holdings.add(summary, batch);
+            certified = batch.head();
+        }
+        onHeadMoved();
+    }
+
+    private void onHeadMoved() {
+        certifiedHeight = certified.height();
+        updateCheckpointDue();
+        if (unbacked != null) {
+            unbacked.keepDescendantsOf(certified, batch -> heldParentOf(batch) != null);
+            unbacked = unbacked.isEmpty() ? null : unbacked;
+        }
+    }
+}

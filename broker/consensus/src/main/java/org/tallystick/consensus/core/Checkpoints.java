@@ -1,0 +1,103 @@
+package org.tallystick.consensus.core;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Placements;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.Checkpoint;
+import org.tallystick.ledger.log.Retention;
+
+/**
+ * Which checkpoint is due in a partition. That follows from the chain and the governance log, so a leader has no say in what is
+ * trimmed. A partition with nothing to cover, trim or remove has none, but for one after each change of the group's keys.
+ */
+public final class Checkpoints {
+    private final Partitions partitions;
+    private final Epochs epochs;
+    private final Eligibility eligibility;
+
+    Checkpoints(Partitions partitions, Epochs epochs, Eligibility eligibility) {
+        this.partitions = partitions;
+        this.epochs = epochs;
+        this.eligibility = eligibility;
+    }
+
+    /** Tells cheaply whether {@link #next} may find one. */
+    public boolean mayBeDue(Partition partition, long timeMillis, long governanceHeight) {
+        return timeMillis >= partition.chain.checkpointDueAtMillis()
+                || isCalledFor(partition, governanceHeight)
+                || partition.chain.sequences().hasEndedRows(governanceHeight);
+    }
+
+    /** True if one is due whatever the time: after new keys, after a recovery, or because no receipt can name a new topic yet. */
+    public boolean isCalledFor(Partition partition, long governanceHeight) {
+        return (!hasRekeyCheckpoint(partition) && epochs.rekeyHeight() <= governanceHeight)
+                || placementsOf(partition).lastGrowthUpTo(governanceHeight) > partition.chain.checkpointedUnder()
+                || hasUnstatedRecovery(partition);
+    }
+
+    /**
+     * True for the governance log from a recovery until a certified checkpoint states it. The log takes no slice meanwhile,
+     * because a new topic would get the partition IDs of any that the recovery has lost.
+     */
+    public boolean hasUnstatedRecovery(Partition partition) {
+        return partition.id == Catalog.GOVERNANCE_PARTITION
+                && partitions.catalog().recovery() < lastRecovery();
+    }
+
+    /**
+     * The one checkpoint that may follow the tip with this time and governance height, or null if none is due. The first of an
+     * epoch is due at once, and so is the first after a placement or a recovery.
+     */
+    public @Nullable Checkpoint next(Partition partition, long timeMillis, long governanceHeight) {
+        Placements placements = placementsOf(partition);
+        long dueSince = hasUnstatedRecovery(partition)
+                ? Long.MAX_VALUE
+                : Math.max(epochs.beginningAt(governanceHeight), placements.lastGrowthUpTo(governanceHeight));
+        Retention retention = partition.retentionAt(governanceHeight);
+        Checkpoint due = partition.chain.checkpointAt(timeMillis, governanceHeight, retention, dueSince);
+        return due == null || partition.id != Catalog.GOVERNANCE_PARTITION
+                ? due
+                : placements.stateIn(due, governanceHeight).afterRecovery(lastRecovery());
+    }
+
+    /** A voter's own clock must agree, because a false date could expire a whole log. */
+    boolean isValid(Partition partition, Batch batch, long clockMillis) {
+        long height = batch.header().governanceHeight();
+        Retention retention = partition.retentionAt(height);
+        long time = batch.header().timeMillis();
+        return Math.abs(time - clockMillis) <= retention.clockSlackMillis()
+                // Or a leader could go on trimming by a retention that has been lengthened.
+                && retention.equals(partition.retentionAt(
+                        Math.max(height, partitions.rights().settledHeight())))
+                && Objects.requireNonNull(batch.checkpoint()).equals(next(partition, time, height));
+    }
+
+    /** How many partitions have no certified checkpoint yet from after the last change of this group's keys. */
+    public int partitionsAwaitingRekey() {
+        // Until it has that much of the governance log, there may be partitions that it does not know.
+        int unknown = partitions.governanceHeight() < epochs.rekeyHeight() ? 1 : 0;
+        return unknown
+                + (int) partitions.all().stream()
+                        .filter(partition -> !hasRekeyCheckpoint(partition))
+                        .count();
+    }
+
+    /** True once a certified checkpoint ties all that it holds to the group's present keys, or if it never had others. */
+    private boolean hasRekeyCheckpoint(Partition partition) {
+        long rekeyHeight = epochs.rekeyHeight();
+        return rekeyHeight <= partition.createdAt || rekeyHeight <= partition.chain.checkpointedUnder();
+    }
+
+    /** What its checkpoints state. Only the governance log has any. */
+    private Placements placementsOf(Partition partition) {
+        return partition.id == Catalog.GOVERNANCE_PARTITION
+                ? partitions.catalog().placements()
+                : Placements.NONE;
+    }
+
+    private int lastRecovery() {
+        return eligibility.recovery().enacted().number();
+    }
+}

@@ -1,0 +1,342 @@
+package org.tallystick.consensus.core;
+
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.consensus.durable.RecoveredState;
+import org.tallystick.consensus.env.Clock;
+import org.tallystick.consensus.env.Effects;
+import org.tallystick.consensus.env.Environment;
+import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.Heartbeat;
+import org.tallystick.consensus.message.LockChain;
+import org.tallystick.consensus.message.NewView;
+import org.tallystick.consensus.message.Proposal;
+import org.tallystick.consensus.message.Signed;
+import org.tallystick.consensus.message.Statement;
+import org.tallystick.consensus.rules.Holdings;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.LogStart;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.roster.Seat;
+
+/**
+ * The only way to change the safety core. Its inputs are what the inspector has verified. Its commands are safe whenever they are
+ * given, so the heuristics that give them can cost time, and never a promise.
+ */
+public final class Core {
+    private final Seat seat;
+    private final long boot;
+    private final Clock clock;
+    private final Effects effects;
+    private final PeerStatus peers;
+    private final Partition.Shared shared;
+    private final Epochs epochs;
+    private final Partitions partitions;
+    private final Checkpoints checkpoints;
+    private final Certification certification;
+    private final Rounds rounds;
+    private final Ordering ordering;
+    private final ViewChanges viewChanges;
+    private final Amnesia amnesia;
+    private final Recoveries recoveries;
+    /** Null in group 0. */
+    private final @Nullable GovernanceFollower follower;
+
+    private int keysRetiredUpTo;
+
+    /** It calls none of the last three until {@link #restore}, so they may be made after it. */
+    public Core(
+            Environment env,
+            long clockToleranceMillis,
+            RecoveredState recovered,
+            Vetoes vetoes,
+            PeerStatus peers,
+            CoreListener listener) {
+        this.seat = env.seat();
+        this.boot = env.boot();
+        this.clock = env.clock();
+        this.effects = env.effects();
+        this.peers = peers;
+        var eligibility = new Eligibility(seat, recovered.recovery());
+        var groupCommit =
+                new GroupCommit(boot, recovered.counter(), seat.roster().keyEpoch(seat.groupId(), seat.member()));
+        var holdings = new Holdings(seat.size(), listener::onAbandoned);
+        shared = new Partition.Shared(
+                seat, eligibility, groupCommit, holdings, new Invariants(), listener, new ArrayDeque<>());
+        epochs = new Epochs(seat, effects);
+        partitions = new Partitions(shared, clock, effects, recovered.governance());
+        checkpoints = new Checkpoints(partitions, epochs, eligibility);
+        certification = new Certification(partitions, epochs, shared, effects);
+        rounds = new Rounds(seat.size());
+        var rules = new BatchRules(partitions, epochs, checkpoints, vetoes, clockToleranceMillis);
+        ordering = new Ordering(shared, clock, effects, partitions, rounds, rules, vetoes, certification);
+        viewChanges = new ViewChanges(seat, clock, vetoes, peers, listener);
+        amnesia = new Amnesia(boot, recovered.counter(), partitions, epochs, shared, effects);
+        recoveries = new Recoveries(partitions, shared, effects);
+        follower = seat.ordersGovernance() ? null : new GovernanceFollower(partitions, epochs, shared, peers, effects);
+        keysRetiredUpTo = seat.roster().epoch();
+    }
+
+    /** Call it once, first, with the state that the constructor was given. */
+    public void restore(RecoveredState recovered) {
+        partitions.restore(recovered);
+        recovered.witnessed().forEach(amnesia::witness);
+        if (follower != null) {
+            follower.onSynced(partitions.governanceHeight());
+        }
+        if (recovered.hasAmnesia()) {
+            amnesia.begin();
+        }
+        partitions.all().forEach(Partition::markChanged);
+    }
+
+    // Inputs.
+
+    /**
+     * Learns the roster by which a message was judged, and says whether to hear its sender. A replica that is halted for a
+     * recovery hears no survey, so it never speaks, and what it has reported stays all that it holds.
+     */
+    public boolean hears(int sender, Roster roster) {
+        learn(roster);
+        return !recovery().isHalted() && !epochs.isRekeyedAfter(roster.epoch(), sender);
+    }
+
+    public void learn(Roster roster) {
+        epochs.learn(roster);
+        retireKeys();
+    }
+
+    /** @param admitted the entries whose slices all come from their publishers */
+    public void onProposal(int proposer, Proposal proposal, BitSet admitted) {
+        ordering.onProposal(proposer, proposal, admitted);
+    }
+
+    /** Statements about a partition that is not known here are dropped. Their senders repeat what matters. */
+    public void onEnvelope(Envelope envelope) {
+        for (int i = 0; i < envelope.statements().size(); i++) {
+            int index = i;
+            switch (envelope.statements().get(i)) {
+                case Statement.Vote vote -> ordering.onVote(vote, envelope, i);
+                case Statement.AskView ask ->
+                    partitions.ifHosted(
+                            ask.partition(), in -> viewChanges.onAsk(envelope.signer(), in, ask.view(), ask.blames()));
+                case Statement.ViewChange change ->
+                    partitions.ifHosted(
+                            change.partition(), in -> viewChanges.onViewChange(in, change, envelope, index));
+                case Statement.Progress progress -> {
+                    var signed = new Signed<>(progress, envelope.endorsementOf(i));
+                    if (signed.signer() != seat.member() && amnesia.witness(signed)) {
+                        groupCommit().witness(signed);
+                    }
+                }
+            }
+        }
+    }
+
+    /** A survey counts only if it names this start's nonce, and so was made after all that the node may have forgotten (P7). */
+    public void onHeartbeat(int member, Heartbeat heartbeat) {
+        Heartbeat.Survey survey = heartbeat.survey();
+        if (survey != null && survey.askerBoot() == boot) {
+            recoveries.onSurvey(member, survey.recovery());
+            amnesia.onSurvey(member, survey);
+        }
+        if (follower != null) {
+            follower.raiseSharedHeight();
+        }
+    }
+
+    public void onNewView(Partition partition, NewView start, int keysThrough) {
+        if (honours(keysThrough, partition)) {
+            viewChanges.onNewView(partition, start);
+        }
+    }
+
+    public void onLock(int sender, Partition partition, LockChain lock, int keysThrough) {
+        if (honours(keysThrough, partition)) {
+            certification.adopt(partition, lock.proof().bare(), lock.batches(), keysThrough, sender);
+        }
+    }
+
+    /** Returns false if neither the range nor the trim point before it leads on from this replica's log. */
+    public boolean onRange(Partition partition, CertifiedRange range, @Nullable LogStart start) {
+        return certification.adopt(partition, range, start);
+    }
+
+    /** A group that does not order the governance log takes it from such ranges. Any other range is ignored. */
+    public void onGovernanceRange(CertifiedRange range) {
+        if (follower != null) {
+            follower.adopt(range);
+        }
+    }
+
+    public void onRejoin(int member, long itsBoot, Partition partition) {
+        viewChanges.onRejoin(member, itsBoot, partition);
+    }
+
+    /** The last flush is on the disk, and these came of it. A replica's own votes count only from now (P1). */
+    public void onFlushed(List<Envelope> envelopes) {
+        groupCommit().onFlushed();
+        if (follower != null) {
+            follower.onFlushed();
+        }
+        if (!epochs.isOwnKeyRetired()) {
+            envelopes.forEach(this::onEnvelope);
+        }
+    }
+
+    // Commands.
+
+    /** Takes the next changed partition as far as it can go, and returns it. Null if there is none. */
+    public @Nullable Partition advanceNext() {
+        Partition partition = shared.changed().poll();
+        if (partition != null) {
+            partition.onLookedAt();
+            partition.speakIfCovered();
+            amnesia.rejoinIfSafe(partition);
+            viewChanges.startIfPossible(partition);
+            ordering.retry(partition);
+        }
+        return partition;
+    }
+
+    /** Leaves may have been waiting for their partition or their governance height. */
+    public void retryAll() {
+        ordering.retryAll();
+    }
+
+    /** Must run between learning of an epoch and seeing any batch of it, or a retired key's vote could enter its certificate. */
+    public void retireKeys() {
+        if (keysRetiredUpTo == epochs.roster().epoch()) {
+            return;
+        }
+        for (int member : IntStream.range(0, seat.size())
+                .filter(m -> epochs.isRekeyedAfter(keysRetiredUpTo, m))
+                .toArray()) {
+            rounds.forgetVotesOf(member);
+            partitions.all().forEach(partition -> partition.forgetViewVotesOf(member));
+        }
+        keysRetiredUpTo = epochs.roster().epoch();
+        shared.listener().onEpoch();
+    }
+
+    /** @param isFarBehind then most leaves lack their parents, and will come again with them from a peer's history */
+    public void onHeartbeatDue(boolean isFarBehind) {
+        rounds.expire(clock.now(), isFarBehind);
+        if (follower != null) {
+            follower.confirmNoneLacking();
+        }
+    }
+
+    /** Shows the open slots of each peer's round that arrived by this time, once. */
+    public void forEachLateSlot(long arrivedBy, BiConsumer<Partition, Slot> action) {
+        rounds.forEachLateSlot(arrivedBy, seat.member(), action);
+    }
+
+    /**
+     * True once the partition's view is on the disk and an envelope has gone out since. Otherwise it sees to that. Without the sync,
+     * a power cut could make this leader propose one height twice, as a liar does. Without the envelope so could a lost disk, since
+     * no peer would have a counter by which to show the loss.
+     */
+    public boolean ensureViewSigned(Partition partition) {
+        return groupCommit().ensureSignedSince(partition.viewSyncedByFlush());
+    }
+
+    /** Proposes, for each of some partitions that {@link Partition#mayPropose}, the batch that it inherits or else a new one. */
+    public void propose(List<Proposal.Entry> entries) {
+        shared.invariants().checkIntact();
+        shared.invariants()
+                .check(
+                        keysRetiredUpTo == epochs.roster().epoch(),
+                        Catalog.GOVERNANCE_PARTITION,
+                        "no batch of an epoch meets a retired key's vote");
+        ordering.propose(entries);
+    }
+
+    /** Stops proposing in this view if any proposal is outstanding. If so, it returns true, and the view needs renewal. */
+    public boolean abandonProposals(Partition partition) {
+        boolean hasAny = partition.mayPropose() && partition.chain.lastBacked() != null;
+        if (hasAny) {
+            partition.stopProposing();
+        }
+        return hasAny;
+    }
+
+    /** Lets go of batches that are neither locked nor committed, unless a round is open in which they could still be. */
+    public void releaseUnproven(Partition partition) {
+        if (partition.awaitsFirstProposal() || clock.since(partition.preparedAt()) > Rounds.LIFETIME_MICROS) {
+            partition.releaseUnproven();
+        }
+    }
+
+    public void ask(Partition partition, long view, boolean blames) {
+        if (partition.maySpeak()) {
+            partition.ask(view, blames);
+        }
+    }
+
+    public void repeatViewChange(Partition partition) {
+        viewChanges.announce(partition);
+    }
+
+    public void broadcastNewViews() {
+        shared.invariants().checkIntact();
+        viewChanges.broadcastStarts(effects);
+    }
+
+    public void endAmnesiaIfRejoined() {
+        amnesia.endIfRejoined();
+    }
+
+    /** Hands all that has been recorded and said to the disk, unless it has not answered the last. Nothing else leads to a signature. */
+    public void flush() {
+        shared.invariants().checkIntact();
+        if (!groupCommit().isFlushing()) {
+            effects.flush(groupCommit().take(clock.wallMillis()));
+        }
+    }
+
+    // Questions.
+
+    /** Whether to believe a lock or a view's start, none of whose keys was retired by the epoch {@code keysThrough}. */
+    public boolean honours(int keysThrough, Partition partition) {
+        return epochs.honours(keysThrough, partition, peers.isCurrent());
+    }
+
+    public boolean hasRoomToPropose() {
+        return shared.eligibility().isDiskVouchedFor() && rounds.hasRoomToPropose(seat.member());
+    }
+
+    public JournalRecord.RecoveryStatus recovery() {
+        return shared.eligibility().recovery();
+    }
+
+    public Partitions partitions() {
+        return partitions;
+    }
+
+    public Epochs epochs() {
+        return epochs;
+    }
+
+    public Checkpoints checkpoints() {
+        return checkpoints;
+    }
+
+    public Amnesia amnesia() {
+        return amnesia;
+    }
+
+    public Holdings holdings() {
+        return shared.holdings();
+    }
+
+    public GroupCommit groupCommit() {
+        return shared.groupCommit();
+    }
+}

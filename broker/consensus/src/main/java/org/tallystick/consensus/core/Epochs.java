@@ -1,0 +1,101 @@
+package org.tallystick.consensus.core;
+
+import java.util.Arrays;
+import java.util.function.Supplier;
+import org.tallystick.consensus.env.Effects;
+import org.tallystick.ledger.governance.Enactment;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.QuorumProof;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.roster.Seat;
+import org.tallystick.ledger.trust.EpochProof;
+
+/** The latest roster that the replica has proof of, which may be ahead of its governance log, and what that means for its group. */
+public final class Epochs {
+    private final Seat seat;
+    private final Effects effects;
+    private final int[] keyEpochs;
+    private Roster roster;
+
+    /** The last epoch that brought a new key into this group, and the governance height at which it began. */
+    private int lastRekeying;
+
+    private long rekeyHeight;
+
+    Epochs(Seat seat, Effects effects) {
+        this.seat = seat;
+        this.effects = effects;
+        keyEpochs = new int[seat.size()];
+        roster = seat.roster();
+        findKeys();
+    }
+
+    public Roster roster() {
+        return roster;
+    }
+
+    public int at(long governanceHeight) {
+        return roster.seatHistory().epochAt(governanceHeight);
+    }
+
+    /** The governance height at which the epoch of that one began. */
+    long beginningAt(long governanceHeight) {
+        return roster.seatHistory().startOf(at(governanceHeight));
+    }
+
+    /** A partition's rekey checkpoint is its first that is judged under this height. Nothing of an earlier epoch can follow. */
+    long rekeyHeight() {
+        return rekeyHeight;
+    }
+
+    /** True if the member's node has had another key since that epoch. */
+    boolean isRekeyedAfter(int epoch, int member) {
+        return keyEpochs[member] > epoch;
+    }
+
+    boolean isOwnKeyRetired() {
+        return isRekeyedAfter(seat.roster().epoch(), seat.member());
+    }
+
+    /**
+     * Whether to believe a lock or a view's start, none of whose keys was retired by the epoch {@code through}. Retired keys
+     * are needed to finish what was under way, and for nothing once the partition has its rekey checkpoint. A replica that is not current
+     * cannot tell whether it is.
+     */
+    boolean honours(int through, Partition partition, boolean isCurrent) {
+        // The least governance height that a batch after its certified head can name.
+        long judgedUnder =
+                Math.max(partition.createdAt, partition.chain.certified().governanceHeight());
+        return through >= lastRekeying || (isCurrent && through >= at(judgedUnder));
+    }
+
+    void learn(Roster other) {
+        if (other.epoch() > roster.epoch()) {
+            roster = other;
+            findKeys();
+        }
+    }
+
+    /**
+     * Call it before acting on certified batches of the governance log. Only the last can be news: those after an enactment
+     * are of its epoch, and so have passed inspection only if that was known.
+     */
+    void onCertified(Batch last, Supplier<QuorumProof> certificate) {
+        if (!Enactment.isBarrier(last) || last.header().epoch() != roster.epoch()) {
+            return;
+        }
+        try {
+            learn(new EpochProof(roster.epoch() + 1, last, certificate.get().bare()).extend(roster));
+        } catch (InvalidProofException withoutEffect) {
+            return;
+        }
+        effects.rosterChanged(roster);
+    }
+
+    private void findKeys() {
+        Arrays.setAll(keyEpochs, member -> roster.keyEpoch(seat.groupId(), member));
+        lastRekeying = Arrays.stream(keyEpochs).max().orElseThrow();
+        rekeyHeight = roster.seatHistory().startOf(lastRekeying);
+    }
+}

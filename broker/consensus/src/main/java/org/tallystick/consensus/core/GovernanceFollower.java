@@ -1,0 +1,106 @@
+package org.tallystick.consensus.core;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.consensus.env.Effects;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.proof.CertifiedRange;
+
+/**
+ * Keeps the governance log in a group that does not order it. The replica speaks in a partition only once a quorum of its group
+ * has that partition's creation on disk. So a node that loses its disk can learn from its own group of every partition that it
+ * may have voted in (P7).
+ */
+final class GovernanceFollower {
+    private final Partitions partitions;
+    private final Epochs epochs;
+    private final Partition.Shared shared;
+    private final PeerStatus peers;
+    private final Effects effects;
+    /** The height that each of the next two flushes will put on the disk. The log may grow during every one of them. */
+    private final Map<Long, Long> heightByFlush = new HashMap<>();
+
+    private long syncedHeight;
+
+    GovernanceFollower(
+            Partitions partitions, Epochs epochs, Partition.Shared shared, PeerStatus peers, Effects effects) {
+        this.partitions = partitions;
+        this.epochs = epochs;
+        this.shared = shared;
+        this.peers = peers;
+        this.effects = effects;
+    }
+
+    /** Takes what is new in a verified range. */
+    void adopt(CertifiedRange verified) {
+        ChainHead head = partitions.catalog().head();
+        List<Batch> fresh = verified.batches().stream()
+                .filter(batch -> batch.height() > head.height())
+                .toList();
+        if (fresh.isEmpty() || !head.isFollowedBy(fresh.getFirst().header())) {
+            return;
+        }
+        var range = new CertifiedRange(fresh, verified.certificate());
+        GroupCommit groupCommit = shared.groupCommit();
+        epochs.onCertified(range.last(), range::certificate);
+        for (Batch batch : fresh) {
+            groupCommit.record(new JournalRecord.Held(batch));
+            partitions.applyGovernance(batch);
+        }
+        groupCommit.record(new JournalRecord.Adopted(range.certificate().bare()));
+        heightByFlush.put(groupCommit.flushOfLatestRecord(), partitions.governanceHeight());
+        effects.certified(range.batches(), () -> range);
+    }
+
+    /** Unlike other heights, this one is a promise, so peers hear of it only after the sync. */
+    void onFlushed() {
+        Long height = heightByFlush.remove(shared.groupCommit().flushesDone());
+        if (height != null) {
+            onSynced(height);
+        }
+    }
+
+    void onSynced(long height) {
+        syncedHeight = height;
+        shared.listener().onGovernanceSynced(height);
+        raiseSharedHeight();
+    }
+
+    void raiseSharedHeight() {
+        long before = shared.eligibility().sharedGovernanceHeight();
+        if (syncedHeight <= before) {
+            return;
+        }
+        long[] heights = others().mapToLong(peers::governanceHeight).sorted().toArray();
+        long height =
+                Math.min(syncedHeight, heights[heights.length - (shared.seat().quorum() - 1)]);
+        if (height > before) {
+            shared.eligibility().onGovernanceShared(height);
+            partitions.all().reversed().stream()
+                    .takeWhile(partition -> partition.createdAt > before)
+                    .forEach(Partition::markChanged);
+        }
+    }
+
+    /**
+     * Whatever this node once voted in, q - 1 others had stored its creation. They share an honest member with any q others
+     * that have spoken since this start and remember their votes.
+     */
+    void confirmNoneLacking() {
+        long notAhead = others().filter(peers::remembersItsVotes)
+                .filter(member -> peers.governanceHeight(member) <= partitions.governanceHeight())
+                .count();
+        if (notAhead >= shared.seat().quorum()) {
+            shared.eligibility().setMayLackGovernance(false);
+        }
+    }
+
+    private IntStream others() {
+        return IntStream.range(0, shared.seat().size())
+                .filter(member -> member != shared.seat().member());
+    }
+}

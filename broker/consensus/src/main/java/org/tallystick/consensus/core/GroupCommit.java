@@ -1,0 +1,149 @@
+package org.tallystick.consensus.core;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.tallystick.consensus.durable.Flush;
+import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.Signed;
+import org.tallystick.consensus.message.Statement;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.proof.Phase;
+
+/** Gathers one group commit: what must reach the disk, and what may be said once it has. */
+public final class GroupCommit {
+
+    private final long boot;
+    private final int keyEpoch;
+    private final List<Round> voting = new ArrayList<>();
+    private final List<Statement> statements = new ArrayList<>();
+    private final Map<Integer, Signed<Statement.Progress>> witnessed = new TreeMap<>();
+    private List<JournalRecord> records = new ArrayList<>();
+    private long counter;
+    private long flushesDone;
+    // The last flush with an envelope that was started, and the last that is done.
+    private long signingFlush;
+    private long signedFlush;
+    private boolean owesCounter;
+
+    private long waitingBytes;
+    private long flushingBytes;
+    private boolean isFlushing;
+
+    GroupCommit(long boot, long counter, int keyEpoch) {
+        this.boot = boot;
+        this.counter = counter;
+        this.keyEpoch = keyEpoch;
+    }
+
+    void record(JournalRecord record) {
+        records.add(record);
+        if (record instanceof JournalRecord.Held(Batch batch)) {
+            waitingBytes += batch.sizeBytes();
+        }
+    }
+
+    void witness(Signed<Statement.Progress> progress) {
+        witnessed.put(progress.signer(), progress);
+    }
+
+    /** Says this once everything recorded so far is on the disk (P1). */
+    void say(Statement statement) {
+        statements.add(statement);
+    }
+
+    /** Like {@link #say}, but all of a flush's votes of one phase on one bundle become one statement. */
+    void vote(Phase phase, Slot slot) {
+        if (slot.round.addOwnVote(phase, slot.index)) {
+            voting.add(slot.round);
+        }
+    }
+
+    void raiseCounter(long value) {
+        counter = Math.max(counter, value);
+        record(new JournalRecord.Counter(counter));
+    }
+
+    public long unsyncedBytes() {
+        return waitingBytes + flushingBytes;
+    }
+
+    public boolean isFlushing() {
+        return isFlushing;
+    }
+
+    public boolean hasStatements() {
+        return !statements.isEmpty() || !voting.isEmpty();
+    }
+
+    /** True if the next flush will send an envelope. */
+    public boolean hasNews() {
+        return hasStatements() || owesCounter;
+    }
+
+    public boolean isEmpty() {
+        return !hasNews() && records.isEmpty() && witnessed.isEmpty();
+    }
+
+    /** True once that flush or a later one has sent an envelope. Otherwise it sees to one, if need be with the counter alone. */
+    boolean ensureSignedSince(long flush) {
+        owesCounter |= signingFlush < flush;
+        return signedFlush >= flush;
+    }
+
+    long flushesDone() {
+        return flushesDone;
+    }
+
+    /** What {@link #flushesDone} will be once all that has been recorded so far is on the disk. */
+    long flushOfLatestRecord() {
+        return flushesDone + (isFlushing ? 2 : 1);
+    }
+
+    void onFlushed() {
+        flushesDone++;
+        signedFlush = signingFlush;
+        isFlushing = false;
+        flushingBytes = 0;
+    }
+
+    Flush take(long wallMillis) {
+        if (hasNews()) {
+            signingFlush = flushesDone + 1;
+            // Following the clock puts a wiped node's counter above its old one, even if no peer shows the old one
+            // (P7).
+            raiseCounter(Math.max(counter + 1, Statement.Progress.counterAt(keyEpoch, wallMillis)));
+        }
+        witnessed.values().forEach(progress -> records.add(new JournalRecord.Witnessed(progress)));
+        witnessed.clear();
+        var flush = new Flush(records, takeStatements());
+        records = new ArrayList<>();
+        flushingBytes = waitingBytes;
+        waitingBytes = 0;
+        isFlushing = true;
+        return flush;
+    }
+
+    private List<Statement> takeStatements() {
+        // Attestations go last, where paths are shortest, because theirs are sent to every client.
+        for (Phase phase : Phase.values()) {
+            voting.forEach(round -> round.takeOwnVote(phase).ifPresent(statements::add));
+        }
+        voting.clear();
+        var taken = new ArrayList<Statement>(statements.size() + 1);
+        for (Statement statement : statements) {
+            if (taken.size() % Envelope.MAX_STATEMENTS == 0) {
+                taken.add(new Statement.Progress(counter, boot));
+            }
+            taken.add(statement);
+        }
+        if (owesCounter && taken.isEmpty()) {
+            taken.add(new Statement.Progress(counter, boot));
+        }
+        owesCounter = false;
+        statements.clear();
+        return taken;
+    }
+}

@@ -1,0 +1,641 @@
+package org.tallystick.consensus.core;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.consensus.durable.LogSummary;
+import org.tallystick.consensus.durable.RecoveredPartition;
+import org.tallystick.consensus.env.Clock;
+import org.tallystick.consensus.message.LockChain;
+import org.tallystick.consensus.message.NewView;
+import org.tallystick.consensus.message.RecoveryBases;
+import org.tallystick.consensus.message.Statement;
+import org.tallystick.consensus.rules.Holdings;
+import org.tallystick.consensus.rules.Sequences;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.TopicHistory;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.LogStart;
+import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.proof.QuorumProof;
+import org.tallystick.ledger.roster.LeaderSchedule;
+import org.tallystick.ledger.roster.Seat;
+
+/**
+ * One PBFT instance's state at one replica. It changes only by these transitions. Each checks its own invariants, and journals
+ * what it changes together with whatever the replica says about it, so nothing is signed that a restart could forget (P1).
+ *
+ * <pre>
+ * Transition       Stage                          What else it does
+ * (a restart)      to RESUMED or STARTED          takes up all that the journal holds
+ * onCreated        STARTED to LEADING             only for the first leader of a partition that is new
+ * ask                                             raises the highest view asked for; says AskView
+ * enter            any to ENTERED                 raises the view, and backs nothing
+ * announce                                        says ViewChange, with the lock
+ * startFrom        RESUMED or ENTERED to STARTED  backs the chain up to the view's base
+ * startAsLeader    ENTERED to LEADING             the same
+ * stopProposing    LEADING to STARTED
+ * hold, back                                      stores a batch; back also extends the backed chain
+ * prepare                                         raises the last prepared leaf; votes PREPARE
+ * commit                                          raises the lock; votes COMMIT
+ * attest                                          raises the last committed leaf; votes ATTEST
+ * raiseLock        may enter, and may start       takes a quorum's proof as the lock
+ * certify, skipTo  as raiseLock                   move the certified head
+ * releaseUnproven  may go to STARTED or ENTERED   lets go of batches that are neither locked nor committed
+ * forget, rejoin   forget stops proposing         begin and end the silence of amnesia
+ * followRecovery   may go to RESUMED or STARTED   enters a recovery's first view, silent until it holds the base
+ * speakIfCovered                                  ends that silence
+ * </pre>
+ */
+public final class Partition {
+    /** How far the present view has come at this replica. */
+    private enum Stage {
+        /** The view came from the disk or from a recovery, so its leader may have proposed there and forgotten. */
+        RESUMED,
+        /** The view was entered since this start, and its base is not known yet. */
+        ENTERED,
+        /** The replica knows what the view builds on, and votes there. */
+        STARTED,
+        /** It also started the view itself since its last restart, and so knows all that it has proposed in it. */
+        LEADING
+    }
+
+    /** What all of a replica's partitions have in common. */
+    record Shared(
+            Seat seat,
+            Eligibility eligibility,
+            GroupCommit groupCommit,
+            Holdings holdings,
+            Invariants invariants,
+            CoreListener listener,
+            Queue<Partition> changed) {}
+
+    public final int id;
+    /** True if its topic has every replica check every signature. Its slices travel without tags. */
+    public final boolean checksSignatures;
+
+    /** Its place among this replica's partitions. */
+    public final int index;
+
+    public final Chain chain;
+
+    /** The governance height at which it was created. */
+    final long createdAt;
+
+    /** Its leaves in unfinished rounds, lowest first. This and the next two are only a list of work, which is safe to lose. */
+    final List<Slot> slots = new ArrayList<>(2);
+    /** False while each of its slots waits only for votes, so that a deep pipeline is not gone through at every step. */
+    boolean hasStuckSlots;
+    /** True if a slot has been closed, or the certified head has moved, since its slots were last looked at. */
+    boolean hasFinishedSlots;
+
+    private final Shared shared;
+    /** Null for the governance log. */
+    private final @Nullable TopicHistory topic;
+
+    private Stage stage = Stage.RESUMED;
+    private long view;
+    private long askedView;
+    private int leader;
+    /** After so many flushes its creation and its view are on the disk. A restart before then could lead this view again. */
+    private long viewSyncedByFlush;
+
+    /** True while it may have cast votes here that it no longer remembers. */
+    private boolean hasForgotten;
+    /** True until it {@link #holdsRecoveryBase}. */
+    private boolean lacksRecoveryBase;
+
+    private final Lock recoveredLock;
+    /** Of any later lock. Its leaf is not kept, as each object that a batch leaves behind lengthens the collector's pauses. */
+    private @Nullable Supplier<QuorumProof> lockProof;
+
+    // The ranks of its lock and of the last leaves that it voted for, as numbers: each further object is a cache miss.
+    private long lockView;
+    private long lockHeight;
+    private long preparedView;
+    private long preparedHeight;
+    private long preparedAt = Clock.NEVER;
+    private long committedView;
+    private long committedHeight;
+    private Digest committedHash;
+    private long inheritedHeight;
+
+    private @Nullable ViewVotes viewVotes;
+    private boolean isRestricted;
+    private boolean isChanged;
+
+    Partition(Shared shared, int index, long createdAt, Catalog catalog, RecoveredPartition stored) {
+        this.topic = catalog.historyOf(stored.partition()).orElse(null);
+        this.checksSignatures = topic != null && topic.latest().checksSignatures();
+        this.isRestricted = topic != null && topic.hasRestrictedPublishers();
+        this.shared = shared;
+        this.id = stored.partition();
+        this.index = index;
+        this.createdAt = createdAt;
+        ChainHead genesis = ChainHead.genesis(shared.seat.roster().exchange(), id);
+        chain = new Chain(
+                shared.holdings,
+                retentionAt(Long.MAX_VALUE),
+                Objects.requireNonNullElse(stored.certified(), genesis),
+                Objects.requireNonNullElse(stored.summary(), LogSummary.empty(genesis)),
+                new Sequences(catalog, topic, stored.sequences().entries()));
+        view = stored.view();
+        askedView = stored.askedView();
+        leader = leaderOf(view);
+        Leaf first = Lock.at(genesis).leaf();
+        recoveredLock = stored.lock() == null ? Lock.at(genesis) : Lock.of(stored.lock());
+        lockView = recoveredLock.leaf().view();
+        lockHeight = recoveredLock.leaf().height();
+        Leaf prepared = Objects.requireNonNullElse(stored.prepared(), first);
+        preparedView = prepared.view();
+        preparedHeight = prepared.height();
+        Leaf committed = Objects.requireNonNullElse(stored.committed(), first);
+        committedView = committed.view();
+        committedHeight = committed.height();
+        committedHash = committed.batchHash();
+        stored.held().forEach(batch -> chain.hold(batch, leaderOf(lockView)));
+        // Its own last vote in this view, or a quorum's, shows where the view had got to.
+        if (prepared.view() != view || !prepared.outranks(recoveredLock.leaf()) || !backUpTo(prepared)) {
+            startFromLock();
+        }
+        inheritedHeight = 0;
+    }
+
+    /** The partition is new since this start, so the leader of its first view has proposed nothing yet, unless it has amnesia. */
+    void onCreated(boolean mayHaveForgotten) {
+        hasForgotten = mayHaveForgotten;
+        viewSyncedByFlush = shared.groupCommit.flushOfLatestRecord();
+        if (!hasForgotten && stage == Stage.STARTED && isLeader()) {
+            stage = Stage.LEADING;
+        }
+    }
+
+    /** Asking is not leaving. The view is journalled because an echo promises to lie above all that were asked for (P7). */
+    void ask(long wantedView, boolean blames) {
+        check(maySpeak(), "a replica that must be silent asks for nothing");
+        if (wantedView > askedView) {
+            askedView = wantedView;
+            record(new JournalRecord.View(id, view, askedView));
+        }
+        shared.groupCommit.say(new Statement.AskView(id, wantedView, blames));
+    }
+
+    /** Leaves the present view for good. */
+    void enter(long laterView, CoreListener.Cause cause) {
+        check(laterView > view, "views only rise");
+        int formerLeader = leader;
+        stage = cause == CoreListener.Cause.RECOVERY ? Stage.RESUMED : Stage.ENTERED;
+        view = laterView;
+        leader = leaderOf(view);
+        askedView = Math.max(askedView, view);
+        lacksRecoveryBase |= recovery().endsBefore(view);
+        record(new JournalRecord.View(id, view, askedView));
+        viewSyncedByFlush = shared.groupCommit.flushOfLatestRecord();
+        hasStuckSlots = true;
+        inheritedHeight = 0;
+        chain.backOnly(List.of());
+        viewVotes().onEntering(view);
+        markChanged();
+        shared.listener.onEntered(this, formerLeader, cause);
+    }
+
+    void announce(List<Statement.Echo> echoes) {
+        check(maySpeak(), "a replica that must be silent reports no lock");
+        shared.groupCommit.say(new Statement.ViewChange(view, lock().leaf(), echoes));
+    }
+
+    /**
+     * Starts the present view on top of {@code base}, if it holds the batches up to there. A replica that has prepared anything
+     * in this view takes no base for it again, because a lying leader could show one that contradicts that vote.
+     */
+    boolean startFrom(Leaf base) {
+        check(!isStarted(), "a view has one base");
+        return preparedView < view && backUpTo(base);
+    }
+
+    boolean startAsLeader(NewView start) {
+        check(
+                isLeader() && stage == Stage.ENTERED && maySpeak() && start.view() == view,
+                "a leader starts only a view that it has entered since its restart");
+        check(
+                start.reports().size() >= shared.seat.quorum()
+                        && start.reports().stream()
+                                .noneMatch(signed -> signed.statement().lock().outranks(start.base())),
+                "a view's base covers the locks of a quorum");
+        if (startFrom(start.base())) {
+            viewVotes().start = start;
+            stage = Stage.LEADING;
+        }
+        return stage == Stage.LEADING;
+    }
+
+    /** A leader cannot take a proposal back within its view, so from now on it {@link #needsRenewal}. */
+    void stopProposing() {
+        stage = stage == Stage.LEADING ? Stage.STARTED : stage;
+    }
+
+    /** Holds a batch that a quorum has voted for. */
+    void hold(Batch batch, int onTheWordOf) {
+        if (chain.hold(batch, onTheWordOf)) {
+            record(new JournalRecord.Held(batch));
+        }
+    }
+
+    void back(Batch batch, int onTheWordOf) {
+        check(isStarted() && chain.tip().isFollowedBy(batch.header()), "a view backs one chain");
+        if (chain.back(batch, onTheWordOf)) {
+            record(new JournalRecord.Held(batch));
+        }
+        markChanged();
+    }
+
+    void prepare(Slot slot, long now) {
+        Leaf leaf = slot.leaf;
+        check(mayVoteIn(leaf.view()), "a replica prepares only in its present view");
+        check(leaf.outranks(preparedView, preparedHeight), "a replica prepares one batch for each view and height");
+        check(leaf.batchHash().equals(chain.tip().hash()), "a replica prepares only the end of its chain");
+        preparedView = leaf.view();
+        preparedHeight = leaf.height();
+        preparedAt = now;
+        slot.isPrepared = true;
+        record(new JournalRecord.Prepared(leaf));
+        shared.groupCommit.vote(Phase.PREPARE, slot);
+    }
+
+    /** The caller journals the proof. */
+    void commit(Slot slot, Supplier<QuorumProof> proof) {
+        check(mayVoteIn(slot.leaf.view()), "a replica votes COMMIT only in its present view");
+        check(slot.isPrepared && hasQuorum(slot, Phase.PREPARE), "COMMIT follows its own PREPARE and a quorum's");
+        slot.isLocked = true;
+        raiseLock(new Lock(slot.leaf, proof));
+        check(!slot.leaf.outranks(lockView, lockHeight), "the lock covers every vote for COMMIT");
+        shared.groupCommit.vote(Phase.COMMIT, slot);
+    }
+
+    void attest(Slot slot) {
+        Leaf leaf = slot.leaf;
+        check(maySpeak(), "a replica that must be silent attests nothing");
+        check(
+                hasQuorum(slot, Phase.COMMIT) || slot.votes(Phase.ATTEST) > shared.seat.maxFaulty(),
+                "a replica attests only what a quorum has committed");
+        check(chain.holds(leaf), "a replica attests only a batch that it has stored");
+        slot.isAttested = true;
+        if (leaf.height() > committedHeight) {
+            setCommitted(leaf);
+        }
+        shared.groupCommit.vote(Phase.ATTEST, slot);
+        markChanged();
+    }
+
+    /** The caller holds the lock's batches and journals its proof. A quorum's votes in a view show that it began. */
+    void raiseLock(Lock other) {
+        if (other.leaf().outranks(lockView, lockHeight)) {
+            lockProof = Objects.requireNonNull(other.proof());
+            lockView = other.leaf().view();
+            lockHeight = other.leaf().height();
+            if (lockView > view) {
+                enter(lockView, CoreListener.Cause.PROOF);
+            }
+            if (!isStarted()) {
+                startFromLock();
+            }
+        }
+        markChanged();
+    }
+
+    /** The caller holds the path's batches and journals the certificate. */
+    void certify(List<Batch> path, Lock certificate) {
+        Digest last = chain.certified().hash();
+        for (int i = 0; i < path.size(); i++) {
+            check(path.get(i).header().parent().equals(last), "the certified log is one chain");
+            last = path.get(i).hash();
+        }
+        check(last.equals(certificate.leaf().batchHash()), "the certified log ends in its certificate");
+        chain.certify(path);
+        hasFinishedSlots = true;
+        raiseLock(certificate);
+    }
+
+    /** The caller certifies the range that follows in the same step, so that the lock never lies below the certified head. */
+    void skipTo(LogStart start) {
+        check(start.snapshot().height() > certifiedHeight(), "the certified head only rises");
+        record(new JournalRecord.Skipped(start));
+        chain.skipTo(start);
+        hasFinishedSlots = true;
+    }
+
+    /**
+     * Lets go of all but the batches of its lock and its commit. Whoever has a lock on the rest holds them too, so no view needs
+     * this copy. The replica keeps its last vote, and so prepares nothing more in this view until a proof has taken it past that.
+     */
+    void releaseUnproven() {
+        Set<Digest> proven = provenBatches();
+        // A leader must not start its view twice, so it keeps its base until it has proposed it.
+        boolean keepsBase = awaitsFirstProposal() && isLeader();
+        if (!keepsBase && chain.backNoMoreThan(proven)) {
+            // Without a vote in this view, only the base kept it from preparing a rival of the base.
+            stage = preparedView == view ? Stage.STARTED : Stage.ENTERED;
+            inheritedHeight = 0;
+            markChanged();
+        }
+        releaseUnbackedBeyond(proven);
+    }
+
+    void forget() {
+        hasForgotten = true;
+        stopProposing();
+    }
+
+    void rejoin() {
+        hasForgotten = false;
+        markChanged();
+    }
+
+    /**
+     * Moves to the first view of the last recovery, unless it is beyond that. Like view 0, that view has begun if the partition
+     * is empty. Otherwise it is like a view whose leader has restarted: the first work brings an ordinary view change.
+     */
+    void followRecovery() {
+        RecoveryBases recovery = recovery();
+        lacksRecoveryBase = !holdsRecoveryBase();
+        if (recovery.number() == 0) {
+            return;
+        }
+        long firstView = LeaderSchedule.firstViewOf(recovery.number(), shared.seat.size());
+        if (view < firstView) {
+            enter(firstView, CoreListener.Cause.RECOVERY);
+        }
+        if (committedHeight > certifiedHeight() && committedView < firstView) {
+            // The recovery may have given that batch up, and the replica must then be free to attest another.
+            setCommitted(new Leaf(id, 0, certifiedHeight(), chain.certified().hash()));
+        }
+        if (view == firstView && !isStarted() && recovery.of(id).height() == 0 && lockHeight == 0) {
+            startFrom(lock().leaf());
+        }
+    }
+
+    void speakIfCovered() {
+        if (lacksRecoveryBase && holdsRecoveryBase()) {
+            lacksRecoveryBase = false;
+            hasStuckSlots = true;
+        }
+    }
+
+    // The rest of this class holds parts of those transitions, questions, and state on which no vote depends.
+
+    private void startFromLock() {
+        if (lockView == view) {
+            backUpTo(lock().leaf());
+        }
+    }
+
+    /** What the view does not inherit is abandoned. What it inherits is held on its leader's word from now on. */
+    private boolean backUpTo(Leaf last) {
+        List<Batch> path = chain.pathTo(last);
+        if (path == null) {
+            return false;
+        }
+        chain.backOnly(path);
+        stage = Stage.STARTED;
+        inheritedHeight = last.height();
+        if (chain.holdsUncertified()) {
+            Set<Digest> proven = provenBatches();
+            chain.chargeBackedBeyond(proven, leader);
+            releaseUnbackedBeyond(proven);
+        }
+        markChanged();
+        return true;
+    }
+
+    private void setCommitted(Leaf leaf) {
+        committedView = leaf.view();
+        committedHeight = leaf.height();
+        committedHash = leaf.batchHash();
+        record(new JournalRecord.Committed(leaf));
+    }
+
+    private Set<Digest> provenBatches() {
+        var proven = new HashSet<Digest>();
+        if (lockHeight > certifiedHeight()) {
+            chain.addHeldLine(lockHeight, lock().leaf().batchHash(), proven);
+        }
+        chain.addHeldLine(committedHeight, committedHash, proven);
+        return proven;
+    }
+
+    private void releaseUnbackedBeyond(Set<Digest> proven) {
+        chain.releaseUnbackedBeyond(proven).forEach(batch -> record(new JournalRecord.Released(id, batch.hash())));
+    }
+
+    private void record(JournalRecord record) {
+        shared.groupCommit.record(record);
+    }
+
+    private void check(boolean holds, String rule) {
+        shared.invariants.check(holds, id, rule);
+    }
+
+    private boolean hasQuorum(Slot slot, Phase phase) {
+        return slot.votes(phase) >= shared.seat.quorum();
+    }
+
+    private RecoveryBases recovery() {
+        return shared.eligibility.recovery().enacted();
+    }
+
+    public long view() {
+        return view;
+    }
+
+    public long askedView() {
+        return askedView;
+    }
+
+    public int leader() {
+        return leader;
+    }
+
+    public int leaderOf(long anyView) {
+        return LeaderSchedule.leader(id, anyView, shared.seat.size());
+    }
+
+    public boolean isLeader() {
+        return leader == shared.seat.member();
+    }
+
+    public Lock lock() {
+        return lockProof == null ? recoveredLock : Lock.of(lockProof.get());
+    }
+
+    public long certifiedHeight() {
+        return chain.certifiedHeight();
+    }
+
+    long committedHeight() {
+        return committedHeight;
+    }
+
+    /** When it last prepared anything, since this start. */
+    long preparedAt() {
+        return preparedAt;
+    }
+
+    long viewSyncedByFlush() {
+        return viewSyncedByFlush;
+    }
+
+    public List<Slot> slots() {
+        return Collections.unmodifiableList(slots);
+    }
+
+    /** True once it knows what the present view builds on. */
+    public boolean isStarted() {
+        return stage == Stage.STARTED || stage == Stage.LEADING;
+    }
+
+    /** True while {@link #startFrom} could start its view. */
+    public boolean awaitsBase() {
+        return !isStarted() && preparedView < view;
+    }
+
+    /** True if its view has started, and it has prepared nothing there yet. */
+    public boolean awaitsFirstProposal() {
+        return isStarted() && preparedView < view;
+    }
+
+    public boolean mayPropose() {
+        return stage == Stage.LEADING;
+    }
+
+    /** A leader that has restarted does not know what it last proposed, so it goes on in a fresh view of its own. */
+    public boolean needsRenewal() {
+        return isLeader() && (stage == Stage.RESUMED || stage == Stage.STARTED);
+    }
+
+    public boolean hasForgotten() {
+        return hasForgotten;
+    }
+
+    /** A replica signs nothing about a partition unless it remembers all that it has signed there before (P7). */
+    public boolean maySpeak() {
+        return shared.eligibility.isDiskVouchedFor() && !hasForgotten && !lacksRecoveryBase && isKnownToAQuorum();
+    }
+
+    /** Until then a batch would name a governance height below the partition's creation, and be rejected. */
+    public boolean isKnownToAQuorum() {
+        return createdAt <= shared.eligibility.sharedGovernanceHeight();
+    }
+
+    boolean mayVoteIn(long voteView) {
+        return isStarted() && voteView == view && maySpeak();
+    }
+
+    /** A replica prepares at most one batch for each view and height, and never goes back (P2). */
+    boolean mayPrepare(long leafView, long height) {
+        return mayVoteIn(leafView) && (leafView != preparedView ? leafView > preparedView : height > preparedHeight);
+    }
+
+    /**
+     * The end of a chain inherited from an earlier view. Only that is proposed again: a vote on an earlier batch of it
+     * would make a short new lock, which would outrank a longer committed one.
+     */
+    public @Nullable Batch inherited() {
+        return mayPrepare(view, chain.tipHeight()) ? chain.lastBacked() : null;
+    }
+
+    /** True if some batch may be committed and still lacks its certificate. */
+    public boolean hasUnfinishedBatches() {
+        return Math.max(lockHeight, Math.max(committedHeight, inheritedHeight)) > certifiedHeight();
+    }
+
+    /**
+     * Always true unless more than f members collude. They can then fork the log, but by this rule they cannot get an honest
+     * replica's attestation for both branches, and so pass it off as one of themselves.
+     */
+    boolean agreesWithItsCommit(List<Batch> linked) {
+        return committedHeight <= certifiedHeight() || !chain.areRivals(committedHeight, committedHash, linked);
+    }
+
+    /** True if it knows the recovery that its view belongs to, and its log leads to the lock that this started it from. */
+    private boolean holdsRecoveryBase() {
+        return !recovery().endsBefore(view)
+                && !holdsLostBatches()
+                && recovery().of(id).isCoveredBy(lock().leaf(), certifiedHeight());
+    }
+
+    /** True if it is silent for lack of a recovery's base, and a peer's lock could mend that. */
+    public boolean wantsRecoveryBase() {
+        return lacksRecoveryBase && !holdsLostBatches();
+    }
+
+    /** True if a recovery gave up its certified head. It must never vote again, or it would help that branch to grow. */
+    boolean holdsLostBatches() {
+        return recovery().basesAfter(id, lockView).stream()
+                .anyMatch(base ->
+                        base.leavesOut(certifiedHeight(), chain.certified().hash()));
+    }
+
+    /** Its lock, with those of the batches up to it that lie above {@code height}. Null if the lock has no proof. */
+    public @Nullable LockChain lockChainAbove(long height) {
+        Lock lock = lock();
+        List<Batch> path = chain.pathTo(lock.leaf());
+        return lock.proof() == null || path == null
+                ? null
+                : new LockChain(
+                        lock.proof().get(),
+                        path.stream().filter(batch -> batch.height() > height).toList());
+    }
+
+    /** Made on first use, as most partitions never change view. */
+    public ViewVotes viewVotes() {
+        if (viewVotes == null) {
+            viewVotes = new ViewVotes(shared.seat.size());
+        }
+        return viewVotes;
+    }
+
+    void forgetViewVotesOf(int member) {
+        if (viewVotes != null) {
+            viewVotes.forget(member);
+        }
+    }
+
+    /** The governance log is kept for ever. */
+    Retention retentionAt(long governanceHeight) {
+        return topic == null ? Retention.FOREVER : topic.at(governanceHeight).retention();
+    }
+
+    /** Null unless its topic has ever been closed to some publisher. It spares the others a look at the topic. */
+    public @Nullable TopicHistory restrictedTopic() {
+        return isRestricted ? topic : null;
+    }
+
+    /** Its topic may have been changed. */
+    void onRevised() {
+        isRestricted = topic != null && topic.hasRestrictedPublishers();
+        chain.setRetention(retentionAt(Long.MAX_VALUE));
+    }
+
+    /** Has the partition looked at again in this turn. The replica's parts do this instead of calling each other in circles. */
+    public void markChanged() {
+        if (!isChanged) {
+            isChanged = true;
+            shared.changed.add(this);
+        }
+    }
+
+    void onLookedAt() {
+        isChanged = false;
+    }
+}

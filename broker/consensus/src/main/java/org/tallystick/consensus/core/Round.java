@@ -1,0 +1,90 @@
+package org.tallystick.consensus.core;
+
+import java.util.BitSet;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.durable.Quorum;
+import org.tallystick.consensus.env.Clock;
+import org.tallystick.consensus.message.Proposal;
+import org.tallystick.consensus.message.Statement;
+import org.tallystick.ledger.proof.Bundle;
+import org.tallystick.ledger.proof.LeafSet;
+import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.roster.Seat;
+
+/** One bundle on its way to a certificate: its open slots, and who has voted for each. */
+final class Round {
+    static final int PHASES = Phase.values().length;
+
+    final int proposer;
+    final Bundle bundle;
+    final long arrivedAt;
+    final long arrivedAtWallMillis;
+    /** Null where closed. */
+    final @Nullable Slot[] slots;
+
+    int openSlots;
+    boolean wasShownAsLate;
+
+    private final VoteCount[] voteCounts;
+    private final BitSet[] unsaid = new BitSet[PHASES];
+    private final int quorum;
+
+    Round(Seat seat, Clock clock, int proposer, Proposal proposal, BitSet admitted) {
+        this.proposer = proposer;
+        bundle = proposal.bundle();
+        arrivedAt = clock.now();
+        arrivedAtWallMillis = clock.wallMillis();
+        openSlots = bundle.size();
+        quorum = seat.quorum();
+        voteCounts = new VoteCount[] {
+            new VoteCount(openSlots, quorum, quorum),
+            new VoteCount(openSlots, quorum, quorum),
+            new VoteCount(openSlots, quorum, seat.maxFaulty() + 1)
+        };
+        for (int phase = 0; phase < PHASES; phase++) {
+            unsaid[phase] = new BitSet(openSlots);
+        }
+        slots = new Slot[openSlots];
+        for (int i = 0; i < slots.length; i++) {
+            slots[i] = new Slot(this, i, proposal.entries().get(i), admitted.get(i));
+        }
+    }
+
+    VoteCount voteCount(Phase phase) {
+        return voteCounts[phase.ordinal()];
+    }
+
+    Quorum quorum(Phase phase) {
+        return new Quorum(phase, bundle, voteCount(phase).votes(), quorum);
+    }
+
+    /** Returns true if it is the first since the last flush. */
+    boolean addOwnVote(Phase phase, int index) {
+        boolean isFirst = true;
+        for (BitSet leaves : unsaid) {
+            isFirst &= leaves.isEmpty();
+        }
+        unsaid[phase.ordinal()].set(index);
+        return isFirst;
+    }
+
+    Optional<Statement.Vote> takeOwnVote(Phase phase) {
+        BitSet leaves = unsaid[phase.ordinal()];
+        if (leaves.isEmpty()) {
+            return Optional.empty();
+        }
+        var vote = new Statement.Vote(phase, bundle.id(), LeafSet.of(leaves, slots.length));
+        leaves.clear();
+        return Optional.of(vote);
+    }
+
+    void forEachOpenSlot(Consumer<Slot> action) {
+        for (Slot slot : slots) {
+            if (slot != null) {
+                action.accept(slot);
+            }
+        }
+    }
+}

@@ -1,0 +1,157 @@
+package org.tallystick.consensus.core;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.proof.BundleId;
+import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.proof.SignedVote;
+
+/**
+ * The rounds under way, and votes that came before their proposal. Each peer has its own allowance, so none can push out
+ * another's. Forgetting either is always safe: catch-up or a view change makes up for it.
+ */
+public final class Rounds {
+    public static final int MAX_ROUNDS_PER_PROPOSER = 4096;
+    static final long MAX_BYTES_PER_PROPOSER = 48L * Limits.MIB;
+
+    /** A leader stops here, so that a follower that is a little behind has room for it all. */
+    public static final long MAX_BYTES_TO_PROPOSE = MAX_BYTES_PER_PROPOSER / 3;
+
+    private static final int MAX_EARLY_VOTES_PER_PEER = 4096;
+    private static final int REMEMBERED_ROUNDS = 1 << 14;
+    public static final long LIFETIME_MICROS = 30_000_000;
+    private static final long LIFETIME_FAR_BEHIND_MICROS = 1_000_000;
+
+    private record EarlyVote(Phase phase, SignedVote vote) {}
+
+    private static final class Share {
+        final LinkedHashSet<Round> rounds = new LinkedHashSet<>();
+        final LinkedHashMap<BundleId, List<EarlyVote>> earlyVotes = new LinkedHashMap<>();
+        long bytes;
+        int earlyVoteCount;
+    }
+
+    private final Map<BundleId, Round> byId = new HashMap<>();
+    private final List<Share> shares;
+
+    /** Part of the root of each bundle that was finished lately. The slowest two members' votes always come too late. */
+    private final long[] finished = new long[REMEMBERED_ROUNDS];
+
+    Rounds(int members) {
+        shares = IntStream.range(0, members).mapToObj(_ -> new Share()).toList();
+    }
+
+    @Nullable
+    Round get(BundleId id) {
+        return byId.get(id);
+    }
+
+    void open(Round round) {
+        Share share = shares.get(round.proposer);
+        byId.put(round.bundle.id(), round);
+        share.rounds.add(round);
+        for (Slot slot : round.slots) {
+            share.bytes += slot == null ? 0 : slot.costBytes();
+        }
+        while (share.bytes > MAX_BYTES_PER_PROPOSER || share.rounds.size() > MAX_ROUNDS_PER_PROPOSER) {
+            share.rounds.getFirst().forEachOpenSlot(this::close);
+        }
+        for (Share voter : shares) {
+            List<EarlyVote> early = voter.earlyVotes.remove(round.bundle.id());
+            if (early != null) {
+                voter.earlyVoteCount -= early.size();
+                early.forEach(each -> round.voteCount(each.phase()).count(each.vote()));
+            }
+        }
+    }
+
+    boolean wasFinished(BundleId bundle) {
+        return finished[placeOf(bundle)] == bundle.root().a();
+    }
+
+    private static int placeOf(BundleId bundle) {
+        return (int) bundle.root().b() & (REMEMBERED_ROUNDS - 1);
+    }
+
+    /** The partition drops the slot from its own list when it is next looked at. */
+    void close(Slot slot) {
+        Round round = slot.round;
+        Share share = shares.get(round.proposer);
+        slot.isClosed = true;
+        round.slots[slot.index] = null;
+        share.bytes -= slot.costBytes();
+        if (--round.openSlots == 0) {
+            BundleId id = round.bundle.id();
+            byId.remove(id);
+            finished[placeOf(id)] = id.root().a();
+            share.rounds.remove(round);
+        }
+        if (slot.partition != null) {
+            slot.partition.hasStuckSlots |=
+                    slot.partition.slots.getFirst() != slot && !slot.partition.slots.getFirst().isClosed;
+            slot.partition.hasFinishedSlots = true;
+            slot.partition.markChanged();
+        }
+    }
+
+    /** Votes for rounds that never open here are pushed out in time. */
+    void keepEarly(BundleId bundle, Phase phase, SignedVote vote) {
+        Share share = shares.get(vote.signer());
+        share.earlyVotes
+                .computeIfAbsent(bundle, _ -> new ArrayList<>(Round.PHASES))
+                .add(new EarlyVote(phase, vote));
+        share.earlyVoteCount++;
+        while (share.earlyVoteCount > MAX_EARLY_VOTES_PER_PEER) {
+            share.earlyVoteCount -= share.earlyVotes.pollFirstEntry().getValue().size();
+        }
+    }
+
+    void forgetVotesOf(int member) {
+        forEach(round -> Arrays.stream(Phase.values())
+                .forEach(phase -> round.voteCount(phase).forget(member)));
+        shares.get(member).earlyVotes.clear();
+        shares.get(member).earlyVoteCount = 0;
+    }
+
+    boolean hasRoomToPropose(int member) {
+        Share share = shares.get(member);
+        return share.bytes < MAX_BYTES_TO_PROPOSE && share.rounds.size() < MAX_ROUNDS_PER_PROPOSER / 2;
+    }
+
+    void expire(long now, boolean isFarBehind) {
+        long lifetime = isFarBehind ? LIFETIME_FAR_BEHIND_MICROS : LIFETIME_MICROS;
+        for (Share share : shares) {
+            while (!share.rounds.isEmpty() && now - share.rounds.getFirst().arrivedAt > lifetime) {
+                share.rounds.getFirst().forEachOpenSlot(this::close);
+            }
+        }
+    }
+
+    /** The action must not open or close anything. */
+    void forEach(Consumer<Round> action) {
+        shares.forEach(share -> share.rounds.forEach(action));
+    }
+
+    void forEachLateSlot(long arrivedBy, int self, BiConsumer<Partition, Slot> action) {
+        forEach(round -> {
+            if (!round.wasShownAsLate && round.proposer != self && round.arrivedAt <= arrivedBy) {
+                round.wasShownAsLate = true;
+                round.forEachOpenSlot(slot -> {
+                    if (slot.partition != null) {
+                        action.accept(slot.partition, slot);
+                    }
+                });
+            }
+        });
+    }
+}

@@ -1,0 +1,80 @@
+package org.tallystick.consensus.core;
+
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.message.Proposal;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.proof.QuorumProof;
+import org.tallystick.ledger.proof.SignedVote;
+
+/** One leaf of one round, and how far this replica has got with it. */
+public final class Slot {
+    /** What a slot costs in memory beyond its batch. */
+    private static final int OVERHEAD_BYTES = 512;
+
+    final Round round;
+    final int index;
+    public final Leaf leaf;
+    final Batch batch;
+    /** True if its slices are known to come from their publishers. */
+    final boolean isAdmitted;
+    /** True if a tag may have stood in for a signature. */
+    final boolean hasTags;
+
+    /** Null until the governance log has created it here. */
+    @Nullable
+    Partition partition;
+
+    /** The chain's {@link Chain#rewinds} when it backed this batch. While they agree, it still does. */
+    long backedAt = -1;
+
+    boolean isRejected;
+    boolean isPrepared;
+    boolean isLocked;
+    boolean isAttested;
+    boolean isClosed;
+
+    Slot(Round round, int index, Proposal.Entry entry, boolean isAdmitted) {
+        this.round = round;
+        this.index = index;
+        this.batch = entry.batch();
+        this.leaf = Leaf.of(entry.view(), batch);
+        this.hasTags = entry.hasTags();
+        this.isAdmitted = isAdmitted;
+    }
+
+    int votes(Phase phase) {
+        return round.voteCount(phase).votesFor(index);
+    }
+
+    int costBytes() {
+        return batch.sizeBytes() + OVERHEAD_BYTES;
+    }
+
+    public int proposer() {
+        return round.proposer;
+    }
+
+    public boolean isPrepared() {
+        return isPrepared;
+    }
+
+    public boolean isClosed() {
+        return isClosed;
+    }
+
+    /** They may be fewer than a quorum. There is one of each member, who may have voted on the bundle's leaves a few at a time. */
+    public QuorumProof votesSeen(Phase phase) {
+        List<SignedVote> votes = round.voteCount(phase).votes().stream()
+                .filter(vote -> vote.leaves().contains(index))
+                .collect(Collectors.toMap(SignedVote::signer, vote -> vote, (first, _) -> first, TreeMap::new))
+                .values()
+                .stream()
+                .toList();
+        return new QuorumProof(phase, leaf, round.bundle.pathOf(index), votes);
+    }
+}

@@ -1,0 +1,82 @@
+package org.tallystick.consensus.core;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.proof.SignedVote;
+
+/** The votes of one phase on one bundle. Nearly every vote is for all its leaves, and is then counted once for all. */
+final class VoteCount {
+    private final int leaves;
+    private final int quorum;
+
+    /** A smaller number of votes that also lets a leaf move. */
+    private final int enough;
+
+    private final List<SignedVote> votes = new ArrayList<>(8);
+
+    /** One bit for each member that supports every leaf. */
+    private int forAll;
+
+    /** By leaf, one bit for each member that supports it in a vote for only some. Null if there is no such vote. */
+    private int @Nullable [] forSome;
+
+    VoteCount(int leaves, int quorum, int enough) {
+        this.leaves = leaves;
+        this.quorum = quorum;
+        this.enough = enough;
+    }
+
+    /** True if no further vote can matter. */
+    boolean isFull() {
+        return Integer.bitCount(forAll) >= quorum;
+    }
+
+    /** Counts a member once for each leaf that it supports. Returns true if some leaf has just got the votes to move. */
+    boolean count(SignedVote vote) {
+        int member = 1 << vote.signer();
+        if ((forAll & member) != 0) {
+            return false;
+        }
+        if (forSome == null && vote.leaves().isAll()) {
+            forAll |= member;
+            votes.add(vote);
+            return isThreshold(Integer.bitCount(forAll));
+        }
+        int[] byLeaf = forSome != null ? forSome : new int[leaves];
+        forSome = byLeaf;
+        boolean isNews = false;
+        boolean mayMove = false;
+        for (int i = 0; i < leaves; i++) {
+            if ((byLeaf[i] & member) == 0 && vote.leaves().contains(i)) {
+                byLeaf[i] |= member;
+                isNews = true;
+                mayMove |= isThreshold(votesFor(i));
+            }
+        }
+        if (isNews) {
+            votes.add(vote);
+        }
+        return mayMove;
+    }
+
+    void forget(int signer) {
+        votes.removeIf(vote -> vote.signer() == signer);
+        forAll &= ~(1 << signer);
+        for (int i = 0; forSome != null && i < leaves; i++) {
+            forSome[i] &= ~(1 << signer);
+        }
+    }
+
+    private boolean isThreshold(int count) {
+        return count == quorum || count == enough;
+    }
+
+    int votesFor(int leaf) {
+        return Integer.bitCount(forSome == null ? forAll : forAll | forSome[leaf]);
+    }
+
+    List<SignedVote> votes() {
+        return List.copyOf(votes);
+    }
+}

@@ -1,0 +1,16 @@
+package org.tallystick.consensus.env;
+
+/** The time as the node last told it. It stands still during a turn. */
+public interface Clock {
+    /** Earlier than any time, yet safe to subtract from one. */
+    long NEVER = Long.MIN_VALUE / 4;
+
+    /** Monotonic, in microseconds. */
+    long now();
+
+    long wallMillis();
+
+    default long since(long time) {
+        return now() - time;
+    }
+}

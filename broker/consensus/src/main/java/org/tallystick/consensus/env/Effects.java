@@ -1,0 +1,83 @@
+package org.tallystick.consensus.env;
+
+import java.util.List;
+import java.util.function.Supplier;
+import org.tallystick.consensus.durable.EnvelopeSigner;
+import org.tallystick.consensus.durable.Flush;
+import org.tallystick.consensus.durable.History;
+import org.tallystick.consensus.message.HistoryQuery;
+import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.consensus.message.RecoveryBases;
+import org.tallystick.ledger.evidence.ProvenOffence;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.WaitReport;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.wire.Refusal;
+import org.tallystick.ledger.wire.Standing;
+
+/** The work that a replica leaves to others. No method may block or call back into the replica. */
+public interface Effects {
+    /** Sends if it can. A full queue or a broken link may drop the message. */
+    void send(int member, PeerMessage message);
+
+    /** Sends to every other member. */
+    void broadcast(PeerMessage message);
+
+    /**
+     * Until the next call, proposals and envelopes for these members had better be dropped than queued. A node that wakes
+     * to a heap of stale ones works through it flat out, whereas catching up is paced, and needs one proof for many batches.
+     *
+     * @param members bit m is set if member m has gone silent to more than f, and a quorum is going on without it
+     */
+    void absent(long members);
+
+    /**
+     * Asks this member's node in the parent group for more of the governance log. The answer goes to {@code Replica.onGovernance}. Either may be dropped. Never called in group 0.
+     */
+    void askParent(int member, long afterHeight);
+
+    /** Has the {@link EnvelopeSigner} sync and sign this, then calls {@code Replica.onFlushed}. Only one flush is under way at a time. */
+    void flush(Flush flush);
+
+    /** Answers a peer with {@code HistoryServer.answer}, away from the replica's thread. May be dropped. */
+    void serveHistory(int member, HistoryQuery query);
+
+    /**
+     * The partition's next batches are certified: acknowledge and deliver them. Ranges come in order, with a gap only
+     * where this replica has jumped to a trim point, and
+     * reach {@link History} only with the next flush. The supplier is thread-safe; calling it cuts the certificate.
+     */
+    void certified(List<Batch> batches, Supplier<CertifiedRange> range);
+
+    /** The replica is about to attest the governance log up to this height, so another member may soon acknowledge it. */
+    void governanceCommitted(long height);
+
+    /** A local client's slice can never be logged, as the log has passed it. Show the client what the log holds. */
+    void passed(SliceHeader slice);
+
+    /** A local client's slice was not taken, or has been given up. */
+    void refused(SliceHeader slice, Refusal reason);
+
+    /** A peer says how long its clients wait. The signature is right. */
+    default void waitReported(WaitReport report) {}
+
+    /** The replica has taken a later recovery from its peers than the one on its disk. */
+    default void recoveryLearned(RecoveryBases recovery) {}
+
+    /** The standing starts as {@link Standing#CATCHING_UP}. */
+    void standingChanged(Standing standing);
+
+    /** The governance log has added groups, whose nodes may now connect. Also called while the replica is being made. */
+    default void rosterGrew(Roster roster) {}
+
+    /** The replica has certified a change of the roster. It must be stored, and told to all before anything more is sent. */
+    default void rosterChanged(Roster roster) {}
+
+    /** The first evidence of its kind against some member. Keep it, and give it to {@code Replica.onEvidence} at each start. */
+    default void evidenceFound(ProvenOffence found) {}
+
+    /** Something that an operator would want in the log. These are rare. */
+    void note(String event);
+}

@@ -1,0 +1,124 @@
+package org.tallystick.consensus.health;
+
+import java.util.List;
+import org.tallystick.consensus.core.Partition;
+import org.tallystick.consensus.core.Partitions;
+import org.tallystick.consensus.env.Clock;
+import org.tallystick.consensus.env.Environment;
+import org.tallystick.ledger.wire.Standing;
+
+/**
+ * Gives a stopping node's partitions to other leaders, a few at a time. Each goes by a planned view change, so nobody waits
+ * for a timeout, and the node leads and votes as usual meanwhile.
+ */
+public final class ControlledShutdown {
+    /** Time for the peers to hear of it, and to say so if they are stopping too. */
+    private static final long NOTICE_MICROS = 250_000;
+
+    /** One step is taken at each heartbeat. */
+    private static final int STEPS = 25;
+
+    private static final int LEAST_PER_STEP = 8;
+
+    /** After this the node calls itself unfit, and its peers take what it has not been able to give. */
+    private static final long PATIENCE_MICROS = 5_000_000;
+
+    private final Environment env;
+    private final Partitions partitions;
+    private final Peers peers;
+    private final Pacemaker pacemaker;
+    private long begunAt = Clock.NEVER;
+    private int perStep = LEAST_PER_STEP;
+    private int cursor;
+    private boolean isDone;
+
+    public ControlledShutdown(Environment env, Partitions partitions, Peers peers, Pacemaker pacemaker) {
+        this.env = env;
+        this.partitions = partitions;
+        this.peers = peers;
+        this.pacemaker = pacemaker;
+    }
+
+    /** Begins at the first call. */
+    public ShutdownProgress proceed() {
+        if (!peers.isLeaving) {
+            peers.isLeaving = true;
+            begunAt = env.now();
+            perStep = Math.max(LEAST_PER_STEP, Math.ceilDiv(led(), STEPS));
+        }
+        if (peers.standing() != Standing.CURRENT) {
+            return ShutdownProgress.POINTLESS;
+        }
+        if (env.since(begunAt) < NOTICE_MICROS) {
+            return ShutdownProgress.HANDING_OVER;
+        }
+        if (!mayQuorumStay()) {
+            return ShutdownProgress.POINTLESS;
+        }
+        boolean isGivenUpByAll =
+                env.since(begunAt) >= PATIENCE_MICROS + env.tuning().silenceMicros();
+        int led = led();
+        if (!isDone && (led == 0 || isGivenUpByAll)) {
+            isDone = true;
+            env.effects()
+                    .note(
+                            led == 0
+                                    ? "This node has handed over, and leads no partition."
+                                    : "This node could not hand over " + led
+                                            + " partitions. Its peers will take them.");
+        }
+        return isDone ? ShutdownProgress.HANDED_OVER : ShutdownProgress.HANDING_OVER;
+    }
+
+    public void step() {
+        if (!peers.isLeaving || env.since(begunAt) < NOTICE_MICROS || !mayQuorumStay()) {
+            return;
+        }
+        peers.refusesToLead = env.since(begunAt) >= PATIENCE_MICROS;
+        List<Partition> all = partitions.all();
+        for (int looked = 0, handed = 0; looked < all.size() && handed < perStep; looked++) {
+            cursor = (cursor + 1) % all.size();
+            Partition partition = all.get(cursor);
+            if (partition.isLeader()) {
+                handOver(partition);
+                handed++;
+            }
+        }
+    }
+
+    /** In a rolling restart the member before this one is still cold, so one that has been well for a while comes first. */
+    private void handOver(Partition partition) {
+        long chosen = -1;
+        for (long view = partition.view() + env.seat().size() - 1; view > partition.view(); view--) {
+            int member = partition.leaderOf(view);
+            boolean isAsGood = chosen < 0
+                    || peers.hasServedProbation(member)
+                    || !peers.hasServedProbation(partition.leaderOf(chosen));
+            if (isStaying(peers.get(member)) && peers.isFit(member) && isAsGood) {
+                chosen = view;
+            }
+        }
+        if (chosen >= 0) {
+            pacemaker.plan(partition, chosen);
+        }
+    }
+
+    /** Up to f members that say that they are stopping too may be lying, so their word does not cut the hand-over short. */
+    private boolean mayQuorumStay() {
+        List<Peer> alive = peers.others().stream()
+                .filter(peer -> peers.isAlive(peer.member))
+                .toList();
+        return alive.size() >= env.seat().quorum()
+                && alive.stream().filter(Peer::isLeaving).count() <= env.seat().maxFaulty();
+    }
+
+    private boolean isStaying(Peer peer) {
+        return peers.isAlive(peer.member) && !peer.isLeaving();
+    }
+
+    private int led() {
+        return (int) partitions.all().stream()
+                .filter(partition -> partition.isLeader())
+                .count();
+    }
+}

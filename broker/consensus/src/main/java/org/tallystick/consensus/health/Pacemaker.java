@@ -1,0 +1,260 @@
+package org.tallystick.consensus.health;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.tallystick.consensus.core.Core;
+import org.tallystick.consensus.core.CoreListener;
+import org.tallystick.consensus.core.Partition;
+import org.tallystick.consensus.core.ViewVotes;
+import org.tallystick.consensus.env.Clock;
+import org.tallystick.consensus.env.Environment;
+import org.tallystick.consensus.message.ViewQuery;
+import org.tallystick.ledger.wire.Standing;
+
+/** Decides when to ask for another view, and for which. The core counts the asks, and enters the view. */
+public final class Pacemaker {
+    /** An ask lapses after this many periods of least patience, if the partition has had a certificate since. */
+    private static final int ASK_LIFETIME_PERIODS = 6;
+
+    /** An ask is said again after one period, and the gap grows by a period after each so many repeats. */
+    private static final int REPEATS_PER_GAP = 4;
+
+    private final Environment env;
+    private final Core core;
+    private final Peers peers;
+    private final LeaderTimeout timeout;
+    private final PerPartition<PartitionTimes> partitionTimes;
+    private final Predicate<Partition> hasInheritedSlices;
+    private final Consumer<Partition> onBlame;
+    private final ViewChangeQueue queue;
+
+    /** The members that were unfit at the last tick. */
+    private long unfit;
+
+    /** @param hasInheritedSlices whether a slice has waited there since before the present leader */
+    public Pacemaker(
+            Environment env,
+            Core core,
+            Peers peers,
+            LeaderTimeout timeout,
+            PerPartition<PartitionTimes> partitionTimes,
+            Predicate<Partition> hasInheritedSlices,
+            Consumer<Partition> onBlame) {
+        this.env = env;
+        this.core = core;
+        this.peers = peers;
+        this.timeout = timeout;
+        this.partitionTimes = partitionTimes;
+        this.hasInheritedSlices = hasInheritedSlices;
+        this.onBlame = onBlame;
+        this.queue = new ViewChangeQueue(env, timeout, partitionTimes);
+    }
+
+    /** The leader has failed. Never asking for less than before lets replicas that have drifted apart meet again. */
+    public void complain(Partition partition) {
+        ViewVotes.Ask own = partitionTimes.of(partition).ownAsk;
+        if (own == null || !own.blames() || env.since(own.at()) >= timeout.leastMicros()) {
+            long from = Math.max(partition.view() + 1, partition.askedView());
+            want(partition, nextFitView(partition, from, partition.leader()), true);
+        }
+    }
+
+    private void want(Partition partition, long view, boolean blames) {
+        if (maySay(partition, view, blames)) {
+            queue.want(partition, view, blames);
+        }
+    }
+
+    /** Call once a turn. */
+    public void startWanted() {
+        queue.serveIfDue(this::start);
+    }
+
+    /** If the present view has not started here, this replica's ViewChange or the leader's answer may have been lost. */
+    private void start(Partition partition, long view, boolean blames) {
+        if (blames && !partition.isStarted() && maySay(partition, view, true)) {
+            core.repeatViewChange(partition);
+            if (!partition.isLeader()) {
+                env.effects().send(partition.leader(), new ViewQuery(partition.id));
+            }
+        }
+        ask(partition, view, blames);
+    }
+
+    /** Others may have given up on a leader a moment before this replica does. It joins them now. */
+    public void tick(List<Partition> partitions) {
+        queue.onTick();
+        long newlyUnfit = peers.unfit() & ~unfit;
+        unfit = peers.unfit();
+        for (int i = 0; newlyUnfit != 0 && i < partitions.size(); i++) {
+            Partition partition = partitions.get(i);
+            if ((newlyUnfit >> partition.leader() & 1) != 0
+                    && partition.viewVotes().supporters(partition.view() + 1, oldestLiveAsk(partition), true) > 0) {
+                complain(partition);
+            }
+        }
+    }
+
+    /** Gives a view that has only just been entered the time to start. */
+    void complainUnlessNew(Partition partition) {
+        if (!isViewNew(partition)) {
+            complain(partition);
+        }
+    }
+
+    /** Asks for the next view that has the same leader. */
+    public void renew(Partition partition) {
+        plan(partition, partition.view() + env.seat().size());
+    }
+
+    /** For a leader whose batch is stuck through no fault of its own. Each lying member's apps can bring that about once. */
+    public void renewAtOnce(Partition partition) {
+        if (mayHurry(partition)) {
+            want(partition, partition.view() + env.seat().size(), false);
+        }
+    }
+
+    private boolean mayHurry(Partition partition) {
+        return !isComplaining(partition) && partitionTimes.of(partition).tryHurry(env.now(), partition.view());
+    }
+
+    /** Asks for a view without blaming anyone, unless the partition has only just changed view or is in trouble. */
+    void plan(Partition partition, long view) {
+        if (mayPlan(partition)) {
+            want(partition, view, false);
+        }
+    }
+
+    private boolean mayPlan(Partition partition) {
+        return !isViewNew(partition) && !isComplaining(partition);
+    }
+
+    private boolean isViewNew(Partition partition) {
+        return env.since(partitionTimes.of(partition).viewEnteredAt)
+                < 2 * partitionTimes.of(partition).backOff(timeout.leastMicros());
+    }
+
+    /** The first view from {@code from} on whose leader is fit and not {@code excluded}. */
+    private long nextFitView(Partition partition, long from, int excluded) {
+        for (long view = from; view < from + env.seat().size(); view++) {
+            if (partition.leaderOf(view) != excluded && peers.isFit(partition.leaderOf(view))) {
+                return view;
+            }
+        }
+        return from;
+    }
+
+    public void onAsk(int member, Partition partition, long view, boolean blames) {
+        if (view <= partition.view()) {
+            remind(partition, view, blames);
+            return;
+        }
+        if (blames && !peers.isFit(partition.leader()) && peers.standing() == Standing.CURRENT) {
+            // The asker has work here. This replica need not see that work to agree about the leader.
+            complain(partition);
+        }
+        // A leader's own word is enough to give up its view, but not to pass on work that it was brought in to do. Two
+        // liars who follow each other in the succession would pass it back and forth for ever.
+        if (!blames
+                && member == partition.leader()
+                && view <= partition.view() + env.seat().size()
+                && peers.isFit(partition.leaderOf(view))
+                && (partition.leaderOf(view) == member || !hasInheritedWork(partition))) {
+            boolean isHurried = view == partition.view() + env.seat().size() && mayHurry(partition);
+            if (isHurried || mayPlan(partition)) {
+                ask(partition, view, false);
+            }
+        }
+    }
+
+    /** True if something that the last leader was replaced for is still waiting. */
+    private boolean hasInheritedWork(Partition partition) {
+        PartitionTimes times = partitionTimes.of(partition);
+        return times.isFromBeforeThisLeader(times.unfinishedSince)
+                || times.isFromBeforeThisLeader(times.checkpointDueSince)
+                || hasInheritedSlices.test(partition);
+    }
+
+    /** Joining what more than f members ask for never waits in the queue. */
+    public void join(Partition partition, long view, boolean blames) {
+        ask(partition, view, blames || isComplaining(partition));
+    }
+
+    public void onEntered(Partition partition, int formerLeader, CoreListener.Cause cause) {
+        PartitionTimes times = partitionTimes.of(partition);
+        boolean leaderFailed = partition.leader() != formerLeader && !times.wasPlanned(partition.view());
+        if (cause == CoreListener.Cause.QUORUM_ASKED && leaderFailed) {
+            peers.onDeposed(formerLeader, times.timedOutAt > oldestLiveAsk(partition));
+        }
+        if (cause == CoreListener.Cause.QUORUM_ASKED && times.viewEnteredAt == Clock.NEVER) {
+            timeout.onFirstViewChange();
+        }
+        times.onNewView(env, leaderFailed);
+        if (cause == CoreListener.Cause.RECOVERY) {
+            // Like a view that was found on the disk, it may be renewed at once.
+            times.viewEnteredAt = Clock.NEVER;
+        }
+    }
+
+    /** Tells a member that asks for a view long past where the others are. */
+    private void remind(Partition partition, long askedFor, boolean blames) {
+        PartitionTimes times = partitionTimes.of(partition);
+        boolean mayBeReminder = blames && askedFor == partition.view();
+        long quietSince = Math.max(times.remindedAt, times.viewEnteredAt);
+        if (partition.maySpeak()
+                && !mayBeReminder
+                && env.since(quietSince) >= 2 * timeout.leastMicros()
+                && !isComplaining(partition)) {
+            times.remindedAt = env.now();
+            core.ask(partition, partition.view(), true);
+        }
+    }
+
+    private void ask(Partition partition, long view, boolean blames) {
+        if (maySay(partition, view, blames)) {
+            PartitionTimes times = partitionTimes.of(partition);
+            times.repeats = isFutile(partition) ? times.repeats + 1 : 0;
+            times.ownAsk = new ViewVotes.Ask(view, blames, env.now());
+            core.ask(partition, view, blames);
+            if (blames) {
+                onBlame.accept(partition);
+            }
+        }
+    }
+
+    /** Within a gap an ask only gets stronger. Two plans that took turns would each set off the other, for ever. */
+    private boolean maySay(Partition partition, long view, boolean blames) {
+        ViewVotes.Ask own = partitionTimes.of(partition).ownAsk;
+        boolean isSaid = own != null
+                && (own.blames() == blames ? own.view() >= view : own.blames())
+                && env.since(own.at()) < gapMicros(partition);
+        return partition.maySpeak() && !isSaid;
+    }
+
+    /** Repeats that change nothing grow rarer, so that they cannot be what keeps slow nodes busy. */
+    private long gapMicros(Partition partition) {
+        return timeout.leastMicros()
+                * (1 + (isFutile(partition) ? partitionTimes.of(partition).repeats / REPEATS_PER_GAP : 0));
+    }
+
+    /**
+     * True if it has asked, and since then there has been no certificate, nor has a silent peer been heard again. A liar that
+     * comes and goes can bring the gap down to one period, and no further.
+     */
+    private boolean isFutile(Partition partition) {
+        ViewVotes.Ask own = partitionTimes.of(partition).ownAsk;
+        return own != null && own.at() > Math.max(partitionTimes.of(partition).certifiedAt, peers.lastBackInTouchAt());
+    }
+
+    private boolean isComplaining(Partition partition) {
+        ViewVotes.Ask own = partitionTimes.of(partition).ownAsk;
+        return own != null && own.blames() && env.since(own.at()) < 2 * gapMicros(partition);
+    }
+
+    /** While a partition stands still its asks stand too, however far apart they come. */
+    public long oldestLiveAsk(Partition partition) {
+        return Math.min(
+                env.now() - ASK_LIFETIME_PERIODS * timeout.leastMicros(), partitionTimes.of(partition).certifiedAt);
+    }
+}

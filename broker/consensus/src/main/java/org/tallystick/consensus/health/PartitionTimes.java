@@ -1,0 +1,130 @@
+package org.tallystick.consensus.health;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.core.ViewVotes;
+import org.tallystick.consensus.env.Clock;
+import org.tallystick.consensus.env.Environment;
+import org.tallystick.ledger.log.Batch;
+
+/** The moments from which one partition's leader is timed. They are plain numbers, so an idle partition costs nothing. */
+public final class PartitionTimes {
+    private static final long MICROS_PER_HURRY = 10_000_000;
+    private static final int HURRIES_SAVED_UP = 6;
+
+    long viewEnteredAt = Clock.NEVER;
+    /** When the present leader took over from one that failed. Nothing is held against it from before then. */
+    long leaderSince = Clock.NEVER;
+    /** Since when batches have been waiting for a certificate with none coming, or NEVER. */
+    long unfinishedSince = Clock.NEVER;
+
+    /** Since when a checkpoint has been due, or NEVER. */
+    long checkpointDueSince = Clock.NEVER;
+
+    long certifiedAt = Clock.NEVER;
+
+    /** This replica's own latest ask for a later view. The core counts it only once it is durable. */
+    ViewVotes.@Nullable Ask ownAsk;
+    /** How often it has said that ask again, to no avail. */
+    int repeats;
+    /** When the present leader, though it seemed well, was last found overdue here. */
+    long timedOutAt = Clock.NEVER;
+
+    long remindedAt = Clock.NEVER;
+
+    /** The leaders in a row that have had their time and left work waiting. */
+    private int failedLeaders;
+
+    private int stretch = 1;
+
+    private long hurriedFromView = -1;
+    private long hurrySpentUntil = Clock.NEVER;
+
+    /**
+     * A planned change buys no time, or a leader could stall for ever by asking for one after another.
+     *
+     * <p>Once more than f leaders in a row have failed, one was honest, and the fault may be in the timeout. So each further
+     * one gets one more timeout than the last, without a ceiling. Doubling would make the wait after an outage as long as
+     * the outage. A leader that was given up early does not count, so only waiting makes a timeout long.
+     */
+    void onNewView(Environment env, boolean leaderFailed) {
+        viewEnteredAt = env.now();
+        ownAsk = null;
+        repeats = 0;
+        timedOutAt = Clock.NEVER;
+        if (!leaderFailed) {
+            return;
+        }
+        // Half of the timeout is enough, so that replicas whose timeouts differ a little still count the same leaders.
+        boolean hadTime = env.since(leaderSince) >= backOff(env.tuning().minPatienceMicros());
+        leaderSince = env.now();
+        failedLeaders += hadTime ? 1 : 0;
+        stretch = 1 + Math.max(0, failedLeaders - env.seat().maxFaulty());
+    }
+
+    /** Whether this view may be renewed however new it is. A few in a row may, and then one now and again. */
+    boolean tryHurry(long now, long view) {
+        if (view != hurriedFromView && hurrySpentUntil < now) {
+            hurriedFromView = view;
+            hurrySpentUntil = Math.max(hurrySpentUntil, now - HURRIES_SAVED_UP * MICROS_PER_HURRY) + MICROS_PER_HURRY;
+        }
+        return view == hurriedFromView;
+    }
+
+    public boolean isFromBeforeThisLeader(long since) {
+        return since != Clock.NEVER && since <= leaderSince;
+    }
+
+    public void onCertificate(long now, List<Batch> batches) {
+        certifiedAt = now;
+        unfinishedSince = Clock.NEVER;
+        for (int i = 0; i < batches.size(); i++) {
+            checkpointDueSince = batches.get(i).checkpoint() == null ? checkpointDueSince : Clock.NEVER;
+        }
+    }
+
+    public void setUnfinishedSince(long time) {
+        unfinishedSince = time;
+    }
+
+    public void onTimedOut(long now) {
+        timedOutAt = now;
+    }
+
+    public long viewEnteredAt() {
+        return viewEnteredAt;
+    }
+
+    public long leaderSince() {
+        return leaderSince;
+    }
+
+    public long unfinishedSince() {
+        return unfinishedSince;
+    }
+
+    /** True if batches or a checkpoint have waited since before the present leader. */
+    public boolean hasOverdueBatches() {
+        // Records may go on while clocks keep every checkpoint from a quorum.
+        return (isFromBeforeThisLeader(checkpointDueSince) && certifiedAt <= leaderSince)
+                || isFromBeforeThisLeader(unfinishedSince);
+    }
+
+    boolean wasPlanned(long view) {
+        return ownAsk != null && !ownAsk.blames() && ownAsk.view() == view;
+    }
+
+    public boolean hasFailedLeaders() {
+        return failedLeaders > 0;
+    }
+
+    public void forgetFailedLeaders() {
+        failedLeaders = 0;
+        stretch = 1;
+    }
+
+    /** Every wait that can end a view must go through this, or it would be a ceiling on the time that a view may take. */
+    long backOff(long micros) {
+        return micros * stretch;
+    }
+}

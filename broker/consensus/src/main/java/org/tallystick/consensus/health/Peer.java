@@ -1,0 +1,122 @@
+package org.tallystick.consensus.health;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.env.Clock;
+import org.tallystick.consensus.message.Heartbeat;
+import org.tallystick.consensus.message.Height;
+
+/** What this replica knows of one other node. */
+public final class Peer {
+    /** The peer says that it has {@code latest}. It has said for some time that it has {@code height}. */
+    public static final class Claim {
+        long height;
+        long since;
+        long latest;
+
+        public long height() {
+            return height;
+        }
+
+        public long since() {
+            return since;
+        }
+    }
+
+    private static final long MAX_ROUND_TRIP_MICROS = 60_000_000;
+
+    public final int member;
+
+    long heardAt = Clock.NEVER;
+    /** When it last announced new certificates. It skips no heartbeat for a while after that. */
+    long announcedAt = Clock.NEVER;
+
+    /** What was sent to it before then may have been lost. */
+    long backInTouchAt = Clock.NEVER;
+
+    long boot;
+    long heartbeatNumber;
+    boolean saysFit;
+    long saidFitAt = Clock.NEVER;
+    /** Since when it has been fit and deposed nowhere. */
+    long wellSince;
+
+    /** How long it last said that its clients wait, and when. */
+    long waitMicros;
+
+    long waitReportedAt = Clock.NEVER;
+
+    // From its latest heartbeat.
+    long accused;
+    long syncingMicros;
+    long clockOffsetMicros;
+
+    /** Smoothed. It includes both nodes' queues, so an overloaded peer counts as a distant one. */
+    long roundTripMicros;
+
+    /** True while every height that it has announced is known here. */
+    boolean isSurveyed;
+
+    boolean wantsSurvey;
+    /** In a following group: how much of the governance log it says that it has on its disk. */
+    long governanceHeight;
+    /** What it held when contact began and this replica still lacks. Null until it has said. */
+    @Nullable
+    List<Height> head;
+
+    long headAt;
+
+    /** By partition, where it says that it is ahead of this replica. They stand in the order in which to fetch them. */
+    public final LinkedHashMap<Integer, Claim> claims = new LinkedHashMap<>();
+
+    Peer(int member) {
+        this.member = member;
+    }
+
+    void hear(Heartbeat.Opinion opinion, long now) {
+        accused = opinion.accused();
+        syncingMicros = opinion.syncingMicros();
+        clockOffsetMicros = opinion.clockMicros() - now;
+        // Before the survey, the echo may be of an earlier start's clock.
+        if (isSurveyed) {
+            roundTripMicros += (Math.clamp(now - opinion.echoMicros(), 0, MAX_ROUND_TRIP_MICROS) - roundTripMicros) / 4;
+        }
+    }
+
+    /** True if its next heartbeat was due without delay when it was last heard. */
+    boolean wasBusy() {
+        return heardAt - announcedAt < Heartbeats.BRISK_MICROS / 2 && announcedAt != Clock.NEVER;
+    }
+
+    /** A member that is about to stop accuses itself. */
+    boolean isLeaving() {
+        return (accused >> member & 1) != 0;
+    }
+
+    boolean isCaughtUpWith() {
+        return head != null && head.isEmpty();
+    }
+
+    /** After a silence or a restart, nothing that it said before describes it. */
+    void loseTouch(long now) {
+        backInTouchAt = now;
+        isSurveyed = false;
+        governanceHeight = 0;
+        head = null;
+        claims.clear();
+    }
+
+    /** True if it has sent a survey since this start, and says that it may vote. */
+    public boolean remembersItsVotes() {
+        return isSurveyed && saysFit;
+    }
+
+    public long backInTouchAt() {
+        return backInTouchAt;
+    }
+
+    public long governanceHeight() {
+        return governanceHeight;
+    }
+}

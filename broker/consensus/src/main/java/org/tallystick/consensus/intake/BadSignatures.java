@@ -1,0 +1,61 @@
+package org.tallystick.consensus.intake;
+
+import java.util.Arrays;
+import org.tallystick.consensus.core.Core;
+import org.tallystick.consensus.core.Partition;
+import org.tallystick.consensus.env.Clock;
+import org.tallystick.consensus.env.Environment;
+import org.tallystick.consensus.inspect.InspectedMessage;
+import org.tallystick.consensus.message.BadSignature;
+
+/**
+ * Recovers from an app that puts a bad signature under tags that only some replicas accept. Those that cannot accept the
+ * slice tell all. Those that did then hold proof against the app, and stop taking its member's apps on a tag's word.
+ */
+public final class BadSignatures {
+    /** One notice is enough to set an honest sender right, so more are sent only in case it was lost. */
+    private static final long REPEAT_MICROS = 100_000;
+
+    private final Environment env;
+    private final Core core;
+    private final Requests requests;
+    private final Proposer proposer;
+    /** By the peer that sent the slice, and the member whose app it names. */
+    private final long[][] sentAt;
+
+    public BadSignatures(Environment env, Core core, Requests requests, Proposer proposer) {
+        this.env = env;
+        this.core = core;
+        this.requests = requests;
+        this.proposer = proposer;
+        sentAt = new long[env.seat().size()][env.seat().size()];
+        for (long[] byIssuer : sentAt) {
+            Arrays.fill(byIssuer, Clock.NEVER);
+        }
+    }
+
+    public void raise(InspectedMessage inspected) {
+        for (BadSignature badSignature : inspected.doubts()) {
+            long[] byIssuer = sentAt[inspected.sender()];
+            if (env.since(byIssuer[badSignature.issuer()]) >= REPEAT_MICROS) {
+                byIssuer[badSignature.issuer()] = env.now();
+                env.effects().broadcast(badSignature);
+            }
+        }
+    }
+
+    /** Any of that member's unchecked slices may be as bad, and a batch that holds one may never find a quorum. */
+    public void onProofOfMalice(BadSignature badSignature) {
+        env.effects()
+                .note(
+                        "The app " + badSignature.header().publisher().app().name() + " of "
+                                + core.epochs().roster().memberName(badSignature.issuer())
+                                + " put a good tag on a bad signature, which only its own keys can do. No other app's messages are"
+                                + " harmed. This node checks the signatures of all that member's apps for an hour. Tell its operator.");
+        for (Partition partition : core.partitions().all()) {
+            if (requests.dropUnsigned(partition, badSignature.issuer())) {
+                proposer.withdraw(partition);
+            }
+        }
+    }
+}

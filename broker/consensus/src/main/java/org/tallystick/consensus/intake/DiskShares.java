@@ -1,0 +1,86 @@
+package org.tallystick.consensus.intake;
+
+import java.util.List;
+import org.tallystick.consensus.core.Rounds;
+import org.tallystick.consensus.rules.Holdings;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Limit;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.log.SliceHeader;
+
+/**
+ * Holds each member's apps to {@link Limit#RETAINED_BYTES}: what they have published in this group that is not yet trimmed (P9).
+ * It is the publisher's member that pays, so nobody can use up another's share by flooding its topics.
+ *
+ * <p>The sums follow from the certified logs, so they survive restarts, and replicas differ only by what is under way. To allow for
+ * that, each role stops at a level of its own: homes at the limit, leaders a little above it, and voters well above that. So a
+ * vote is withheld only from a lying leader. Governance and checkpoints are never held back, and trimming gives the share back.
+ */
+public final class DiskShares {
+    private static final int LEADER_MARGIN_DIVISOR = 32;
+
+    /** More than all the honest leaders of seven have under way: see {@link Rounds#MAX_BYTES_TO_PROPOSE}. */
+    private static final long VOTER_MARGIN_BYTES = 128L * Limits.MIB;
+
+    private final long[] limitBytes;
+
+    private final Holdings holdings;
+
+    public DiskShares(Holdings holdings, int members) {
+        this.holdings = holdings;
+
+        limitBytes = new long[members];
+    }
+
+    public void onGovernance(Catalog catalog) {
+        for (int member = 0; member < limitBytes.length; member++) {
+            limitBytes[member] =
+                    catalog.rules().limit(Limit.RETAINED_BYTES, catalog.roster().memberName(member));
+        }
+    }
+
+    /** If so, a home refuses the slice, and nobody times a leader for it. */
+    boolean isFullFor(SliceHeader slice) {
+        return excessBytes(slice) >= 0;
+    }
+
+    boolean isAnyFull() {
+        for (int member = 0; member < limitBytes.length; member++) {
+            if (holdings.retainedBytes(member) >= limitBytes[member]) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    boolean mayPropose(SliceHeader slice) {
+        return excessBytes(slice) < leaderMarginBytes(slice);
+    }
+
+    public boolean mayPrepare(Batch batch) {
+        List<Slice> slices = batch.slices();
+        for (int i = 0; i < slices.size(); i++) {
+            SliceHeader slice = slices.get(i).header();
+            if (excessBytes(slice) >= leaderMarginBytes(slice) + VOTER_MARGIN_BYTES) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private long leaderMarginBytes(SliceHeader slice) {
+        return limitBytes[memberOf(slice)] / LEADER_MARGIN_DIVISOR;
+    }
+
+    private long excessBytes(SliceHeader slice) {
+        return slice.partition() == Catalog.GOVERNANCE_PARTITION
+                ? Long.MIN_VALUE
+                : holdings.retainedBytes(memberOf(slice)) - limitBytes[memberOf(slice)];
+    }
+
+    private static int memberOf(SliceHeader slice) {
+        return slice.publisher().app().member();
+    }
+}

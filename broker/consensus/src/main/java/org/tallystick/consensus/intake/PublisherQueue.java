@@ -1,0 +1,55 @@
+package org.tallystick.consensus.intake;
+
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.tallystick.consensus.env.Clock;
+import org.tallystick.consensus.inspect.AuthenticSlice;
+import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.log.Submission;
+
+/** One publisher's slices that wait to be certified in one partition. Only the first is timed. */
+final class PublisherQueue {
+    /** @param origin the member whose allowance it counts against: this one for a local client's */
+    record Request(AuthenticSlice slice, int origin) {
+        Submission submission() {
+            return slice.submission();
+        }
+
+        boolean isSigned() {
+            return slice.isSigned();
+        }
+
+        int issuer() {
+            return header().publisher().app().member();
+        }
+
+        SliceHeader header() {
+            return submission().header();
+        }
+    }
+
+    final NavigableMap<Long, Request> byFirstSequence = new TreeMap<>();
+
+    /** Since when the first has been first. */
+    long since;
+
+    /** True until its first slice is certified. The later ones were partly under way before their turn. */
+    boolean isFresh = true;
+    /** True if the first was not next in line when last looked at. The leader is not to blame for that part of the wait. */
+    boolean wasHeldBack;
+    /** When it was last sent to the leader again for being late. */
+    long resentAt = Clock.NEVER;
+    /** When it was last shown to the other replicas for being late. */
+    long pushedAt = Clock.NEVER;
+
+    Request first() {
+        return byFirstSequence.firstEntry().getValue();
+    }
+
+    void restartTimer(long now) {
+        since = now;
+        wasHeldBack = false;
+        resentAt = Clock.NEVER;
+        pushedAt = Clock.NEVER;
+    }
+}

@@ -1,0 +1,264 @@
+package org.tallystick.consensus.intake;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.env.Clock;
+import org.tallystick.consensus.env.Environment;
+import org.tallystick.ledger.governance.AgreedLimits;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Limit;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.roster.AppId;
+
+/**
+ * Holds each member's apps, and each app, to their agreed bytes a second. Every replica sees all that its group logs, so
+ * each keeps the whole account by itself, whatever homes and credentials the traffic comes through.
+ *
+ * <p>A debt is measured in the time that it takes to pay off. Replicas' accounts differ a little, so each role acts at its
+ * own depth of debt: a home first, and only against a lying home the leader, and only against a lying leader the voters.
+ *
+ * <p>A leader and its voters go only by what that leader has logged. A lying leader can hide its own batches from some replicas,
+ * so by the sum over all leaders they would disagree about an honest one, and depose it. The price is that a lying home gets
+ * the rate once from each leader.
+ *
+ * <p>A rate that a member has set for its own app binds only homes. A liar would set one so low that a single slice is a debt of
+ * hours, and replicas that missed that slice would disagree with the rest about every leader for as long.
+ */
+public final class RateQuotas {
+    /** This much may be sent in a burst. */
+    private static final long HOME_MICROS = 1_000_000;
+    /** Below the leader's, so that nobody blames it for what it rightly drops. */
+    private static final long TIMER_MICROS = 2_000_000;
+
+    private static final long LEADER_MICROS = 3_000_000;
+    private static final long VOTER_MICROS = 6_000_000;
+    /** For so long after a debt has become deep, batches that an honest leader proposed before may still be on their way. */
+    private static final long VOTER_GRACE_MICROS = 3_000_000;
+
+    private static final int APPS_BEFORE_PRUNING = 1024;
+
+    /** Bytes that drain away at a rate. */
+    private static final class Debt {
+        private double bytes;
+        private long asOf = Clock.NEVER;
+
+        long micros(long now, double bytesPerMicro) {
+            return Math.max(0, (long) (bytes / bytesPerMicro) - (now - asOf));
+        }
+
+        void add(long now, double bytesPerMicro, int more) {
+            bytes = Math.max(0, bytes - (now - asOf) * bytesPerMicro) + more;
+            asOf = now;
+        }
+    }
+
+    private final class Account {
+        private final Debt logged = new Debt();
+        /** What this node's own clients have handed in. It counts at once, so they cannot overshoot by all that is in flight. */
+        private final Debt taken = new Debt();
+
+        private final Debt[] loggedBy = new Debt[env.seat().size()];
+        private final long[] deepSince = new long[loggedBy.length];
+        private double bytesPerMicro = 1;
+
+        Account() {
+            Arrays.setAll(loggedBy, _ -> new Debt());
+        }
+
+        void setRate(long bytesPerSecond) {
+            // What has drained so far did so at the old rate.
+            logged.add(env.now(), bytesPerMicro, 0);
+            taken.add(env.now(), bytesPerMicro, 0);
+            for (int leader = 0; leader < loggedBy.length; leader++) {
+                addToLeader(leader, 0);
+            }
+            // A lower rate makes the same debt deeper at a stroke.
+            bytesPerMicro = bytesPerSecond / 1e6;
+            for (int leader = 0; leader < loggedBy.length; leader++) {
+                noteDepth(leader);
+            }
+        }
+
+        long microsWith(int leader) {
+            return loggedBy[leader].micros(env.now(), bytesPerMicro);
+        }
+
+        long worstMicros() {
+            return Math.max(logged.micros(env.now(), bytesPerMicro), taken.micros(env.now(), bytesPerMicro));
+        }
+
+        boolean hasLongBeenDeepWith(int leader) {
+            return microsWith(leader) > VOTER_MICROS && env.since(deepSince[leader]) > VOTER_GRACE_MICROS;
+        }
+
+        void onTaken(int bytes) {
+            taken.add(env.now(), bytesPerMicro, bytes);
+        }
+
+        void onLogged(int leader, int bytes) {
+            logged.add(env.now(), bytesPerMicro, bytes);
+            addToLeader(leader, bytes);
+            noteDepth(leader);
+        }
+
+        private void addToLeader(int leader, int bytes) {
+            if (microsWith(leader) <= VOTER_MICROS) {
+                deepSince[leader] = env.now();
+            }
+            loggedBy[leader].add(env.now(), bytesPerMicro, bytes);
+        }
+
+        private void noteDepth(int leader) {
+            anyDeepUntil = Math.max(anyDeepUntil, env.now() + microsWith(leader) - VOTER_MICROS);
+        }
+    }
+
+    private final class Payer {
+        final Account account = new Account();
+        final Map<String, Account> apps = new HashMap<>();
+        final Map<String, Account> ownRates = new HashMap<>();
+        String name = "";
+
+        /** False while the agreed rate for an app is not below the member's, so that the member's account says it all. */
+        boolean hasAppRates;
+
+        boolean hasOwnRates;
+
+        int pruneAt = APPS_BEFORE_PRUNING;
+
+        Account of(AppId app) {
+
+            Account known = apps.get(app.name());
+            if (known == null) {
+                if (apps.size() >= pruneAt) {
+                    apps.values().removeIf(other -> other.worstMicros() == 0);
+                    pruneAt = 2 * apps.size() + APPS_BEFORE_PRUNING;
+                }
+                known = new Account();
+                known.setRate(catalog.rules().limit(Limit.APP_RATE, name));
+                apps.put(app.name(), known);
+            }
+            return known;
+        }
+
+        /** Null unless the member has set a rate for the app. */
+        @Nullable
+        Account ownRateOf(AppId app) {
+            Long rate = hasOwnRates ? catalog.rules().appRatesOf(name).get(app.name()) : null;
+            if (rate == null) {
+                return null;
+            }
+            return ownRates.computeIfAbsent(app.name(), _ -> {
+                var fresh = new Account();
+                fresh.setRate(rate);
+                return fresh;
+            });
+        }
+    }
+
+    private final Environment env;
+    private final Catalog catalog;
+    private final Payer[] payers;
+    /** After this no debt is deep, which spares a voter the look at each slice. */
+    private long anyDeepUntil = Clock.NEVER;
+
+    public RateQuotas(Environment env, Catalog catalog) {
+        this.env = env;
+        this.catalog = catalog;
+        payers = new Payer[env.seat().size()];
+        Arrays.setAll(payers, _ -> new Payer());
+    }
+
+    public void onGovernance() {
+        AgreedLimits agreedLimits = catalog.rules();
+        for (int member = 0; member < payers.length; member++) {
+            Payer payer = payers[member];
+            payer.name = catalog.roster().memberName(member);
+            long rate = agreedLimits.limit(Limit.MEMBER_RATE, payer.name);
+            payer.account.setRate(rate);
+            long appRate = agreedLimits.limit(Limit.APP_RATE, payer.name);
+            payer.hasAppRates = appRate < rate;
+            payer.apps.values().forEach(account -> account.setRate(appRate));
+            payer.hasOwnRates = !agreedLimits.appRatesOf(payer.name).isEmpty();
+            payer.ownRates.forEach((app, account) -> account.setRate(agreedLimits.rateOf(payer.name, app)));
+        }
+    }
+
+    boolean admitsFromClient(SliceHeader slice) {
+        return !isTrueOfEither(slice, account -> account.worstMicros() > HOME_MICROS) && !isOverItsOwnRate(slice);
+    }
+
+    /** Whether to take a slice from a peer, or to propose one, in a partition with this leader. */
+    boolean admitsFor(int leader, SliceHeader slice) {
+        return !isTrueOfEither(slice, account -> account.microsWith(leader) > LEADER_MICROS);
+    }
+
+    private boolean isOverItsOwnRate(SliceHeader slice) {
+        AppId app = slice.publisher().app();
+        Account own = payers[app.member()].ownRateOf(app);
+        return own != null && slice.partition() != Catalog.GOVERNANCE_PARTITION && own.worstMicros() > HOME_MICROS;
+    }
+
+    /** False if {@link #admitsFor} is true of every leader and slice. */
+    boolean mayRefusePeers() {
+        return env.now() <= anyDeepUntil + VOTER_MICROS - LEADER_MICROS;
+    }
+
+    /** True if an honest leader may be dropping this publisher's slices. */
+    boolean excuses(int leader, SliceHeader slice) {
+        return isTrueOfEither(slice, account -> account.microsWith(leader) > TIMER_MICROS);
+    }
+
+    public boolean admitsAll(Batch batch, int leader) {
+        List<Slice> slices = batch.slices();
+        for (int i = 0; i < slices.size() && env.now() <= anyDeepUntil; i++) {
+            if (isTrueOfEither(slices.get(i).header(), account -> account.hasLongBeenDeepWith(leader))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    void onTaken(Slice slice) {
+        charge(slice, Account::onTaken);
+    }
+
+    /** Only for live traffic. A replica that catches up would charge hours of it at once. */
+    public void onLogged(Batch batch, int leader) {
+        ObjIntConsumer<Account> charge = (account, bytes) -> account.onLogged(leader, bytes);
+        List<Slice> slices = batch.slices();
+        for (int i = 0; i < slices.size(); i++) {
+            charge(slices.get(i), charge);
+        }
+    }
+
+    /** The governance log has limits of its own, and a member in debt must still be able to vote. */
+    private boolean isTrueOfEither(SliceHeader slice, Predicate<Account> test) {
+        AppId app = slice.publisher().app();
+        Payer payer = payers[app.member()];
+        return slice.partition() != Catalog.GOVERNANCE_PARTITION
+                && (test.test(payer.account) || (payer.hasAppRates && test.test(payer.of(app))));
+    }
+
+    private void charge(Slice slice, ObjIntConsumer<Account> charge) {
+        AppId app = slice.header().publisher().app();
+        Payer payer = payers[app.member()];
+        if (slice.header().partition() != Catalog.GOVERNANCE_PARTITION) {
+            charge.accept(payer.account, slice.sizeBytes());
+            if (payer.hasAppRates) {
+                charge.accept(payer.of(app), slice.sizeBytes());
+            }
+            Account own = payer.ownRateOf(app);
+            if (own != null) {
+                charge.accept(own, slice.sizeBytes());
+            }
+        }
+    }
+}

@@ -1,0 +1,74 @@
+package org.tallystick.consensus.intake;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.tallystick.consensus.env.Environment;
+import org.tallystick.consensus.health.SendInterval;
+import org.tallystick.consensus.message.Relay;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.Submission;
+import org.tallystick.ledger.rate.TokenBucket;
+
+/** Gathers the slices bound for each peer, so that they share packets. */
+public final class RelaySender {
+    private static final int MESSAGE_BYTES = Limits.MIB;
+
+    private final Environment env;
+    /** Two lists for each member: the ordinary slices, then the late ones. */
+    private final List<List<Submission>> waiting;
+
+    private boolean hasWaiting;
+    private final TokenBucket bucket;
+
+    public RelaySender(Environment env, SendInterval sendInterval) {
+        this.env = env;
+        bucket = new TokenBucket(sendInterval::micros, 2);
+        waiting = IntStream.range(0, 2 * env.seat().size())
+                .<List<Submission>>mapToObj(_ -> new ArrayList<>())
+                .toList();
+    }
+
+    void send(int member, Submission submission) {
+        send(member, submission, false);
+    }
+
+    void send(int member, Submission submission, boolean isLate) {
+        if (member != env.self()) {
+            waiting.get(2 * member + (isLate ? 1 : 0)).add(submission);
+            hasWaiting = true;
+        }
+    }
+
+    /** Returns when to call again. */
+    public long sendIfDue() {
+        if (!hasWaiting) {
+            return Long.MAX_VALUE;
+        }
+        long dueAt = bucket.nextAt();
+        if (env.now() < dueAt) {
+            return dueAt;
+        }
+        for (int member = 0; member < env.seat().size(); member++) {
+            sendAll(member, waiting.get(2 * member), false);
+            sendAll(member, waiting.get(2 * member + 1), true);
+        }
+        hasWaiting = false;
+        bucket.spend(env.now());
+        return Long.MAX_VALUE;
+    }
+
+    private void sendAll(int member, List<Submission> submissions, boolean isLate) {
+        int from = 0;
+        int bytes = 0;
+        for (int to = 1; to <= submissions.size(); to++) {
+            bytes += submissions.get(to - 1).sizeBytes();
+            if (to == submissions.size() || to - from == Relay.MAX_SUBMISSIONS || bytes >= MESSAGE_BYTES) {
+                env.effects().send(member, new Relay(List.copyOf(submissions.subList(from, to)), isLate));
+                from = to;
+                bytes = 0;
+            }
+        }
+        submissions.clear();
+    }
+}

@@ -1,0 +1,79 @@
+package org.tallystick.consensus.intake;
+
+import org.agrona.collections.Object2LongHashMap;
+import org.tallystick.ledger.governance.Courier;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.roster.Seat;
+
+/** Bounds the memory that waiting slices take: for this node's clients, for each of their apps, and for each peer. */
+final class RequestMemory {
+    private static final long LOCAL_BYTES = 32L * Limits.MIB;
+    private static final long PUBLISHER_BYTES = 6L * Limits.MIB;
+    /** More than a peer lets its own clients queue, so that overload is refused at the door and not blamed on a leader. */
+    private static final long PEER_BYTES = 40L * Limits.MIB;
+    /** Kept for slices that can be logged at once, so that ones that cannot do not crowd them out. */
+    private static final long RESERVE_BYTES = 8L * Limits.MIB;
+
+    /** For each member's proposals and votes, from each origin. No other traffic can take it (P9). */
+    private static final long COURIER_BYTES = 128L * Limits.KIB;
+
+    private static final int OVERHEAD_BYTES = 512;
+
+    private final int self;
+    private final long[] byOrigin;
+    private final long[] byLocalIssuer;
+    private final long[][] couriersByOrigin;
+    private final long guestBytes;
+    private final Object2LongHashMap<PublisherId> byLocalPublisher = new Object2LongHashMap<>(0);
+
+    RequestMemory(Seat seat) {
+        self = seat.member();
+        byOrigin = new long[seat.size()];
+        byLocalIssuer = new long[seat.size()];
+        couriersByOrigin = new long[seat.size()][seat.size()];
+        // A member can invent any number of apps, so those of all the liars together must leave half for the rest.
+        guestBytes = LOCAL_BYTES / (2L * seat.maxFaulty());
+    }
+
+    boolean hasRoom(PublisherQueue.Request request, boolean isNext) {
+        if (Courier.carriesGovernance(request.header())) {
+            return couriersByOrigin[request.origin()][request.issuer()] < (isNext ? 2 : 1) * COURIER_BYTES;
+        }
+        long reserve = isNext ? RESERVE_BYTES : 0;
+        if (request.origin() != self) {
+            return byOrigin[request.origin()] < PEER_BYTES + reserve;
+        }
+        int issuer = request.header().publisher().app().member();
+        return byOrigin[self] < LOCAL_BYTES + reserve
+                && (issuer == self || byLocalIssuer[issuer] < guestBytes + reserve / 8)
+                && byLocalPublisher.getValue(request.header().publisher()) < PUBLISHER_BYTES + reserve / 4;
+    }
+
+    void take(PublisherQueue.Request request) {
+        add(request, 1);
+    }
+
+    void release(PublisherQueue.Request request) {
+        add(request, -1);
+    }
+
+    private void add(PublisherQueue.Request request, long sign) {
+        long bytes = sign * (request.submission().sizeBytes() + OVERHEAD_BYTES);
+        if (Courier.carriesGovernance(request.header())) {
+            couriersByOrigin[request.origin()][request.issuer()] += bytes;
+            return;
+        }
+        byOrigin[request.origin()] += bytes;
+        if (request.origin() == self) {
+            byLocalIssuer[request.header().publisher().app().member()] += bytes;
+            PublisherId publisher = request.header().publisher();
+            long total = byLocalPublisher.getValue(publisher) + bytes;
+            if (total == 0) {
+                byLocalPublisher.removeKey(publisher);
+            } else {
+                byLocalPublisher.put(publisher, total);
+            }
+        }
+    }
+}

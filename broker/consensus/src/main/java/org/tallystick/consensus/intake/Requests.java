@@ -1,0 +1,484 @@
+package org.tallystick.consensus.intake;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Predicate;
+import org.tallystick.consensus.core.Epochs;
+import org.tallystick.consensus.core.Partition;
+import org.tallystick.consensus.core.Partitions;
+import org.tallystick.consensus.durable.SequenceState;
+import org.tallystick.consensus.env.Clock;
+import org.tallystick.consensus.env.Environment;
+import org.tallystick.consensus.health.DiskState;
+import org.tallystick.consensus.health.LeaderTimeout;
+import org.tallystick.consensus.health.PartitionTimes;
+import org.tallystick.consensus.health.PerPartition;
+import org.tallystick.consensus.inspect.AuthenticSlice;
+import org.tallystick.consensus.rules.Sequences;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.wire.Refusal;
+
+/** Keeps publishers' slices from their arrival until their certificate, and gets them to the leader. */
+public final class Requests {
+    private static final long MAX_EARLY_BYTES = 8L * Limits.MIB;
+
+    /** How long a slice from a peer waits under one leader before this replica shows it to all, as an honest home would have by then. */
+    private static final long SHOW_TO_ALL_MICROS = 3_000_000;
+
+    private final Environment env;
+    private final Partitions partitions;
+    private final Epochs epochs;
+    private final PerPartition<Backlog> backlogs;
+    private final PerPartition<PartitionTimes> partitionTimes;
+    private final LeaderTimeout timeout;
+    private final DiskState disk;
+    private final DiskShares diskShares;
+    private final RateQuotas quotas;
+    private final RelaySender relays;
+    private final RequestMemory memory;
+    private final RelayWindows windows;
+
+    /** Relayed slices for partitions that this replica may be about to hear of. */
+    private final ArrayDeque<PublisherQueue.Request> early = new ArrayDeque<>();
+
+    private long earlyBytes;
+
+    public Requests(
+            Environment env,
+            Partitions partitions,
+            Epochs epochs,
+            PerPartition<Backlog> backlogs,
+            PerPartition<PartitionTimes> partitionTimes,
+            LeaderTimeout timeout,
+            DiskState disk,
+            DiskShares diskShares,
+            RateQuotas quotas,
+            RelaySender relays) {
+        this.env = env;
+        this.partitions = partitions;
+        this.epochs = epochs;
+        this.backlogs = backlogs;
+        this.partitionTimes = partitionTimes;
+        this.timeout = timeout;
+        this.disk = disk;
+        this.diskShares = diskShares;
+        this.quotas = quotas;
+        this.relays = relays;
+        this.windows = new RelayWindows(env);
+        this.memory = new RequestMemory(env.seat());
+    }
+
+    /** Takes an authentic slice from a peer, or from a local client if the origin is this member. */
+    public void add(AuthenticSlice slice, int origin) {
+        add(new PublisherQueue.Request(slice, origin));
+    }
+
+    private void add(PublisherQueue.Request request) {
+        SliceHeader header = request.header();
+        Partition partition = partitions.get(header.partition());
+        if (partition == null) {
+            keepEarly(request);
+        } else if (partition.chain.certifiedSequence(header.publisher()).hasPassed(header)) {
+            if (isLocal(request)) {
+                env.effects().passed(header);
+            }
+        } else if (!header.publisher().isValidAt(env.wallMillis())) {
+            refuse(request, Refusal.ID_EXPIRED);
+        } else if (isLocal(request) && !disk.space().takesSlicesFor(partition.id)) {
+            refuse(request, Refusal.DISK_FULL);
+        } else if (isLocal(request) ? diskShares.isFullFor(header) : !diskShares.mayPropose(header)) {
+            refuse(request, Refusal.OVER_DISK_SHARE);
+        } else if (!isAllowed(partition, request) || isVoid(request)) {
+            refuse(request, Refusal.FORBIDDEN);
+        } else if (isFull(partition, request)) {
+            // Were it kept waiting, it might be logged after its publisher had been told that it was refused.
+            refuse(request, Refusal.OVER_QUOTA);
+        } else if (!isCheckedEnough(partition, request)
+                || request.slice().isIssuedAfter(epochs.at(partitions.governanceHeightToPropose()))
+                || !partitions
+                        .rights()
+                        .allows(
+                                partition.restrictedTopic(),
+                                request.submission().slice(),
+                                partitions.governanceHeightToPropose())) {
+            refuse(request, Refusal.BUSY);
+        } else {
+            queue(partition, request);
+        }
+    }
+
+    /** An honest sender fails this only if the inspector had not yet heard of the topic, or of the member's malice. */
+    private boolean isCheckedEnough(Partition partition, PublisherQueue.Request request) {
+        if (partition.checksSignatures) {
+            return request.submission().authenticator().tags().length == 0;
+        }
+        return !request.slice().restsOnSuspectTag();
+    }
+
+    private void queue(Partition partition, PublisherQueue.Request request) {
+        SliceHeader header = request.header();
+        PublisherQueue queue = backlogs.of(partition).queues.get(header.publisher());
+        PublisherQueue.Request rival = queue == null ? null : queue.byFirstSequence.get(header.firstSequence());
+        if (rival != null && !replaces(request, rival)) {
+            return;
+        }
+        if (!(isLocal(request) ? quotas.admitsFromClient(header) : quotas.admitsFor(partition.leader(), header))) {
+            refuse(request, Refusal.THROTTLED);
+            return;
+        }
+        boolean isNext = isNext(partition, request);
+        if (!memory.hasRoom(request, isNext)) {
+            refuse(request, Refusal.BUSY);
+            return;
+        }
+        if (!windows.tryTakeUp(request, partition.isLeader(), isNext)) {
+            return;
+        }
+        if (isLocal(request)) {
+            quotas.onTaken(request.submission().slice());
+        }
+        if (queue == null) {
+            queue = new PublisherQueue();
+            queue.restartTimer(env.now());
+            backlogs.of(partition).queues.put(header.publisher(), queue);
+        } else if (rival != null) {
+            release(rival);
+        } else if (isNext) {
+            queue.restartTimer(env.now());
+        }
+        queue.wasHeldBack |= !isNext && queue.byFirstSequence.isEmpty();
+        queue.byFirstSequence.put(header.firstSequence(), request);
+        memory.take(request);
+        backlogs.of(partition).drainedAt = -1;
+        // What is passed on counts against this node at the leader, so a peer's slice goes only if it can be logged.
+        if (request.origin() != partition.leader() && (isNext || isLocal(request))) {
+            relays.send(partition.leader(), request.submission());
+        }
+        partition.markChanged();
+    }
+
+    /** Of two slices for one sequence number only one can be logged, and its proof answers both. */
+    private boolean replaces(PublisherQueue.Request request, PublisherQueue.Request rival) {
+        int bySession = Long.compare(request.header().session(), rival.header().session());
+        if (bySession != 0) {
+            return bySession > 0;
+        }
+        boolean isSame =
+                rival.slice().learnFrom(request.slice()) && request.slice().learnFrom(rival.slice());
+        if (isLocal(request) != isLocal(rival)) {
+            return isLocal(request);
+        }
+        return !isSame && request.isSigned() && !rival.isSigned();
+    }
+
+    private void keepEarly(PublisherQueue.Request request) {
+        if (isLocal(request)) {
+            refuse(request, Refusal.UNKNOWN_PARTITION);
+            return;
+        }
+        early.add(request);
+        earlyBytes += request.submission().sizeBytes();
+        while (earlyBytes > MAX_EARLY_BYTES) {
+            earlyBytes -= early.removeFirst().submission().sizeBytes();
+        }
+    }
+
+    public void retryEarly() {
+        List<PublisherQueue.Request> again = List.copyOf(early);
+        early.clear();
+        earlyBytes = 0;
+        again.forEach(this::add);
+    }
+
+    /**
+     * Drops the slices of that member's apps whose signatures are unchecked. The good ones are sent again, and checked then.
+     * Returns true if any slice of that member's was waiting.
+     */
+    boolean dropUnsigned(Partition partition, int issuer) {
+        boolean hadSlices = false;
+        for (Iterator<PublisherQueue> queues =
+                        backlogs.of(partition).queues.values().iterator();
+                queues.hasNext(); ) {
+            PublisherQueue queue = queues.next();
+            if (queue.first().issuer() != issuer) {
+                continue;
+            }
+            hadSlices = true;
+            for (PublisherQueue.Request request : List.copyOf(queue.byFirstSequence.values())) {
+                if (!request.isSigned()) {
+                    queue.byFirstSequence.remove(request.header().firstSequence());
+                    release(request);
+                    refuse(request, Refusal.BUSY);
+                }
+            }
+            if (queue.byFirstSequence.isEmpty()) {
+                queues.remove();
+            }
+        }
+        return hadSlices;
+    }
+
+    /** Drops the slices whose credentials a change of the roster has voided. Returns true if there were any. */
+    boolean dropVoid(Partition partition) {
+        return drop(partition, this::isVoid, Refusal.FORBIDDEN);
+    }
+
+    /**
+     * A slice may have been waiting since before its app ran into debt. Followers would refuse any batch that holds it.
+     */
+    void dropIndebted(Partition partition) {
+        if (quotas.mayRefusePeers()) {
+            Sequences sequences = partition.chain.sequences();
+            drop(
+                    partition,
+                    request -> !quotas.admitsFor(partition.leader(), request.header())
+                            && !sequences.atTip(request.header().publisher()).hasPassed(request.header()),
+                    Refusal.THROTTLED);
+        }
+    }
+
+    /** A slice may have been waiting since before its member's share was full. Its home sends it again, and that wakes the leader. */
+    void dropOverDiskShare(Partition partition) {
+        if (diskShares.isAnyFull()) {
+            drop(partition, request -> !diskShares.mayPropose(request.header()), Refusal.OVER_DISK_SHARE);
+        }
+    }
+
+    private boolean drop(Partition partition, Predicate<PublisherQueue.Request> isUnwanted, Refusal reason) {
+        boolean hadAny = false;
+        for (Iterator<PublisherQueue> queues =
+                        backlogs.of(partition).queues.values().iterator();
+                queues.hasNext(); ) {
+            PublisherQueue queue = queues.next();
+            for (PublisherQueue.Request request : List.copyOf(queue.byFirstSequence.values())) {
+                if (isUnwanted.test(request)) {
+                    hadAny = true;
+                    queue.byFirstSequence.remove(request.header().firstSequence());
+                    release(request);
+                    refuse(request, reason);
+                }
+            }
+            if (queue.byFirstSequence.isEmpty()) {
+                queues.remove();
+                partition.markChanged();
+            }
+        }
+        return hadAny;
+    }
+
+    private boolean isVoid(PublisherQueue.Request request) {
+        return request.slice().isVoidIn(epochs.roster().epoch());
+    }
+
+    /** Drops what may no longer be logged, so that no leader is timed for it. */
+    public void dropForbidden() {
+        for (Partition partition : partitions.all()) {
+            drop(partition, request -> !isAllowed(partition, request), Refusal.FORBIDDEN);
+        }
+    }
+
+    private boolean isAllowed(Partition partition, PublisherQueue.Request request) {
+        return partitions
+                .rights()
+                .allowsNow(partition.restrictedTopic(), request.submission().slice());
+    }
+
+    boolean isOverItsRate(Partition partition, PublisherQueue queue) {
+        return quotas.excuses(partition.leader(), queue.first().header());
+    }
+
+    public void onCertified(Partition partition, List<Batch> batches) {
+        for (int i = 0; i < batches.size() && !backlogs.of(partition).queues.isEmpty(); i++) {
+            for (Slice slice : batches.get(i).slices()) {
+                PublisherQueue queue =
+                        backlogs.of(partition).queues.get(slice.header().publisher());
+                if (queue != null) {
+                    dropPassed(partition, queue, slice);
+                }
+            }
+        }
+    }
+
+    /** After a jump to a trim point, any of the waiting slices may turn out to be logged. */
+    public void reconsider(Partition partition) {
+        var waiting = new ArrayList<PublisherQueue.Request>();
+        backlogs.of(partition).queues.values().forEach(queue -> waiting.addAll(queue.byFirstSequence.values()));
+        backlogs.of(partition).queues.clear();
+        waiting.forEach(this::release);
+        waiting.forEach(this::add);
+    }
+
+    private void dropPassed(Partition partition, PublisherQueue queue, Slice logged) {
+        SequenceState state = SequenceState.after(logged.header());
+        // Any other slice may have been waiting for its publisher, who can make that as long as it likes.
+        boolean wasAwaited = queue.first().submission().slice().digest().equals(logged.digest());
+        boolean isTimedFromTheStart = wasAwaited && queue.isFresh && isLocal(queue.first());
+        while (!queue.byFirstSequence.isEmpty() && state.hasPassed(queue.first().header())) {
+            PublisherQueue.Request request =
+                    queue.byFirstSequence.pollFirstEntry().getValue();
+            release(request);
+            if (isLocal(request) && !request.submission().slice().digest().equals(logged.digest())) {
+                env.effects().passed(request.header());
+            }
+        }
+        if (queue.byFirstSequence.isEmpty()) {
+            backlogs.of(partition).queues.remove(logged.header().publisher());
+        }
+        timeout.onCertified(partition, wasAwaited ? queue.since : env.now(), isTimedFromTheStart);
+        queue.isFresh = false;
+        queue.restartTimer(env.now());
+    }
+
+    /** True if nothing but the leader keeps it out of the log. */
+    boolean isNext(Partition partition, PublisherQueue.Request request) {
+        PublisherId publisher = request.header().publisher();
+        return partition.chain.certifiedSequence(publisher).isFollowedBy(request.header())
+                && isValidForEveryLeader(publisher)
+                && !isOverQuota(partition, request);
+    }
+
+    /**
+     * An honest leader's clock may differ from this one, and a liar may have moved the chain's time ahead of that. Without this
+     * margin an app could have honest leaders blamed, by sending slices that expire between two clocks.
+     */
+    private boolean isValidForEveryLeader(PublisherId publisher) {
+        long marginMillis = 2 * env.tuning().clockToleranceMillis();
+        return publisher.isValidAt(env.wallMillis() - marginMillis)
+                && publisher.isValidAt(env.wallMillis() + marginMillis);
+    }
+
+    private boolean isFull(Partition partition, PublisherQueue.Request request) {
+        return partition.chain.sequences().isFullFor(request.header(), partitions.governanceHeightToPropose());
+    }
+
+    /** The governance log's shares are judged by the slowest clock that an honest leader may have, so that none is blamed. */
+    private boolean isOverQuota(Partition partition, PublisherQueue.Request request) {
+        return isFull(partition, request)
+                || !partitions
+                        .governanceSharesFor(
+                                partition, env.wallMillis() - env.tuning().clockToleranceMillis())
+                        .test(request.submission().slice());
+    }
+
+    /**
+     * The age of the oldest slice that is next in line. While a quorum of honest members is well, no liar can keep such a slice
+     * waiting (P6), so this shows whether batches are being certified. A slice that waits for its own publisher shows nothing.
+     */
+    public long longestWaitMicros() {
+        long longest = 0;
+        for (Partition partition : partitions.all()) {
+            for (PublisherQueue queue : backlogs.of(partition).queues.values()) {
+                if (env.since(queue.since) > longest && isNext(partition, queue.first())) {
+                    longest = env.since(queue.since);
+                }
+            }
+        }
+        return longest;
+    }
+
+    /** True if a slice has waited since before the partition's present leader. */
+    public boolean hasInheritedSlices(Partition partition) {
+        PartitionTimes times = partitionTimes.of(partition);
+        return backlogs.of(partition).queues.values().stream()
+                .anyMatch(queue -> times.isFromBeforeThisLeader(queue.since));
+    }
+
+    public void onNewLeader(Partition partition) {
+        backlogs.of(partition).hasNewLeader = true;
+        windows.onNewLeader();
+    }
+
+    /** Call after each change to the partition. */
+    public void sendToNewLeader(Partition partition) {
+        Backlog backlog = backlogs.of(partition);
+        if (!backlog.hasNewLeader) {
+            return;
+        }
+        backlog.hasNewLeader = false;
+        for (PublisherQueue queue : backlogs.of(partition).queues.values()) {
+            queue.pushedAt = Clock.NEVER;
+            queue.resentAt = Clock.NEVER;
+            sendLocal(partition.leader(), queue);
+        }
+    }
+
+    /** In case the relay was lost. */
+    void resendToLeader(Partition partition, PublisherQueue queue) {
+        queue.resentAt = env.now();
+        sendLocal(partition.leader(), queue);
+    }
+
+    /**
+     * A late slice goes to every replica, so that a leader that ignores it is seen by all to do so (P6). They check its
+     * signature, unless the leader is down, which needs no witness. A replica that got it that way tells only the leader
+     * at first. If the slice still waits, a liar may have shown it to this replica alone, whose lone complaint would never end.
+     */
+    void pushLate(Partition partition, PublisherQueue queue, boolean isLeaderDown) {
+        queue.pushedAt = env.now();
+        PublisherQueue.Request first = queue.first();
+        if (!isLocal(first)) {
+            relays.send(partition.leader(), first.submission());
+        }
+        if (isLocal(first)
+                || partition.isLeader()
+                || (!first.isSigned() && !isLeaderDown)
+                || env.since(Math.max(queue.since, partitionTimes.of(partition).leaderSince())) >= SHOW_TO_ALL_MICROS) {
+            for (int member = 0; member < env.seat().size(); member++) {
+                if (member != partition.leader()) {
+                    relays.send(member, first.submission(), !isLeaderDown);
+                }
+            }
+        }
+    }
+
+    private void sendLocal(int member, PublisherQueue queue) {
+        for (PublisherQueue.Request request : queue.byFirstSequence.values()) {
+            if (isLocal(request)) {
+                relays.send(member, request.submission());
+            }
+        }
+    }
+
+    /** The caller removes the backlog from its partition. */
+    void giveUp(Partition partition, PublisherQueue queue) {
+        for (PublisherQueue.Request request : queue.byFirstSequence.values()) {
+            release(request);
+            refuse(request, reasonToGiveUp(partition, request));
+        }
+    }
+
+    private Refusal reasonToGiveUp(Partition partition, PublisherQueue.Request request) {
+        if (diskShares.isFullFor(request.header())) {
+            return Refusal.OVER_DISK_SHARE;
+        } else if (isOverQuota(partition, request)) {
+            return Refusal.OVER_QUOTA;
+        }
+        return isValidForEveryLeader(request.header().publisher()) ? Refusal.SEQUENCE_GAP : Refusal.BUSY;
+    }
+
+    /** Call once a turn, after its certificates. */
+    public void takeUpWhatWaits() {
+        windows.resume(this::add);
+    }
+
+    private void release(PublisherQueue.Request request) {
+        memory.release(request);
+        windows.release(request);
+    }
+
+    private void refuse(PublisherQueue.Request request, Refusal reason) {
+        if (isLocal(request)) {
+            env.effects().refused(request.header(), reason);
+        }
+    }
+
+    private boolean isLocal(PublisherQueue.Request request) {
+        return request.origin() == env.self();
+    }
+}

@@ -1,0 +1,62 @@
+package org.tallystick.consensus.rules;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.tallystick.ledger.governance.Courier;
+import org.tallystick.ledger.governance.PublisherRules;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.RowKey;
+import org.tallystick.ledger.log.SequenceTable;
+
+/**
+ * Counts new publisher IDs against a partition's budgets, for one batch. Each member has its own, so that one who abuses it shuts
+ * out nobody's apps but its own (P6), and one credential may use half of that. In the governance log a member's {@link Courier}
+ * has a budget apart from its other apps, so that they cannot keep out their own revocation.
+ */
+public final class RowBudget {
+    private record Credential(long name, long signer) implements Comparable<Credential> {
+        @Override
+        public int compareTo(Credential other) {
+            return name != other.name ? Long.compare(name, other.name) : Long.compare(signer, other.signer);
+        }
+    }
+
+    private final SequenceTable rows;
+    private final int column;
+    private final int budget;
+    private final boolean isGovernance;
+
+    // The rows in use, for those that have been asked about. A courier's budget is under the complement of its member's
+    // number.
+    private final Map<Integer, Integer> byMember = new HashMap<>();
+    private final Map<Credential, Integer> byCredential = new HashMap<>();
+
+    /** @param column is not 0 in the rows that count */
+    public RowBudget(SequenceTable rows, int column, int budget, boolean isGovernance) {
+        this.rows = rows;
+        this.column = column;
+        this.budget = budget;
+        this.isGovernance = isGovernance;
+    }
+
+    /** Counts an ID that has no row yet, unless there is no room for it. */
+    public boolean admit(PublisherId publisher) {
+        RowKey key = publisher.rowKey();
+        int member = key.member();
+        int share = isGovernance && Courier.is(publisher.app()) ? ~member : member;
+        var credential = new Credential(key.name(), key.signer());
+        int ofMember = byMember.computeIfAbsent(
+                share, _ -> share < 0 ? ofCouriers(member) : rows.countOfMember(member, column) - ofCouriers(member));
+        int ofApp = byCredential.computeIfAbsent(credential, _ -> rows.countOfCredential(key, column));
+        boolean hasRoom = ofMember < budget && ofApp < PublisherRules.budgetOfOneApp(budget);
+        if (hasRoom) {
+            byMember.put(share, ofMember + 1);
+            byCredential.put(credential, ofApp + 1);
+        }
+        return hasRoom;
+    }
+
+    private int ofCouriers(int member) {
+        return isGovernance ? rows.countOfName(RowKey.nameOf(member, Courier.NAME), column) : 0;
+    }
+}

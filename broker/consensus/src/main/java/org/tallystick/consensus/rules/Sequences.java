@@ -1,0 +1,250 @@
+package org.tallystick.consensus.rules;
+
+import static org.tallystick.ledger.log.SequenceTable.NONE;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.durable.SequenceState;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.PublisherRules;
+import org.tallystick.ledger.governance.TopicHistory;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.Checkpoint;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.RowKey;
+import org.tallystick.ledger.log.RowRemoval;
+import org.tallystick.ledger.log.SequenceEntry;
+import org.tallystick.ledger.log.SequenceTable;
+import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.log.SliceHeader;
+
+/** Where each publisher stands in one partition: in the certified log, and at the tip of the chain that the replica backs. */
+public final class Sequences {
+    // The table proper is the one at the tip, since that is what a checkpoint describes.
+    private static final int SESSION_AT_TIP = SequenceTable.SESSION;
+    private static final int NEXT_AT_TIP = SequenceTable.NEXT;
+    private static final int SESSION = SequenceTable.FIRST_EXTRA;
+    private static final int NEXT = SESSION + 1;
+
+    private final Catalog catalog;
+
+    /** Null for the governance log. */
+    private final @Nullable TopicHistory topic;
+
+    private SequenceTable rows;
+
+    // Both are over all rows, certified or only backed, so that most questions need no look at any.
+    private long firstExpiryMillis;
+    private long firstEndingHeight;
+
+    /** The governance height up to which {@link #firstEndingHeight} is known. */
+    private long endingsSeenUpTo;
+
+    public Sequences(Catalog catalog, @Nullable TopicHistory topic, List<SequenceEntry> certified) {
+        this.catalog = catalog;
+        this.topic = topic;
+        rows = new SequenceTable(List.of());
+        reset(certified);
+    }
+
+    /** Call it only while nothing is backed. */
+    public void reset(List<SequenceEntry> certified) {
+        rows = new SequenceTable(certified, 2);
+        rows.forEachRow(row -> set(row, SESSION, NEXT, rows.get(row, SESSION_AT_TIP), rows.get(row, NEXT_AT_TIP)));
+        onRowsRemoved();
+    }
+
+    private void set(int row, int sessionColumn, int nextColumn, long session, long next) {
+        rows.set(row, sessionColumn, session);
+        rows.set(row, nextColumn, next);
+    }
+
+    private void onRowsRemoved() {
+        rows.compact(NEXT);
+        firstExpiryMillis = Long.MAX_VALUE;
+        firstEndingHeight = PublisherRules.NEVER;
+        endingsSeenUpTo = catalog.head().height();
+        rows.forEachRow(row -> note(rows.key(row)));
+    }
+
+    private void note(RowKey key) {
+        firstExpiryMillis = Math.min(firstExpiryMillis, key.expiresAtMillis());
+        firstEndingHeight = Math.min(firstEndingHeight, endedAt(key));
+    }
+
+    /** A deleted topic refuses every ID for ever. */
+    private long endedAt(RowKey key) {
+        return Math.min(
+                catalog.publisherRules().endedAt(key), topic == null ? PublisherRules.NEVER : topic.deletedAtHeight());
+    }
+
+    public SequenceState certified(PublisherId publisher) {
+        return stateOf(publisher, SESSION, NEXT);
+    }
+
+    public SequenceState atTip(PublisherId publisher) {
+        return stateOf(publisher, SESSION_AT_TIP, NEXT_AT_TIP);
+    }
+
+    private SequenceState stateOf(PublisherId publisher, int session, int next) {
+        int row = rows.find(publisher.rowKey());
+        return row == NONE ? SequenceState.NEW : new SequenceState(rows.get(row, session), rows.get(row, next));
+    }
+
+    public int rowsHeldFor(int member) {
+        return rows.rowsHeldFor(member);
+    }
+
+    public SequenceTable tableAtTip() {
+        return rows;
+    }
+
+    /** How many rows each member's apps may have, in a batch of that governance height. */
+    public int budgetAt(long governanceHeight) {
+        return catalog.publisherRules().budget(topic == null ? null : topic.latest(), governanceHeight);
+    }
+
+    /** By the certified log, and by the lower of the budgets at that governance height and at the latest. */
+    public boolean isFullFor(SliceHeader slice, long governanceHeight) {
+        if (slice.firstSequence() != 0) {
+            return false;
+        }
+        int budget = Math.min(budgetAt(governanceHeight), budgetAt(Long.MAX_VALUE));
+        return !new RowBudget(rows, NEXT, budget, topic == null).admit(slice.publisher());
+    }
+
+    /** For trying out the slices of a batch that would follow the tip. */
+    public final class Trial {
+        private final long timeMillis;
+        private final long governanceHeight;
+        private @Nullable RowBudget budget;
+
+        private Trial(long timeMillis, long governanceHeight) {
+            this.timeMillis = timeMillis;
+            this.governanceHeight = governanceHeight;
+        }
+
+        /** Counts the slice, unless its ID is not valid at the batch's time, or is new and has no room. */
+        public boolean admit(SliceHeader slice) {
+            // A chain's time never falls, so an ID that has expired here stays refused after its row has gone (P4).
+            if (!slice.publisher().isValidAt(timeMillis)) {
+                return false;
+            } else if (slice.firstSequence() != 0) {
+                return true;
+            } else if (budget == null) {
+                budget = new RowBudget(rows, NEXT_AT_TIP, budgetAt(governanceHeight), topic == null);
+            }
+            return budget.admit(slice.publisher());
+        }
+    }
+
+    public Trial trial(long timeMillis, long governanceHeight) {
+        return new Trial(timeMillis, governanceHeight);
+    }
+
+    /** True if each slice is its publisher's next and is admitted, were the batch added at the tip. */
+    public boolean areNext(Batch batch) {
+        List<Slice> slices = batch.slices();
+        Trial trial = trial(batch.header().timeMillis(), batch.header().governanceHeight());
+        Map<PublisherId, SequenceState> earlier = slices.size() > 1 ? HashMap.newHashMap(slices.size()) : null;
+        for (int i = 0; i < slices.size(); i++) {
+            SliceHeader header = slices.get(i).header();
+            SequenceState before =
+                    earlier == null ? null : earlier.put(header.publisher(), SequenceState.after(header));
+            if (!(before != null ? before : atTip(header.publisher())).isFollowedBy(header) || !trial.admit(header)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Moves the tip past this batch. */
+    public void back(Batch batch) {
+        move(batch, SESSION_AT_TIP, NEXT_AT_TIP);
+    }
+
+    /** The batch is the oldest that is backed. */
+    public void certify(Batch batch) {
+        if (move(batch, SESSION, NEXT)) {
+            onRowsRemoved();
+        }
+    }
+
+    /** Returns true if the batch removes rows. */
+    private boolean move(Batch batch, int session, int next) {
+        List<Slice> slices = batch.slices();
+        for (int i = 0; i < slices.size(); i++) {
+            SliceHeader header = slices.get(i).header();
+            RowKey key = header.publisher().rowKey();
+            set(rows.findOrAdd(key), session, next, header.session(), header.nextSequence());
+            if (header.firstSequence() == 0) {
+                note(key);
+            }
+        }
+        Checkpoint checkpoint = batch.checkpoint();
+        if (checkpoint == null || checkpoint.removal().rows().isEmpty()) {
+            return false;
+        }
+        rows.forEachAt(checkpoint.removal().rows(), next, row -> set(row, session, next, 0, 0));
+        return true;
+    }
+
+    /** Moves the tip back to the certified log. */
+    public void giveUpBacked() {
+        rows.forEachRow(row -> set(row, SESSION_AT_TIP, NEXT_AT_TIP, rows.get(row, SESSION), rows.get(row, NEXT)));
+        onRowsRemoved();
+    }
+
+    /** {@link Long#MAX_VALUE} if no row expires. */
+    public long firstExpiryMillis() {
+        return firstExpiryMillis;
+    }
+
+    /** Whether the governance log had ended some row's ID by that height. It looks only at the members that it has to. */
+    public boolean hasEndedRows(long governanceHeight) {
+        if (catalog.revisedAtHeight() > endingsSeenUpTo) {
+            long deletedAt = topic == null ? PublisherRules.NEVER : topic.deletedAtHeight();
+            for (int member = 0; member < catalog.roster().members().size(); member++) {
+                if (deletedAt != PublisherRules.NEVER
+                        || catalog.publisherRules().lastEndingOf(member) > endingsSeenUpTo) {
+                    rows.forEachRowOf(member, row -> note(rows.key(row)));
+                }
+            }
+            endingsSeenUpTo = catalog.head().height();
+        }
+        return firstEndingHeight <= governanceHeight;
+    }
+
+    /**
+     * The rows that a checkpoint after the tip removes. Every later batch has at least its time and its governance height, and so
+     * refuses their IDs.
+     */
+    public RowRemoval removalAt(RowRemoval last, long timeMillis, long governanceHeight) {
+        RowRemoval next = last.next(timeMillis);
+        return firstExpiryMillis > next.removedUpToMillis() && !hasEndedRows(governanceHeight)
+                ? next
+                : next.with(placesAtTip(
+                        key -> key.expiresAtMillis() <= next.removedUpToMillis() || endedAt(key) <= governanceHeight));
+    }
+
+    /** Whether a checkpoint with this time is due after the tip, because a row has expired. */
+    public boolean isCheckpointDue(RowRemoval last, long timeMillis) {
+        return timeMillis >= last.dueAtMillis(firstExpiryMillis)
+                && !placesAtTip(key -> key.expiresAtMillis() <= timeMillis).isEmpty();
+    }
+
+    private BitSet placesAtTip(Predicate<RowKey> isWanted) {
+        var places = new BitSet();
+        int[] place = {0};
+        rows.forEachRow(row -> {
+            if (rows.get(row, NEXT_AT_TIP) != 0) {
+                places.set(place[0]++, isWanted.test(rows.key(row)));
+            }
+        });
+        return places;
+    }
+}

@@ -1,0 +1,5 @@
+/**
+ * What the certified logs say about publishers: their sequence numbers, their rights and the bytes that they take up. It knows
+ * nothing of votes or views. The core keeps it up to date, and asks it whether a batch's slices may be logged.
+ */
+package org.tallystick.consensus.rules;

@@ -1,0 +1,131 @@
+package org.tallystick.consensus;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaField;
+import com.tngtech.archunit.core.domain.JavaMethodCall;
+import com.tngtech.archunit.core.domain.JavaModifier;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.tallystick.consensus.core.Chain;
+import org.tallystick.consensus.core.Core;
+import org.tallystick.consensus.core.GroupCommit;
+import org.tallystick.consensus.core.Partition;
+import org.tallystick.consensus.env.Clock;
+import org.tallystick.consensus.env.Effects;
+import org.tallystick.consensus.env.Environment;
+import org.tallystick.ledger.governance.Catalog;
+
+/** An auditor who has read the safety core need not read the heuristics. These rules keep that true. */
+class CoreWallTest {
+    private static final String ROOT = "org.tallystick.consensus";
+    private static final String CORE = ROOT + ".core";
+    private static final String RULES = ROOT + ".rules";
+    private static final int MAX_LINES = 3_500;
+
+    private static final JavaClasses CODE = new ClassFileImporter()
+            .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+            .importPackages(ROOT);
+
+    @Test
+    void theCoreAndWhatItUsesKnowNoHeuristic() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(CORE, RULES, ROOT + ".durable", ROOT + ".message")
+                .should()
+                .dependOnClassesThat(JavaClass.Predicates.resideInAPackage(ROOT + "..")
+                        .and(JavaClass.Predicates.resideOutsideOfPackages(
+                                CORE, RULES, ROOT + ".durable", ROOT + ".message"))
+                        .and(DescribedPredicate.not(
+                                JavaClass.Predicates.belongToAnyOf(Environment.class, Clock.class, Effects.class))))
+                .check(CODE);
+        noClasses()
+                .that()
+                .resideInAnyPackage(CORE, RULES)
+                .should()
+                .callMethod(Environment.class, "tuning")
+                .check(CODE);
+    }
+
+    @Test
+    void thePackagesFormNoCycle() {
+        slices().matching("org.tallystick.(**)").should().beFreeOfCycles().check(CODE);
+    }
+
+    @Test
+    void theCoreIsSmallEnoughToAuditInAnAfternoon() throws IOException {
+        long lines = 0;
+        try (Stream<Path> files = Files.list(Path.of("src/main/java", CORE.split("\\.")))) {
+            for (Path file : files.toList()) {
+                lines += Files.readAllLines(file).stream()
+                        .filter(line -> !line.startsWith("import "))
+                        .count();
+            }
+        }
+
+        assertThat(lines)
+                .as("lines but for imports, with comments and blank lines")
+                .isBetween(1L, (long) MAX_LINES);
+    }
+
+    /** A method without a result is there to change something. Marking a partition only has it looked at again. */
+    @Test
+    void theHeuristicsChangeTheCoreOnlyThroughItsOneEntrance() {
+        Stream<JavaMethodCall> calls = CODE.stream()
+                .filter(type -> !isBehindTheWall(type))
+                .flatMap(type -> type.getMethodCallsFromSelf().stream());
+
+        assertThat(calls.filter(call -> isBehindTheWall(call.getTargetOwner())
+                                && !call.getTargetOwner().isEquivalentTo(Core.class))
+                        .filter(call -> call.getTarget().getRawReturnType().isEquivalentTo(void.class))
+                        .map(JavaAccess::getName))
+                .containsOnly("markChanged", "ifHosted");
+        assertThat(CODE.stream().filter(CoreWallTest::isBehindTheWall).flatMap(type -> type.getFields().stream()))
+                .noneMatch(field -> field.getModifiers().contains(JavaModifier.PUBLIC)
+                        && !field.getModifiers().contains(JavaModifier.FINAL));
+        assertThat(callersOf(Catalog.class, "apply")).containsOnly("Partitions");
+    }
+
+    @Test
+    void aPartitionsStateIsPrivateButForItsListOfWork() {
+        assertThat(CODE.get(Partition.class).getFields().stream()
+                        .filter(field -> Collections.disjoint(
+                                field.getModifiers(), Set.of(JavaModifier.PRIVATE, JavaModifier.FINAL)))
+                        .map(JavaField::getName))
+                .containsExactlyInAnyOrder("hasStuckSlots", "hasFinishedSlots");
+    }
+
+    @Test
+    void onlyAPartitionsTransitionsVoteOrMoveItsChain() {
+        assertThat(callersOf(GroupCommit.class, "vote", "say")).containsOnly("Partition");
+        assertThat(callersOf(Chain.class, "hold", "back", "backOnly", "backNoMoreThan", "certify", "skipTo"))
+                .containsOnly("Partition", "Chain");
+        assertThat(callersOf(Effects.class, "flush")).containsOnly("Core");
+    }
+
+    private static boolean isBehindTheWall(JavaClass type) {
+        return List.of(CORE, RULES).contains(type.getPackageName());
+    }
+
+    private static Stream<String> callersOf(Class<?> owner, String... methods) {
+        return CODE.stream()
+                .flatMap(type -> type.getAccessesFromSelf().stream())
+                .filter(access -> access.getTargetOwner().isEquivalentTo(owner)
+                        && List.of(methods).contains(access.getName()))
+                .map(access -> access.getOriginOwner().getSimpleName());
+    }
+}

@@ -1,0 +1,47 @@
+package org.tallystick.consensus.health;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.tallystick.consensus.BareCore;
+import org.tallystick.ledger.wire.Standing;
+
+class PeersTest {
+    private final BareCore bare = new BareCore(1, false);
+    private final LeaderTimeout leaderTimeout =
+            LeaderTimeoutTest.timeoutOf(bare, new PerPartition<>(PartitionTimes::new));
+    private final Peers peers = new Peers(bare.env, leaderTimeout, new Accusations(bare.env, bare.core.epochs()));
+
+    @Test
+    void hearingItsPeersEndsANodesCutOffAndGrowingPatienceDoesNot() {
+        hearAll();
+        assertThat(standingAfter(0)).isEqualTo(Standing.CURRENT);
+        long silence = leaderTimeout.silenceMicros();
+        assertThat(standingAfter(silence + 1)).isEqualTo(Standing.CUT_OFF);
+
+        leaderTimeout.onDisksStalled(silence);
+        leaderTimeout.update();
+        assertThat(peers.others())
+                .as("the silence is now one that it would allow")
+                .allMatch(peer -> peers.isAlive(peer.member));
+        assertThat(standingAfter(1)).isEqualTo(Standing.CUT_OFF);
+
+        hearAll();
+        assertThat(standingAfter(1)).isEqualTo(Standing.CURRENT);
+    }
+
+    /** None of them holds anything that this node lacks. */
+    private void hearAll() {
+        for (Peer peer : peers.others()) {
+            peers.onHeard(peer);
+            peer.head = List.of();
+        }
+    }
+
+    private Standing standingAfter(long micros) {
+        bare.now += micros;
+        peers.update(true);
+        return peers.standing();
+    }
+}
