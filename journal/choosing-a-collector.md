@@ -65,7 +65,7 @@ showed that **the kernel took over a third of a pause's CPU**, for fresh pages t
 | A block's start, the last votes' leaves, the trim point | Bytes or plain fields |
 | A copy of every partition, for as long as a checkpoint took | Encoded into one buffer that is reused |
 
-`HeapWarmer` has the kernel back the whole heap once the node is busy. `AlwaysPreTouch` would do that for an idle node too.
+A class of our own, `HeapWarmer`, had the kernel back the whole heap once the node was busy. It has since been [removed](#the-heap-is-no-longer-warmed).
 
 Medians of all seven nodes' pauses, `--scale 0.14`, all clients. Builds ran beside both runs, so threads waited for cores, and CPU time is the better guide.
 
@@ -94,3 +94,12 @@ Now the young space takes what the old leaves of the 1,344 MB, from 256 to 1,024
 So a node that is this far behind can still pass 2 GiB. Only a limit on the heap would prevent that, by stopping the node.
 At 50,000 a second the two did not differ beyond the noise (mean pauses of 32 ms against 34 to 37), and nodes took 1,652 to 1,814 MB. The peaks there are a checkpoint's map of the journal,
 which is now limited to 200 MiB.
+
+## The heap is no longer warmed
+
+`HeapWarmer` guessed from the heap's growth that the node was busy, guessed the heap's address from `/proc/self/maps`, and called `madvise` through the
+foreign function interface. That is a lot for an auditor to accept, and it helped only until the collector had touched each page once, as the heap never shrinks.
+
+`-XX:+AlwaysPreTouch` does the same job in the JVM, but at the start. It is not among the shipped options, because the heap starts at 1,344 MB and an idle node
+is promised to stay under 1 GiB. So the pauses of a node's first busy minutes again include the kernel's time, which was 60 ms of CPU a pause in the table above.
+An operator who would rather spend the memory adds the flag to `TALLY_JAVA_OPTS`.

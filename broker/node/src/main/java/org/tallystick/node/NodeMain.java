@@ -8,7 +8,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tallystick.config.ConfigException;
 import org.tallystick.node.logs.LogLines;
-import org.tallystick.node.upkeep.HeapWarmer;
 import org.tallystick.storage.device.StorageException;
 import org.tallystick.transport.Transport;
 
@@ -37,14 +36,11 @@ public final class NodeMain {
         // Alongside recovery, so that a restart is over sooner.
         Thread.ofPlatform().name("preload").daemon().start(Transport::preload);
         try {
-            for (boolean isFirst = true; ; isFirst = false) {
+            while (true) {
                 // Once the node's keys are retired, this finds the next ones or says why it cannot go on.
                 NodeConfig config = NodeConfig.read(configFile);
                 LogLines.nameNode(config.seat());
                 Node node = Node.start(config, wiring.apply(config), NodeMain::onFailure);
-                if (isFirst) {
-                    HeapWarmer.start();
-                }
                 runUntilRetired(node, config);
             }
         } catch (ConfigException e) {
