@@ -110,7 +110,7 @@ final class PollBuffer {
         change(() -> {
             awaitNews(TimeUnit.NANOSECONDS.convert(wait));
             if (isClosed) {
-                throw TallyClient.closedError();
+                throw ClientException.closed();
             }
             if (items.isEmpty() && !errors.isEmpty()) {
                 throw errors.remove();

@@ -7,8 +7,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.client.engine.PendingMessage;
-import org.tallystick.client.engine.PublisherEngine;
+import org.tallystick.client.engine.publish.PendingMessage;
+import org.tallystick.client.engine.publish.PublisherEngine;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Content;
 import org.tallystick.client.model.Failure;
@@ -84,12 +84,12 @@ public final class Publisher implements AutoCloseable {
         }
         if (isClosed || client.isClosing()) {
             buffer.release(pendingMessage.costBytes());
-            return Optional.of(CompletableFuture.failedFuture(TallyClient.closedError()));
+            return Optional.of(CompletableFuture.failedFuture(ClientException.closed()));
         }
         engineDriver.submit(() -> engine().send(pendingMessage));
         if (client.isClosing()) {
             // The client's thread may have ended before it saw the message.
-            client.whenClosed(() -> pendingMessage.receipt().completeExceptionally(TallyClient.closedError()));
+            client.whenClosed(() -> pendingMessage.receipt().completeExceptionally(ClientException.closed()));
         }
         return Optional.of(pendingMessage.receipt());
     }
@@ -109,7 +109,7 @@ public final class Publisher implements AutoCloseable {
         List<PendingMessage> messages =
                 PendingMessage.together(partition, firstSequence, contents, options.compression());
         if (isClosed || client.isClosing()) {
-            throw TallyClient.closedError();
+            throw ClientException.closed();
         }
         var receipts = new ArrayList<CompletableFuture<Receipt>>(messages.size());
         long bytes = 0;
@@ -121,7 +121,7 @@ public final class Publisher implements AutoCloseable {
         engineDriver.submit(() -> messages.forEach(engine()::send));
         if (client.isClosing()) {
             client.whenClosed(
-                    () -> receipts.forEach(receipt -> receipt.completeExceptionally(TallyClient.closedError())));
+                    () -> receipts.forEach(receipt -> receipt.completeExceptionally(ClientException.closed())));
         }
         return receipts;
     }

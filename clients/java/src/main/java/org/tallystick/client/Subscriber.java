@@ -11,7 +11,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.client.engine.SubscriberEngine;
+import org.tallystick.client.engine.subscribe.SubscriberEngine;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Gap;
 import org.tallystick.client.model.Message;

@@ -9,11 +9,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.tallystick.client.audit.Auditor;
-import org.tallystick.client.engine.Identity;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.ExtensionProof;
-import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.Identity;
 import org.tallystick.client.model.LogSpan;
 import org.tallystick.client.model.MemberStatus;
 import org.tallystick.client.model.MessageHandler;
@@ -229,10 +228,10 @@ public final class TallyClient implements AutoCloseable {
     /** A call that is still unanswered when the client closes fails, even if its thread has ended by then. */
     <T> CompletableFuture<T> call(Supplier<CompletableFuture<T>> input) {
         if (isClosing) {
-            return CompletableFuture.failedFuture(closedError());
+            return CompletableFuture.failedFuture(ClientException.closed());
         }
         CompletableFuture<T> result = engineDriver.call(input);
-        Runnable closer = () -> result.completeExceptionally(closedError());
+        Runnable closer = () -> result.completeExceptionally(ClientException.closed());
         whenClosed(closer);
         result.whenComplete((value, error) -> forget(closer));
         return result;
@@ -260,12 +259,8 @@ public final class TallyClient implements AutoCloseable {
 
     private void requireOpen() {
         if (isClosing) {
-            throw closedError();
+            throw ClientException.closed();
         }
-    }
-
-    static ClientException closedError() {
-        return new ClientException(Failure.CLOSED, "The client, publisher or subscriber has been closed.");
     }
 
     CompletableFuture<Void> shutDown() {

@@ -2,9 +2,9 @@ package org.tallystick.client;
 
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
-import org.tallystick.client.engine.Identity;
-import org.tallystick.client.engine.Network;
-import org.tallystick.client.engine.Network.Receiver;
+import org.tallystick.client.engine.route.Network;
+import org.tallystick.client.engine.route.Network.Receiver;
+import org.tallystick.client.model.Identity;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.ToNode;
 import org.tallystick.transport.ConnectionHandler;

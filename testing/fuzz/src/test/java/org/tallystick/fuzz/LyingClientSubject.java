@@ -3,7 +3,7 @@ package org.tallystick.fuzz;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import org.tallystick.client.engine.Network.Receiver;
+import org.tallystick.client.engine.route.Network.Receiver;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.wire.PartitionHeight;
 import org.tallystick.ledger.wire.ToClient;

@@ -6,32 +6,66 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.client.engine.GovernanceReader.Assurance;
+import org.tallystick.client.engine.metadata.GovernanceReader;
+import org.tallystick.client.engine.metadata.GovernanceReader.Assurance;
+import org.tallystick.client.engine.metadata.TopicDirectory;
+import org.tallystick.client.engine.publish.PublisherEngine;
+import org.tallystick.client.engine.route.Routes;
+import org.tallystick.client.engine.time.Scheduler;
+import org.tallystick.client.engine.verify.TrustedRoster;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.QueryResult;
+import org.tallystick.client.model.TopicCreation;
+import org.tallystick.client.model.TopicList;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.governance.AddGroup;
 import org.tallystick.ledger.governance.ApprovedRecovery;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Courier;
+import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Decision;
 import org.tallystick.ledger.governance.Enactment;
 import org.tallystick.ledger.governance.MotionEffect;
 import org.tallystick.ledger.governance.MotionVote;
 import org.tallystick.ledger.governance.OpenMotion;
+import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.governance.TopicCreationRules;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.Charter;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.SeatChange;
 
-/** Carries members' signed proposals and votes to the governance log, and reads it. */
+/** Reads the governance log, and writes to it: topics, groups, and members' signed motions and votes. */
 public final class AdminEngine {
-    private final ClientContext clientContext;
-    private final TopicDirectory topicDirectory;
+    private final Scheduler scheduler;
+    private final TrustedRoster trusted;
+    private final AppId app;
+    private final Routes routes;
+    private final TopicDirectory topics;
+    private final GovernanceReader governance;
+    private final Supplier<PublisherEngine> newPublisher;
+    private @Nullable PublisherEngine commands;
 
-    AdminEngine(ClientContext clientContext, TopicDirectory topicDirectory) {
-        this.clientContext = clientContext;
-        this.topicDirectory = topicDirectory;
+    AdminEngine(
+            Scheduler scheduler,
+            TrustedRoster trusted,
+            AppId app,
+            Routes routes,
+            TopicDirectory topics,
+            Supplier<PublisherEngine> newPublisher) {
+        this.scheduler = scheduler;
+        this.trusted = trusted;
+        this.app = app;
+        this.routes = routes;
+        this.topics = topics;
+        this.governance = topics.governance;
+        this.newPublisher = newPublisher;
     }
 
     /** The catalog must not be kept, as it goes on changing on the client's thread. */
@@ -39,10 +73,8 @@ public final class AdminEngine {
         var read = new CompletableFuture<QueryResult<Catalog>>();
         CompletableFuture<QueryResult<T>> result =
                 read.thenApply(found -> new QueryResult<>(reader.apply(found.value()), found.possiblyStale()));
-        topicDirectory.governance.await(
-                catalog -> false,
+        governance.readAll(
                 Assurance.BEST_EFFORT,
-                clientContext.requestDeadline(),
                 (catalog, isConfirmed) -> read.complete(new QueryResult<>(catalog, !isConfirmed)),
                 result::completeExceptionally);
         return result;
@@ -50,7 +82,7 @@ public final class AdminEngine {
 
     /** The whole log with its certificates. */
     public CompletableFuture<QueryResult<List<CertifiedRange>>> history() {
-        List<CertifiedRange> history = topicDirectory.governance.keepHistory();
+        List<CertifiedRange> history = governance.keepHistory();
         return read(catalog -> List.copyOf(history));
     }
 
@@ -90,7 +122,7 @@ public final class AdminEngine {
                                         .get(change.epoch() - 1)
                                         .change()
                                         .equals(change))
-                        .map(clientContext.roster::mergedWith),
+                        .map(trusted.roster()::mergedWith),
                 catalog -> record.objectionIn(catalog.roster(), catalog.head().timeMillis()));
     }
 
@@ -127,18 +159,151 @@ public final class AdminEngine {
                                         + Objects.requireNonNullElse(
                                                 objection.apply(catalog), "the roster was being changed just then")
                                         + ".")));
-        topicDirectory.governance.await(
-                catalog -> false,
+        governance.readAll(
                 Assurance.QUORUM,
-                clientContext.requestDeadline(),
                 (catalog, isConfirmed) -> {
                     if (outcome.apply(catalog).isPresent() || objection.apply(catalog) != null) {
                         conclude.accept(catalog);
                     } else {
-                        topicDirectory.submit(record, result, (after, height) -> conclude.accept(after));
+                        logCommand(record, result, (after, height) -> conclude.accept(after));
                     }
                 },
                 result::completeExceptionally);
         return result;
+    }
+
+    CompletableFuture<TopicList> list() {
+        var result = new CompletableFuture<TopicList>();
+        governance.readAll(
+                Assurance.BEST_EFFORT,
+                (catalog, isConfirmed) -> result.complete(new TopicList(catalog.topics(), !isConfirmed)),
+                result::completeExceptionally);
+        return result;
+    }
+
+    /** Looks first, because a pointless command would stay in the log for every client to replay. */
+    CompletableFuture<TopicCreation> create(CreateTopic command) {
+        var result = new CompletableFuture<TopicCreation>();
+        create(command, Assurance.ONE_MEMBER, result);
+        return result;
+    }
+
+    private void create(CreateTopic command, Assurance assurance, CompletableFuture<TopicCreation> result) {
+        governance.readAll(
+                assurance,
+                (catalog, isConfirmed) -> {
+                    Topic topic = catalog.topic(command.name()).orElse(null);
+                    if (topic != null) {
+                        result.complete(new TopicCreation(topics.use(topic, catalog), true));
+                    } else if (objectionTo(command, catalog) == null) {
+                        publish(command, result);
+                    } else if (assurance == Assurance.QUORUM) {
+                        result.completeExceptionally(notCreated(command, catalog));
+                    } else {
+                        // That one member may be hiding the decision that allows it.
+                        create(command, Assurance.QUORUM, result);
+                    }
+                },
+                result::completeExceptionally);
+    }
+
+    private @Nullable String objectionTo(CreateTopic command, Catalog catalog) {
+        return TopicCreationRules.byApp(command, app, catalog).objection();
+    }
+
+    private ClientException notCreated(CreateTopic command, Catalog catalog) {
+        return new ClientException(
+                Failure.TOPIC_NOT_CREATED,
+                "Topic '" + command.name() + "' was not created, and nothing has changed: "
+                        + Objects.requireNonNullElse(
+                                objectionTo(command, catalog), "the rules were being changed just then. Try again")
+                        + ".");
+    }
+
+    private void publish(CreateTopic command, CompletableFuture<TopicCreation> result) {
+        logCommand(command, result, (catalog, height) -> {
+            Topic topic = catalog.topic(command.name()).orElse(null);
+            if (topic == null) {
+                result.completeExceptionally(notCreated(command, catalog));
+            } else {
+                boolean isOurs = topic.createdAtHeight() == height
+                        && topic.partitionCount() == command.partitionCount()
+                        && topic.retention().equals(command.retention());
+                result.complete(new TopicCreation(topics.use(topic, catalog), !isOurs));
+            }
+        });
+    }
+
+    CompletableFuture<Roster> addGroup(Charter charter) {
+        var result = new CompletableFuture<Roster>();
+        if (!charter.isSignedByAllOf(trusted.roster())) {
+            scheduler.fail(
+                    result,
+                    new ClientException(
+                            Failure.NOT_AUTHENTIC, "Not every member has signed the charter, so nothing was sent."));
+            return result;
+        }
+        governance.await(
+                catalog -> charter.number() < catalog.roster().groups().size(),
+                Assurance.QUORUM,
+                routes.requestDeadline(),
+                (catalog, isConfirmed) -> {
+                    if (charter.number() == catalog.roster().groups().size()) {
+                        logCommand(
+                                new AddGroup(charter),
+                                result,
+                                (after, height) -> conclude(charter, after.roster(), result));
+                    } else {
+                        conclude(charter, catalog.roster(), result);
+                    }
+                },
+                result::completeExceptionally);
+        return result;
+    }
+
+    private static void conclude(Charter charter, Roster roster, CompletableFuture<Roster> result) {
+        int groups = roster.groups().size();
+        // A change of the roster may have replaced one of its nodes since.
+        if (charter.number() < groups && roster.firstGroup(charter.number()).equals(charter.group())) {
+            result.complete(roster);
+            return;
+        }
+        String why = charter.number() == groups
+                ? "one of its keys is already in the roster"
+                : "the next group's number is " + groups;
+        result.completeExceptionally(new ClientException(
+                Failure.GROUP_NOT_ADDED,
+                "Group " + charter.number() + " was not added, and nothing has changed: " + why
+                        + ". Make and sign another charter."));
+    }
+
+    /** Logs a command, and then shows the catalog once it has reached the command's height. */
+    private void logCommand(Encodable command, CompletableFuture<?> result, ObjLongConsumer<Catalog> whenRead) {
+        // A slice holds each record with its length.
+        int maxBytes = Catalog.averageBytesFor(app) - Integer.BYTES;
+        if (!(command instanceof AddGroup || command instanceof Enactment) && command.encode().length > maxBytes) {
+            result.completeExceptionally(new ClientException(
+                    Failure.TOO_LARGE,
+                    "Nothing was sent: this app may log governance commands of " + maxBytes
+                            + " bytes. A member's own commands, such as `tally proposal`, may have "
+                            + Courier.MAX_COMMAND_BYTES + "."));
+            return;
+        }
+        if (commands == null) {
+            commands = newPublisher.get();
+        }
+        commands.sendCommand(command).whenComplete((height, error) -> {
+            if (error instanceof ClientException refusal && refusal.failure() == Failure.OVER_QUOTA) {
+                topics.denials.explainQuota(command, refusal, result::completeExceptionally);
+                return;
+            }
+            if (error != null) {
+                result.completeExceptionally(error);
+                return;
+            }
+
+            governance.readUpTo(
+                    height, (catalog, isConfirmed) -> whenRead.accept(catalog, height), result::completeExceptionally);
+        });
     }
 }

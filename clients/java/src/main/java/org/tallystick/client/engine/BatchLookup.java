@@ -6,6 +6,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.client.engine.route.Link;
+import org.tallystick.client.engine.route.Route;
+import org.tallystick.client.engine.time.Scheduler;
+import org.tallystick.client.engine.verify.TrustedRoster;
+import org.tallystick.client.engine.verify.VerifiedRange;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
 import org.tallystick.ledger.log.Limits;
@@ -19,12 +24,13 @@ final class BatchLookup {
     /** A member that is slow stays in the race while the next is asked. */
     private static final long NEXT_MEMBER_MICROS = 300 * Scheduler.MILLIS;
 
-    private final ClientContext clientContext;
+    private final Scheduler scheduler;
+    private final TrustedRoster trusted;
     private final Route route;
     private final int partition;
     private final LongFunction<ToNode> where;
-    private final Predicate<CertifiedRange> isWanted;
-    private final CompletableFuture<CertifiedRange> result = new CompletableFuture<>();
+    private final Predicate<VerifiedRange> isWanted;
+    private final CompletableFuture<VerifiedRange> result = new CompletableFuture<>();
     private final Scheduler.Alarm next;
     private final long deadlineMicros;
     private int tries;
@@ -35,38 +41,40 @@ final class BatchLookup {
      * @param isWanted says whether a verified range begins with the batch that is looked for
      */
     BatchLookup(
-            ClientContext clientContext,
+            Scheduler scheduler,
+            TrustedRoster trusted,
             Route route,
             int partition,
             LongFunction<ToNode> where,
-            Predicate<CertifiedRange> isWanted) {
-        this.clientContext = clientContext;
+            Predicate<VerifiedRange> isWanted) {
+        this.scheduler = scheduler;
+        this.trusted = trusted;
         this.route = route;
         this.partition = partition;
         this.where = where;
         this.isWanted = isWanted;
-        this.next = clientContext.scheduler.alarm(this::askNext);
-        this.deadlineMicros = clientContext.requestDeadline();
+        this.next = scheduler.alarm(this::askNext);
+        this.deadlineMicros = route.requestDeadline();
     }
 
-    CompletableFuture<CertifiedRange> start() {
+    CompletableFuture<VerifiedRange> start() {
         askNext();
         return result;
     }
 
     private void askNext() {
-        if (clientContext.isClosed || clientContext.isOffline || clientContext.now() >= deadlineMicros) {
+        if (route.isOffline() || scheduler.now() >= deadlineMicros) {
             isDone = true;
-            clientContext.fail(
+            scheduler.fail(
                     result,
                     new ClientException(
                             Failure.UNAVAILABLE,
                             "No member showed that part of the log. It may have just expired. Check their status, then try again."));
             return;
         }
-        int member = clientContext
-                .members()
-                .get((clientContext.home + tries++) % clientContext.members().size());
+        int member = route.members
+                .all()
+                .get((route.members.home() + tries++) % route.members.all().size());
         Link link = route.linkTo(member);
         next.setIn(NEXT_MEMBER_MICROS);
         link.ask(where, answer -> {
@@ -83,11 +91,11 @@ final class BatchLookup {
             return;
         }
         check(range.first().partition() == partition, "the batch is of another partition");
-        clientContext.verifier.verify(range);
-        if (isWanted.test(range)) {
+        VerifiedRange verified = trusted.verify(range);
+        if (isWanted.test(verified)) {
             isDone = true;
             next.cancel();
-            clientContext.complete(result, range);
+            scheduler.complete(result, verified);
         }
     }
 }

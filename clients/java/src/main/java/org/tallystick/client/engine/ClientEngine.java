@@ -1,16 +1,33 @@
 package org.tallystick.client.engine;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.tallystick.client.engine.metadata.TopicDirectory;
+import org.tallystick.client.engine.publish.PendingMessage;
+import org.tallystick.client.engine.publish.PublisherEngine;
+import org.tallystick.client.engine.publish.SliceSigner;
+import org.tallystick.client.engine.route.Link;
+import org.tallystick.client.engine.route.Network;
+import org.tallystick.client.engine.route.QuorumQuery;
+import org.tallystick.client.engine.route.Routes;
+import org.tallystick.client.engine.subscribe.ForkReporter;
+import org.tallystick.client.engine.subscribe.SubscriberEngine;
+import org.tallystick.client.engine.time.Scheduler;
+import org.tallystick.client.engine.verify.MemberSet;
+import org.tallystick.client.engine.verify.ProvenCheckpoint;
+import org.tallystick.client.engine.verify.TrustedRoster;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.ExtensionProof;
 import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.Identity;
 import org.tallystick.client.model.MemberStatus;
 import org.tallystick.client.model.MessageHandler;
 import org.tallystick.client.model.Position;
@@ -21,6 +38,7 @@ import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Charter;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.NodeStatus;
@@ -34,27 +52,46 @@ import org.tallystick.ledger.wire.ToNode;
  */
 public final class ClientEngine {
     /** What {@link #finishTurn} returns when only an input can give the client work. */
-    public static final long NEVER = Long.MAX_VALUE;
+    public static final long NEVER = Scheduler.NEVER;
 
-    private final ClientContext clientContext;
+    private final Scheduler scheduler;
+    private final TrustedRoster trusted;
+    private final MemberSet members;
     private final Routes routes;
-    private final TopicDirectory topicDirectory;
+    private final TopicDirectory topics;
+    private final SliceSigner signer;
+    private final ForkReporter forks;
+    private final AdminEngine admin;
+    private final LogQueries queries;
+
+    /** Closes each publisher and subscriber that is still open. */
+    private final Map<Object, Runnable> closers = new LinkedHashMap<>(2);
+
+    private boolean isClosed;
 
     public ClientEngine(Identity identity, ClientOptions options, Network network, RandomGenerator random) {
-        this.clientContext = new ClientContext(identity, options, network, random);
-        this.routes = new Routes(clientContext);
-        this.topicDirectory = new TopicDirectory(clientContext, routes);
+        AppId app = identity.credential().app();
+        PublisherOptions forCommands = PublisherOptions.DEFAULT.withDeliveryTimeout(options.requestTimeout());
+        this.scheduler = new Scheduler(random);
+        this.members = MemberSet.of(identity, options);
+        this.trusted = new TrustedRoster(
+                identity.roster(), members, options.proofsOrNew(), network::latest, network::rosterGrew);
+        this.routes = new Routes(scheduler, trusted, network, options);
+        this.topics = new TopicDirectory(scheduler, trusted, app, routes);
+        this.signer = new SliceSigner(identity, trusted);
+        this.forks = new ForkReporter(scheduler, trusted, options.listener());
+        this.admin = new AdminEngine(scheduler, trusted, app, routes, topics, () -> newPublisher(forCommands));
+        this.queries = new LogQueries(scheduler, trusted, app, routes, topics);
     }
 
-    /** The monotonic time drives timers. The wall clock only numbers a publisher's session. */
+    /** The monotonic time drives timers. The wall clock dates a publisher's IDs and sessions. */
     public void setTime(long monotonicMicros, long wallMillis) {
-        clientContext.scheduler.advanceTo(monotonicMicros);
-        clientContext.wallMillis = wallMillis;
+        scheduler.advanceTo(monotonicMicros, wallMillis);
     }
 
     /** Runs the timers and sends what the inputs led to. Returns the monotonic time by which to take another turn. */
     public long finishTurn() {
-        return clientContext.scheduler.run();
+        return scheduler.run();
     }
 
     public PublisherEngine newPublisher(PublisherOptions options) {
@@ -64,14 +101,27 @@ public final class ClientEngine {
     /** @param onReleased gets each message's {@link PendingMessage#costBytes} once the engine has let go of it */
     public PublisherEngine newPublisher(PublisherOptions options, IntConsumer onReleased) {
         // Deriving the keys takes as long as dozens of publishes, so the first message should not pay for it.
-        if (clientContext.roster.groups().size() == 1) {
-            clientContext.tagKeys(0);
+        if (trusted.roster().groups().size() == 1) {
+            signer.tagKeys(0);
         }
-        return new PublisherEngine(clientContext, routes, topicDirectory, options, onReleased);
+        var publisher =
+                new PublisherEngine(scheduler, trusted, signer, routes, topics, options, onReleased, closers::remove);
+        open(publisher, publisher::close);
+        return publisher;
     }
 
     public SubscriberEngine newSubscriber(MessageHandler handler) {
-        return new SubscriberEngine(clientContext, routes, topicDirectory, handler);
+        var subscriber = new SubscriberEngine(scheduler, trusted, routes, topics, forks, handler, closers::remove);
+        open(subscriber, subscriber::close);
+        return subscriber;
+    }
+
+    private void open(Object part, Runnable close) {
+        if (isClosed) {
+            close.run();
+        } else {
+            closers.put(part, close);
+        }
     }
 
     /** @throws MalformedException if the name or the count is not allowed */
@@ -84,44 +134,35 @@ public final class ClientEngine {
     }
 
     public CompletableFuture<TopicCreation> createTopic(CreateTopic command) {
-        return topicDirectory.create(command);
+        return admin.create(command);
     }
 
     /** Gets a logarithmic proof that the partition's latest checkpoint extends a saved position. */
     public CompletableFuture<ExtensionProof> proveExtension(Position saved) {
         var result = new CompletableFuture<ExtensionProof>();
-        int index = saved.topicPartition().partition();
-        topicDirectory.find(
-                saved.topicPartition().topic(),
-                clientContext.requestDeadline(),
-                topic -> {
-                    if (index >= topic.partitionCount()) {
-                        result.completeExceptionally(TopicDirectory.noSuchPartition(topic, index));
-                        return;
-                    }
-                    var newest = new ProvenCheckpoint(clientContext, topic.partitionId(index), saved);
+        topics.locate(
+                saved.topicPartition(),
+                place -> {
+                    var newest = new ProvenCheckpoint(trusted, place.partition(), saved);
                     QuorumQuery.run(
-                            clientContext,
-                            routes.main(topic.groupOf(index)),
-                            newest,
-                            answers -> newest.conclude(saved, answers, result));
+                            routes.main(place.group()), newest, answers -> newest.conclude(saved, answers, result));
                 },
                 result::completeExceptionally);
         return result;
     }
 
     public LogQueries queries() {
-        return new LogQueries(clientContext, routes, topicDirectory);
+        return queries;
     }
 
     public CompletableFuture<Topic> topic(String name) {
         var result = new CompletableFuture<Topic>();
-        topicDirectory.find(
+        topics.find(
                 name,
-                clientContext.requestDeadline(),
+                routes.requestDeadline(),
                 topic -> {
                     // Seven key agreements, which would otherwise fall to the first message.
-                    topic.groups().forEach(clientContext::tagKeys);
+                    topic.groups().forEach(signer::tagKeys);
                     result.complete(topic);
                 },
                 result::completeExceptionally);
@@ -130,7 +171,7 @@ public final class ClientEngine {
 
     /** Completes with the roster once the group is in it. */
     public CompletableFuture<Roster> addGroup(Charter charter) {
-        return topicDirectory.addGroup(charter);
+        return admin.addGroup(charter);
     }
 
     /** One member's answer to one question, unverified. It fails if the member gives none that can be decoded. */
@@ -139,9 +180,9 @@ public final class ClientEngine {
         Link link = routes.main(group).linkTo(member);
         link.ask(question, answer -> {
             if (answer == null) {
-                clientContext.fail(result, new ClientException(Failure.TIMED_OUT, link.failure));
+                scheduler.fail(result, new ClientException(Failure.TIMED_OUT, link.failure()));
             } else {
-                clientContext.complete(result, answer);
+                scheduler.complete(result, answer);
             }
         });
         return result;
@@ -150,22 +191,22 @@ public final class ClientEngine {
     /** Hands evidence to every member of its group, and says how many have taken it. */
     public CompletableFuture<Integer> report(ProvenOffence found) {
         var result = new CompletableFuture<Integer>();
-        clientContext.forkReporter.report(routes.main(found.evidence().group()), found, result::complete);
+        forks.report(routes.main(found.evidence().group()), found, result::complete);
         return result;
     }
 
     public AdminEngine admin() {
-        return new AdminEngine(clientContext, topicDirectory);
+        return admin;
     }
 
     public CompletableFuture<TopicList> listTopics() {
-        return topicDirectory.list();
+        return admin.list();
     }
 
     /** Every node's word about itself, by group and then by member. */
     public CompletableFuture<List<MemberStatus>> status(boolean withViews) {
         var result = CompletableFuture.completedFuture(List.<MemberStatus>of());
-        for (int group = 0; group < clientContext.roster.groups().size(); group++) {
+        for (int group = 0; group < trusted.roster().groups().size(); group++) {
             result = result.thenCombine(
                     statusOf(group, withViews),
                     (earlier, more) ->
@@ -178,7 +219,6 @@ public final class ClientEngine {
         var result = new CompletableFuture<List<MemberStatus>>();
         var answers = new TreeMap<Integer, NodeStatus>();
         QuorumQuery.run(
-                clientContext,
                 routes.main(group),
                 id -> new ToNode.StatusQuery(id, withViews),
                 (member, answer) -> {
@@ -187,10 +227,9 @@ public final class ClientEngine {
                     }
                     return answers.containsKey(member);
                 },
-                clientContext.members().size(),
-                count -> result.complete(clientContext.members().stream()
-                        .map(member -> new MemberStatus(
-                                group, member, clientContext.roster.memberName(member), answers.get(member)))
+                members.all().size(),
+                count -> result.complete(members.all().stream()
+                        .map(member -> new MemberStatus(group, member, trusted.memberName(member), answers.get(member)))
                         .toList()));
         return result;
     }
@@ -201,16 +240,16 @@ public final class ClientEngine {
     }
 
     public void reconnect() {
-        if (!clientContext.isClosed) {
+        if (!isClosed) {
             routes.reconnect();
         }
     }
 
     /** Fails whatever is unfinished. Take one more turn, so that the futures hear of it. */
     public void close() {
-        clientContext.isClosed = true;
-        List.copyOf(clientContext.closers).forEach(Runnable::run);
-        topicDirectory.close();
+        isClosed = true;
+        List.copyOf(closers.values()).forEach(Runnable::run);
+        topics.close();
         routes.disconnect();
     }
 }

@@ -1,12 +1,21 @@
 package org.tallystick.client.engine;
 
-import static org.tallystick.ledger.proof.InvalidProofException.check;
-
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.tallystick.client.engine.metadata.TopicDirectory;
+import org.tallystick.client.engine.metadata.TopicDirectory.Place;
+import org.tallystick.client.engine.publish.PublisherEngine;
+import org.tallystick.client.engine.route.QuorumQuery;
+import org.tallystick.client.engine.route.Routes;
+import org.tallystick.client.engine.time.Scheduler;
+import org.tallystick.client.engine.verify.Inquiry;
+import org.tallystick.client.engine.verify.ProvenCheckpoint;
+import org.tallystick.client.engine.verify.ProvenHead;
+import org.tallystick.client.engine.verify.ProvenLastSlice;
+import org.tallystick.client.engine.verify.TrustedRoster;
+import org.tallystick.client.engine.verify.VerifiedRange;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Content;
 import org.tallystick.client.model.Failure;
@@ -16,30 +25,28 @@ import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.Position;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
-import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.governance.PlacementProof;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.PublisherId;
-import org.tallystick.ledger.log.Records;
-import org.tallystick.ledger.proof.CertifiedRange;
-import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.SliceProof;
-import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.wire.ToNode;
 
 /** Single questions about a partition's log. Every answer is proven, and "there is nothing newer" takes a quorum. */
 public final class LogQueries {
-    private final ClientContext clientContext;
+    private final Scheduler scheduler;
+    private final TrustedRoster trusted;
+    private final AppId app;
     private final Routes routes;
-    private final TopicDirectory topicDirectory;
+    private final TopicDirectory topics;
 
-    private record Place(TopicPartition name, int partition, int group) {}
-
-    LogQueries(ClientContext clientContext, Routes routes, TopicDirectory topicDirectory) {
-        this.clientContext = clientContext;
+    LogQueries(Scheduler scheduler, TrustedRoster trusted, AppId app, Routes routes, TopicDirectory topics) {
+        this.scheduler = scheduler;
+        this.trusted = trusted;
+        this.app = app;
         this.routes = routes;
-        this.topicDirectory = topicDirectory;
+        this.topics = topics;
     }
 
     public CompletableFuture<LogSpan> span(TopicPartition name) {
@@ -47,18 +54,18 @@ public final class LogQueries {
     }
 
     private CompletableFuture<LogSpan> span(Place place) {
-        var checkpoint = new ProvenCheckpoint(clientContext, place.partition, null);
-        var end = new ProvenHead(clientContext, place.partition);
-        return survey(place, checkpoint).thenCombine(survey(place, end), (some, heads) -> {
+        var checkpoint = new ProvenCheckpoint(trusted, place.partition(), null);
+        var end = new ProvenHead(trusted, place.partition());
+        return askAll(place, checkpoint).thenCombine(askAll(place, end), (some, heads) -> {
             if (some == 0 || heads == 0) {
                 throw tooFew(place);
             }
             // The two are asked side by side, so the checkpoint may be the newer.
             var newest = checkpoint.head().height() > end.head().height() ? checkpoint.head() : end.head();
             return new LogSpan(
-                    Position.after(place.name, checkpoint.trimPoint()),
-                    Position.after(place.name, newest),
-                    heads < clientContext.quorum());
+                    Position.after(place.name(), checkpoint.trimPoint()),
+                    Position.after(place.name(), newest),
+                    heads < trusted.members.quorum());
         });
     }
 
@@ -79,46 +86,29 @@ public final class LogQueries {
 
     private CompletableFuture<Receipt> receiptAt(Place place, long offset) {
         var proven = new CompletableFuture<Topic>();
-        topicDirectory.findProven(
-                place.name.topic(), clientContext.requestDeadline(), proven::complete, proven::completeExceptionally);
-        return proven.thenCompose(topic -> rangeAt(place, offset)).thenApply(range -> {
-            Batch batch = range.first();
-            int index = (int) (offset - batch.header().firstOffset());
-            int slice = 0;
-            while (index >= batch.slices().get(slice).header().count()) {
-                index -= batch.slices().get(slice++).header().count();
-            }
-            Records records = batch.slices().get(slice).records();
-            return topicDirectory.receiptFactory.make(
-                    records.toList().get(index),
-                    new MerkleTree(records.hashes()).path(index),
-                    SliceProof.of(range, 0, slice));
-        });
+        topics.findProven(
+                place.name().topic(), routes.requestDeadline(), proven::complete, proven::completeExceptionally);
+        return proven.thenCompose(topic -> rangeAt(place, offset))
+                .thenApply(range -> topics.receiptFor(range.recordAt(offset)));
     }
 
     /** The proof of the partition's topic and group, under the present keys of group 0. */
     public CompletableFuture<PlacementProof> placementOf(TopicPartition name) {
         return in(name, place -> {
             var proof = new CompletableFuture<PlacementProof>();
-            topicDirectory.findProven(
-                    name.topic(),
-                    topicDirectory.receiptFactory.lastRekeying(),
-                    clientContext.requestDeadline(),
-                    topic -> proof.complete(
-                            Objects.requireNonNull(topicDirectory.receiptFactory.proofOf(place.partition))),
-                    proof::completeExceptionally);
+            topics.provePlacement(place, proof::complete, proof::completeExceptionally);
             return proof;
         });
     }
 
-    private CompletableFuture<CertifiedRange> rangeAt(Place place, long offset) {
+    private CompletableFuture<VerifiedRange> rangeAt(Place place, long offset) {
         return new BatchLookup(
-                        clientContext,
-                        routes.main(place.group),
-                        place.partition,
-                        id -> new ToNode.Locate(id, place.partition, offset),
-                        range -> range.first().header().firstOffset() <= offset
-                                && offset < range.first().header().nextOffset())
+                        scheduler,
+                        trusted,
+                        routes.main(place.group()),
+                        place.partition(),
+                        id -> new ToNode.Locate(id, place.partition(), offset),
+                        range -> range.firstBatchHolds(offset))
                 .start();
     }
 
@@ -133,10 +123,11 @@ public final class LogQueries {
                     }
                     long asked = Math.max(0, timeMillis);
                     return new BatchLookup(
-                                    clientContext,
-                                    routes.main(place.group),
-                                    place.partition,
-                                    id -> new ToNode.LocateTime(id, place.partition, asked),
+                                    scheduler,
+                                    trusted,
+                                    routes.main(place.group()),
+                                    place.partition(),
+                                    id -> new ToNode.LocateTime(id, place.partition(), asked),
                                     range -> true)
                             .start()
                             .thenCompose(claimed -> search.narrow(claimed, true));
@@ -157,7 +148,7 @@ public final class LogQueries {
             this.high = span.end().nextOffset();
         }
 
-        CompletableFuture<Long> narrow(CertifiedRange seen, boolean isClaim) {
+        CompletableFuture<Long> narrow(VerifiedRange seen, boolean isClaim) {
             for (Batch batch : seen.batches()) {
                 if (batch.header().timeMillis() < timeMillis) {
                     low = Math.max(low, batch.header().nextOffset());
@@ -173,19 +164,19 @@ public final class LogQueries {
 
     /** The last message of one of this app's publishers. Empty if it has none that is still kept. */
     public CompletableFuture<Optional<Receipt>> lastOf(TopicPartition name, long instance) {
-        return lastOf(name, new PublisherId(clientContext.identity.credential().app(), instance));
+        return lastOf(name, new PublisherId(app, instance));
     }
 
     private CompletableFuture<Optional<Receipt>> lastOf(TopicPartition name, PublisherId publisher) {
         return in(name, place -> {
-            var latest = new LatestSlice(publisher, place.partition);
-            return survey(place, latest).thenCompose(answers -> {
-                if (answers < clientContext.quorum()) {
+            var latest = new ProvenLastSlice(trusted, publisher, place.partition());
+            return askAll(place, latest).thenCompose(answers -> {
+                if (answers < trusted.members.quorum()) {
                     throw tooFew(place);
                 }
-                return latest.lastOffset < 0
+                return latest.lastOffset() < 0
                         ? CompletableFuture.completedFuture(Optional.empty())
-                        : unlessTrimmed(place, latest.lastOffset);
+                        : unlessTrimmed(place, latest.lastOffset());
             });
         });
     }
@@ -245,10 +236,11 @@ public final class LogQueries {
             var marked = new Content(
                     same.key(),
                     same.value(),
-                    List.of(Header.of("taken-over", Long.toHexString(clientContext.random.nextLong()))),
+                    List.of(Header.of(
+                            "taken-over", Long.toHexString(scheduler.random().nextLong()))),
                     null);
             return publisher
-                    .send(new OutgoingMessage(place.name.topic(), place.name.partition(), sequence, marked))
+                    .send(new OutgoingMessage(place.name().topic(), place.name().partition(), sequence, marked))
                     .thenApply(logged -> last)
                     .exceptionallyCompose(this::learnFrom);
         }
@@ -271,64 +263,23 @@ public final class LogQueries {
         }
     }
 
-    private final class LatestSlice implements QuorumQuery.Inquiry {
-        private final PublisherId publisher;
-        private final int partition;
-        private long lastOffset = -1;
-
-        LatestSlice(PublisherId publisher, int partition) {
-            this.publisher = publisher;
-            this.partition = partition;
-        }
-
-        @Override
-        public ToNode question(long id) {
-            return new ToNode.SequenceQuery(id, publisher, partition);
-        }
-
-        @Override
-        public boolean accept(int member, ToClient answer) throws InvalidProofException {
-            SliceProof slice = answer instanceof ToClient.Latest latest ? latest.proof() : null;
-            if (slice != null && slice.firstOffset() > lastOffset) {
-                check(
-                        slice.header().publisher().equals(publisher)
-                                && slice.header().partition() == partition,
-                        "the proof is for another publisher or partition");
-                clientContext.verifier.verify(slice);
-                lastOffset = slice.firstOffset() + slice.header().count() - 1;
-            }
-            return answer instanceof ToClient.Latest;
-        }
-    }
-
     private <T> CompletableFuture<T> in(TopicPartition name, Function<Place, CompletableFuture<T>> question) {
         var found = new CompletableFuture<Place>();
-        int index = name.partition();
-        topicDirectory.find(
-                name.topic(),
-                clientContext.requestDeadline(),
-                topic -> {
-                    if (index < topic.partitionCount()) {
-                        found.complete(new Place(name, topic.partitionId(index), topic.groupOf(index)));
-                    } else {
-                        found.completeExceptionally(TopicDirectory.noSuchPartition(topic, index));
-                    }
-                },
-                found::completeExceptionally);
+        topics.locate(name, found::complete, found::completeExceptionally);
         return found.thenCompose(question);
     }
 
     /** Completes with the number of members that answered. */
-    private CompletableFuture<Integer> survey(Place place, QuorumQuery.Inquiry inquiry) {
+    private CompletableFuture<Integer> askAll(Place place, Inquiry inquiry) {
         var answers = new CompletableFuture<Integer>();
-        QuorumQuery.run(clientContext, routes.main(place.group), inquiry, answers::complete);
+        QuorumQuery.run(routes.main(place.group()), inquiry, answers::complete);
         return answers;
     }
 
     private static ClientException tooFew(Place place) {
         return new ClientException(
                 Failure.UNAVAILABLE,
-                "Too few members answered to be sure of what " + place.name
+                "Too few members answered to be sure of what " + place.name()
                         + " holds. Check their status, then try again.");
     }
 }

@@ -30,6 +30,17 @@ public final class ClientException extends RuntimeException {
         this.proof = gap;
     }
 
+    public static ClientException closed() {
+        return new ClientException(Failure.CLOSED, "The client, publisher or subscriber has been closed.");
+    }
+
+    public static ClientException outcomeUnknown(String why) {
+        return new ClientException(
+                Failure.OUTCOME_UNKNOWN,
+                why + ". The message may be in the log, or may get there later, at most once. Sending it as a new"
+                        + " message could publish it twice.");
+    }
+
     public Failure failure() {
         return failure;
     }

@@ -5,23 +5,22 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.proof.ProofCache;
 
 /**
- * How a client picks members and checks them. Start from {@link #DEFAULT}.
+ * How a client picks members. Start from {@link #DEFAULT}.
  *
  * @param home the member to prefer; if null, the one that issued the credential
  * @param homeOnly never to talk to another member. Nothing then shows whether it withholds data, and its refusals stand
  * @param proofs checked proofs to share with other clients; if null, the client keeps its own
- * @param checksFewSignatures whether a subscriber checks only f of a certificate's signatures: see docs/client.md
  * @param requestTimeout for finding a topic, creating one, and other questions
  */
 public record ClientOptions(
         @Nullable Integer home,
         boolean homeOnly,
         @Nullable ProofCache proofs,
-        boolean checksFewSignatures,
+
         Duration requestTimeout,
         MemberListener listener) {
     public static final ClientOptions DEFAULT =
-            new ClientOptions(null, false, null, false, Duration.ofSeconds(30), MemberListener.NONE);
+            new ClientOptions(null, false, null, Duration.ofSeconds(30), MemberListener.NONE);
 
     /** Members sign one envelope for many partitions, so a hit comes within milliseconds of the miss, or never. */
     private static final int SIGNATURES_REMEMBERED = 256;
@@ -31,26 +30,22 @@ public record ClientOptions(
     }
 
     public ClientOptions withHome(int member) {
-        return new ClientOptions(member, homeOnly, proofs, checksFewSignatures, requestTimeout, listener);
+        return new ClientOptions(member, homeOnly, proofs, requestTimeout, listener);
     }
 
     public ClientOptions withOnlyMember(int member) {
-        return new ClientOptions(member, true, proofs, checksFewSignatures, requestTimeout, listener);
+        return new ClientOptions(member, true, proofs, requestTimeout, listener);
     }
 
     public ClientOptions withProofs(ProofCache proofs) {
-        return new ClientOptions(home, homeOnly, proofs, checksFewSignatures, requestTimeout, listener);
-    }
-
-    public ClientOptions withFewSignatureChecks() {
-        return new ClientOptions(home, homeOnly, proofs, true, requestTimeout, listener);
+        return new ClientOptions(home, homeOnly, proofs, requestTimeout, listener);
     }
 
     public ClientOptions withRequestTimeout(Duration requestTimeout) {
-        return new ClientOptions(home, homeOnly, proofs, checksFewSignatures, requestTimeout, listener);
+        return new ClientOptions(home, homeOnly, proofs, requestTimeout, listener);
     }
 
     public ClientOptions withListener(MemberListener listener) {
-        return new ClientOptions(home, homeOnly, proofs, checksFewSignatures, requestTimeout, listener);
+        return new ClientOptions(home, homeOnly, proofs, requestTimeout, listener);
     }
 }

@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.client.model.Identity;
 import org.tallystick.ledger.crypto.Accumulator;
 import org.tallystick.ledger.crypto.InclusionProof;
 import org.tallystick.ledger.crypto.MerkleTree;
@@ -20,6 +21,8 @@ import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.Signature;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Motion;
+import org.tallystick.ledger.governance.OpenMotion;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Checkpoint;
@@ -55,11 +58,11 @@ import org.tallystick.ledger.trust.Provenance;
 import org.tallystick.ledger.wire.ToClient;
 
 /** The exchange's true log. It certifies at once whatever the sequence rule lets in, with real keys. */
-final class CertifiedLog {
+public final class CertifiedLog {
     static final int MEMBERS = 7;
 
-    final Roster roster;
-    final Catalog catalog;
+    public final Roster roster;
+    public final Catalog catalog;
 
     private final RandomGenerator random = new SplittableRandom(1);
     private final List<SigningKey> authorities = new ArrayList<>();
@@ -86,18 +89,22 @@ final class CertifiedLog {
         catalog = new Catalog(roster);
     }
 
-    Identity newApp(String name) {
+    public Identity newApp(String name) {
         PrivateKeys keys = PrivateKeys.generate(random);
         var app = new AppId(0, name, keys.publicKeys());
         return new Identity(roster, Credential.issue(roster.exchange(), authorities.get(0), app), keys);
     }
 
-    WaitReport reportOf(int member, long timeMillis, int waitMillis) {
+    public OpenMotion open(Motion motion) {
+        return OpenMotion.sign(roster.exchange(), authorities.get(motion.proposer()), motion);
+    }
+
+    public WaitReport reportOf(int member, long timeMillis, int waitMillis) {
         return WaitReport.sign(roster, 0, member, nodeKeys.get(member).signing(), timeMillis, waitMillis);
     }
 
     /** A recovery keeps so many of the partition's batches. */
-    void recover(int partition, int keptHeight) {
+    public void recover(int partition, int keptHeight) {
         view = LeaderSchedule.firstViewOf((int) LeaderSchedule.recoveryOf(view) + 1, MEMBERS);
         of(partition).subList(keptHeight, of(partition).size()).clear();
         checkpoints.remove(partition);
@@ -105,7 +112,7 @@ final class CertifiedLog {
     }
 
     /** A further recovery brings back batches that the last one gave up. */
-    void recoverWith(int partition, List<CertifiedRange> found) {
+    public void recoverWith(int partition, List<CertifiedRange> found) {
         recover(partition, of(partition).size());
         of(partition).addAll(found);
         noteKept(partition);
@@ -122,22 +129,22 @@ final class CertifiedLog {
     }
 
     /** One range for each batch. */
-    List<CertifiedRange> of(int partition) {
+    public List<CertifiedRange> of(int partition) {
         return ranges.computeIfAbsent(partition, ignored -> new ArrayList<>());
     }
 
-    List<Slice> slices(int partition) {
+    public List<Slice> slices(int partition) {
         return of(partition).stream()
                 .flatMap(range -> range.first().slices().stream())
                 .toList();
     }
 
-    Optional<ToClient.Logged> lastLogged(SliceHeader like, Predicate<SliceHeader> wanted) {
+    public Optional<ToClient.Logged> lastLogged(SliceHeader like, Predicate<SliceHeader> wanted) {
         return lastLogged(
                 like.partition(), header -> header.publisher().equals(like.publisher()) && wanted.test(header));
     }
 
-    Optional<ToClient.Logged> lastLogged(int partition, Predicate<SliceHeader> wanted) {
+    public Optional<ToClient.Logged> lastLogged(int partition, Predicate<SliceHeader> wanted) {
         return of(partition).stream()
                 .filter(range ->
                         range.first().slices().stream().map(Slice::header).anyMatch(wanted))
@@ -145,7 +152,7 @@ final class CertifiedLog {
                 .map(range -> ToClient.Logged.of(range, 0, 0));
     }
 
-    CertifiedRange append(Slice slice, long timeMillis) {
+    public CertifiedRange append(Slice slice, long timeMillis) {
         CertifiedRange range = certify(slice, timeMillis, roster.group(0).quorum());
         of(range.partition()).add(range);
         if (range.partition() == Catalog.GOVERNANCE_PARTITION) {
@@ -174,18 +181,18 @@ final class CertifiedLog {
         return range;
     }
 
-    Provenance provenanceOf(int partition) {
+    public Provenance provenanceOf(int partition) {
         return Provenance.of(roster, catalog.placements().prove(partition).orElseThrow(), partition);
     }
 
     /** The batch that would come next, signed by so many members. */
-    CertifiedRange certify(Slice slice, long timeMillis, int signers) {
+    public CertifiedRange certify(Slice slice, long timeMillis, int signers) {
         int partition = slice.header().partition();
         return certify(
                 Batch.after(headAt(partition, of(partition).size()), 0, 0, timeMillis, 0, List.of(slice)), signers);
     }
 
-    ChainHead headAt(int partition, long height) {
+    public ChainHead headAt(int partition, long height) {
         return height == 0
                 ? ChainHead.genesis(roster.exchange(), partition)
                 : of(partition).get((int) height - 1).last().head();
@@ -196,19 +203,24 @@ final class CertifiedLog {
         return checkpoint(partition, trimHeight, timeMillis, RowRemoval.NONE);
     }
 
-    CertifiedRange checkpoint(int partition, int trimHeight, long timeMillis, RowRemoval removal) {
+    public CertifiedRange checkpoint(int partition, int trimHeight, long timeMillis, RowRemoval removal) {
+        return checkpoint(partition, trimHeight, timeMillis, 0, removal);
+    }
+
+    public CertifiedRange checkpoint(
+            int partition, int trimHeight, long timeMillis, long governanceHeight, RowRemoval removal) {
         int height = of(partition).size();
         var checkpoint = new Checkpoint(
                 snapshotAt(partition, height), snapshotAt(partition, trimHeight), Retention.DEFAULT, removal);
         CertifiedRange range = certify(
-                Batch.checkpointAfter(headAt(partition, height), 0, 0, timeMillis, 0, checkpoint),
+                Batch.checkpointAfter(headAt(partition, height), 0, 0, timeMillis, governanceHeight, checkpoint),
                 roster.group(0).quorum());
         of(partition).add(range);
         checkpoints.put(partition, CertifiedCheckpoint.of(range, 0));
         return range;
     }
 
-    Optional<CertifiedCheckpoint> latestCheckpoint(int partition) {
+    public Optional<CertifiedCheckpoint> latestCheckpoint(int partition) {
         return Optional.ofNullable(checkpoints.get(partition));
     }
 
@@ -218,7 +230,7 @@ final class CertifiedLog {
                 .orElse(0L);
     }
 
-    InclusionProof proveHistory(int partition, long height, long size) {
+    public InclusionProof proveHistory(int partition, long height, long size) {
         return InclusionProof.of(
                 height - 1,
                 size,
@@ -226,7 +238,7 @@ final class CertifiedLog {
     }
 
     /** What a node can still show of a logged slice. */
-    ToClient shown(ToClient.Logged logged) {
+    public ToClient shown(ToClient.Logged logged) {
         SliceHeader header = logged.proof().header();
         long trimHeight = trimHeight(header.partition());
         if (logged.proof().batch().header().height() > trimHeight) {

@@ -13,11 +13,16 @@ import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.tallystick.client.engine.publish.PublisherEngine;
+import org.tallystick.client.engine.route.Network;
+import org.tallystick.client.engine.subscribe.SubscriberEngine;
+import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Compression;
 import org.tallystick.client.model.Content;
 import org.tallystick.client.model.Gap;
+import org.tallystick.client.model.Identity;
 import org.tallystick.client.model.MemberChange;
 import org.tallystick.client.model.MemberListener;
 import org.tallystick.client.model.Message;
@@ -38,28 +43,28 @@ import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.Standing;
 
 /** Seven scripted members and any number of real client engines, in simulated time. It has one topic to begin with. */
-final class ScriptedExchange {
-    static final String TOPIC = "releases";
-    static final TopicPartition FIRST = new TopicPartition(TOPIC, 0);
-    static final TopicPartition SECOND = new TopicPartition(TOPIC, 1);
-    static final int FIRST_ID = 1;
-    static final int SECOND_ID = 2;
-    static final int HOME = 0;
+public final class ScriptedExchange {
+    public static final String TOPIC = "releases";
+    public static final TopicPartition FIRST = new TopicPartition(TOPIC, 0);
+    public static final TopicPartition SECOND = new TopicPartition(TOPIC, 1);
+    public static final int FIRST_ID = 1;
+    public static final int SECOND_ID = 2;
+    public static final int HOME = 0;
 
     private static final long HOP_MICROS = 500;
     private static final long GIVE_UP_MICROS = 120 * Scheduler.SECONDS;
 
     private record Event(long atMicros, long order, Runnable task) {}
 
-    final CertifiedLog log = new CertifiedLog();
-    final List<ScriptedNode> nodes = new ArrayList<>();
-    Roster latestRoster = log.roster;
+    public final CertifiedLog log = new CertifiedLog();
+    public final List<ScriptedNode> nodes = new ArrayList<>();
+    public Roster latestRoster = log.roster;
 
     /** False while the leaders order nothing, through no fault of the members that clients talk to. */
-    boolean isOrdering = true;
+    public boolean isOrdering = true;
 
     /** False while no checkpoint follows the creation of a topic. */
-    boolean statesPlacements = true;
+    public boolean statesPlacements = true;
 
     private final PriorityQueue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::atMicros).thenComparingLong(Event::order));
@@ -68,7 +73,7 @@ final class ScriptedExchange {
     private long nowMicros;
     private long eventsMade;
 
-    ScriptedExchange() {
+    public ScriptedExchange() {
         for (int member = 0; member < CertifiedLog.MEMBERS; member++) {
             nodes.add(new ScriptedNode(this));
         }
@@ -76,16 +81,16 @@ final class ScriptedExchange {
     }
 
     /** A process with one client. */
-    final class App implements MemberListener, MessageHandler {
+    public final class App implements MemberListener, MessageHandler {
         final Identity identity;
-        final ClientEngine engine;
-        final List<MemberChange> changes = new ArrayList<>();
-        final List<Message> messages = new ArrayList<>();
-        final List<ClientException> errors = new ArrayList<>();
-        final List<Gap> gaps = new ArrayList<>();
-        final List<ProvenOffence> cases = new ArrayList<>();
-        int member = -1;
-        long wakeAtMicros;
+        public final ClientEngine engine;
+        public final List<MemberChange> changes = new ArrayList<>();
+        public final List<Message> messages = new ArrayList<>();
+        public final List<ClientException> errors = new ArrayList<>();
+        public final List<Gap> gaps = new ArrayList<>();
+        public final List<ProvenOffence> cases = new ArrayList<>();
+        public int member = -1;
+        public long wakeAtMicros;
 
         private App(Identity identity, ClientOptions options) {
             this.identity = identity;
@@ -110,19 +115,19 @@ final class ScriptedExchange {
             cases.add(found);
         }
 
-        PublisherEngine publisher() {
+        public PublisherEngine publisher() {
             return engine.newPublisher(PublisherOptions.DEFAULT.withInstance(0));
         }
 
-        SubscriberEngine subscriber() {
+        public SubscriberEngine subscriber() {
             return engine.newSubscriber(this);
         }
 
-        List<String> texts() {
+        public List<String> texts() {
             return messages.stream().map(Message::text).toList();
         }
 
-        List<String> reasons() {
+        public List<String> reasons() {
             return changes.stream()
                     .map(change -> change.member() + " " + change.reason())
                     .toList();
@@ -154,34 +159,34 @@ final class ScriptedExchange {
         }
     }
 
-    App app() {
+    public App app() {
         return app(ClientOptions.DEFAULT);
     }
 
-    App app(ClientOptions options) {
+    public App app(ClientOptions options) {
         return new App(log.newApp("app-" + apps.size()), options);
     }
 
     /** Another process of the same app, started later. The first keeps running unless it is closed. */
-    App secondProcessOf(App first, ClientOptions options) {
+    public App secondProcessOf(App first, ClientOptions options) {
         runFor(5);
         return new App(first.identity, options);
     }
 
-    ScriptedNode home() {
+    public ScriptedNode home() {
         return nodes.get(HOME);
     }
 
-    static OutgoingMessage text(String value) {
+    public static OutgoingMessage text(String value) {
         return OutgoingMessage.ofText(TOPIC, value).withPartition(0);
     }
 
-    void createTopic(String name, int partitions) {
+    public void createTopic(String name, int partitions) {
         write(Catalog.GOVERNANCE_PARTITION, List.of(new CreateTopic(name, partitions).encode()));
     }
 
     /** Logs one batch of somebody else's messages. */
-    void write(int partition, String... texts) {
+    public void write(int partition, String... texts) {
         write(
                 partition,
                 Arrays.stream(texts)
@@ -189,11 +194,11 @@ final class ScriptedExchange {
                         .toList());
     }
 
-    void write(int partition, List<byte[]> records) {
+    public void write(int partition, List<byte[]> records) {
         assertThat(offer(sliceOf(partition, records))).isTrue();
     }
 
-    Slice sliceOf(int partition, List<byte[]> bodies) {
+    public Slice sliceOf(int partition, List<byte[]> bodies) {
         var publisher = new PublisherId(author.credential().app(), 0);
         long sequence = log.lastLogged(partition, header -> header.publisher().equals(publisher))
                 .map(logged -> logged.proof().header().nextSequence())
@@ -206,7 +211,7 @@ final class ScriptedExchange {
     }
 
     /** Logs the slice if the sequence rule allows. */
-    boolean offer(Slice slice) {
+    public boolean offer(Slice slice) {
         SliceHeader header = slice.header();
         SliceHeader last = log.lastLogged(header, any -> true)
                 .map(logged -> logged.proof().header())
@@ -225,22 +230,22 @@ final class ScriptedExchange {
         return follows && isOrdering;
     }
 
-    void statePlacements() {
+    public void statePlacements() {
         CertifiedRange range = log.statePlacements(wallMillis());
         nodes.forEach(node -> node.onCertified(range));
     }
 
     /** Logs a checkpoint that lets the batches up to this height go. */
-    void checkpoint(int partition, int trimHeight) {
+    public void checkpoint(int partition, int trimHeight) {
         CertifiedRange range = log.checkpoint(partition, trimHeight, wallMillis());
         nodes.forEach(node -> node.onCertified(range));
     }
 
-    void trimEverything(int partition) {
+    public void trimEverything(int partition) {
         checkpoint(partition, log.of(partition).size());
     }
 
-    List<String> loggedTexts(int partition) {
+    public List<String> loggedTexts(int partition) {
         return log.slices(partition).stream()
                 .flatMap(slice -> slice.records().toList().stream())
                 .map(record ->
@@ -248,24 +253,24 @@ final class ScriptedExchange {
                 .toList();
     }
 
-    int connectionsAccepted() {
+    public int connectionsAccepted() {
         return nodes.stream().mapToInt(node -> node.connectionsAccepted).sum();
     }
 
-    void afterOneHop(Runnable task) {
+    public void afterOneHop(Runnable task) {
         events.add(new Event(nowMicros + HOP_MICROS, eventsMade++, task));
     }
 
-    long wallMillis() {
+    public long wallMillis() {
         return 1_800_000_000_000L + nowMicros / Scheduler.MILLIS;
     }
 
-    void runFor(long millis) {
+    public void runFor(long millis) {
         run(() -> false, nowMicros + millis * Scheduler.MILLIS);
     }
 
     /** The clients' thread gets one turn, and then none for so long. What the members send meanwhile waits. */
-    void starveClientsFor(long millis) {
+    public void starveClientsFor(long millis) {
         nowMicros += millis * Scheduler.MILLIS;
         for (App app : apps) {
             app.engine.setTime(nowMicros, wallMillis());
@@ -277,19 +282,19 @@ final class ScriptedExchange {
     }
 
     /** Returns how many milliseconds it took. */
-    long runUntil(BooleanSupplier condition) {
+    public long runUntil(BooleanSupplier condition) {
         long startMicros = nowMicros;
         run(condition, nowMicros + GIVE_UP_MICROS);
         assertThat(condition.getAsBoolean()).as("reached in two minutes").isTrue();
         return (nowMicros - startMicros) / Scheduler.MILLIS;
     }
 
-    <T> T await(CompletableFuture<T> future) {
+    public <T> T await(CompletableFuture<T> future) {
         runUntil(future::isDone);
         return future.join();
     }
 
-    ClientException failureOf(CompletableFuture<?> future) {
+    public ClientException failureOf(CompletableFuture<?> future) {
         Throwable error = await(future.handle((value, thrown) -> Optional.ofNullable(thrown)))
                 .orElseThrow(() -> new AssertionError("It succeeded with " + future.join()));
         return (ClientException) error;

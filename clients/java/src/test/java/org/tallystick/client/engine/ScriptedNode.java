@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.client.engine.route.Network;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.ChainHead;
@@ -28,23 +29,23 @@ import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
 /** A member that serves the true log, through filters with which a test makes it lie. */
-final class ScriptedNode {
-    interface Filter<T> {
+public final class ScriptedNode {
+    public interface Filter<T> {
         /** Null drops the message. */
         @Nullable
         T apply(T message);
     }
 
-    final List<Session> sessions = new ArrayList<>();
-    final List<Submission> received = new ArrayList<>();
-    Filter<ToNode> hears = message -> message;
-    Filter<ToClient> says = message -> message;
-    Function<Slice, @Nullable ToClient> answersInstead = slice -> null;
-    boolean isDown;
-    boolean isFrozen;
-    int connectionsAccepted;
-    int fetches;
-    int handshakeHops;
+    public final List<Session> sessions = new ArrayList<>();
+    public final List<Submission> received = new ArrayList<>();
+    public Filter<ToNode> hears = message -> message;
+    public Filter<ToClient> says = message -> message;
+    public Function<Slice, @Nullable ToClient> answersInstead = slice -> null;
+    public boolean isDown;
+    public boolean isFrozen;
+    public int connectionsAccepted;
+    public int fetches;
+    public int handshakeHops;
 
     private final ScriptedExchange exchange;
     private final CertifiedLog log;
@@ -56,21 +57,21 @@ final class ScriptedNode {
         this.log = exchange.log;
     }
 
-    void becomes(Standing next) {
+    public void becomes(Standing next) {
         standing = next;
         sessions.forEach(session -> session.say(new ToClient.StandingIs(next)));
     }
 
-    void crashes() {
+    public void crashes() {
         isDown = true;
         List.copyOf(sessions).forEach(Session::breaks);
     }
 
-    void hidesNewBatchesOf(int partition) {
+    public void hidesNewBatchesOf(int partition) {
         pretendedHeights.put(partition, log.of(partition).size());
     }
 
-    void hidesTheLast(int partition, int batches) {
+    public void hidesTheLast(int partition, int batches) {
         pretendedHeights.put(partition, Math.max(0, log.of(partition).size() - batches));
     }
 
@@ -109,7 +110,7 @@ final class ScriptedNode {
         }
     }
 
-    final class Session implements Network.Connection {
+    public final class Session implements Network.Connection {
         private final Consumer<Consumer<Network.Receiver>> toClient;
         private final Set<PublisherId> publishers = new HashSet<>();
         private final Map<Integer, Integer> heights = new TreeMap<>();
@@ -141,7 +142,7 @@ final class ScriptedNode {
             toClient.accept(receiver -> receiver.onClosed("connection refused"));
         }
 
-        void say(ToClient truth) {
+        public void say(ToClient truth) {
             ToClient message = isFrozen ? null : says.apply(truth);
             if (message != null) {
                 toClient.accept(receiver -> receiver.onMessage(ByteReader.decode(message.encode(), ToClient::read)));

@@ -48,7 +48,7 @@ final class SignatureChecks {
     }
 
     /** Checks all but the signatures, and returns the bundle that they must be for. */
-    BundleId checkVoters(int group, QuorumProof proof) throws InvalidProofException {
+    private BundleId checkVoters(int group, QuorumProof proof) throws InvalidProofException {
         check(proof.votes().size() >= firstGroup(group).quorum(), "too few members voted");
         MerklePath path = proof.path();
         check(path.size() <= Limits.MAX_BUNDLE_LEAVES, "the bundle is too large");

@@ -117,7 +117,7 @@ public final class Verifier {
 
     /** Checks that a range continues the chain at {@code from} and is certified. */
     public void verifyAfter(ChainHead from, CertifiedRange range) throws InvalidProofException {
-        checkContinues(from, range);
+        check(from.isFollowedBy(range.first().header()), "the batches do not continue the chain");
         verify(range);
     }
 
@@ -125,37 +125,6 @@ public final class Verifier {
     public void verify(CertifiedRange range) throws InvalidProofException {
         verifyLinks(range.batches());
         verifyCertificate(range.last().header(), range.last().hash(), range.certificate());
-    }
-
-    /**
-     * Like {@link #verifyAfter}, for a range that a member has itself served as certified, over an authenticated link. It
-     * checks the signatures of only f other members. Of these f + 1 one is honest, so the range is committed, but the
-     * certificate may be of no use to a third party.
-     */
-    public void verifyServedAfter(ChainHead from, CertifiedRange range, int server) throws InvalidProofException {
-        checkContinues(from, range);
-        verifyLinks(range.batches());
-        BatchHeader header = range.last().header();
-        QuorumProof proof = range.certificate();
-        checkSubject(header, range.last().hash(), proof);
-        BundleId bundle = signatureChecks.checkVoters(header.group(), proof);
-        int missing = signatureChecks.firstGroup(header.group()).maxFaulty();
-        for (int i = 0; missing > 0; i++) {
-            if (proof.votes().signer(i) != server) {
-                SignedVote vote = proof.votes().get(i);
-                if (!signatureChecks
-                        .verifyVote(header.group(), proof.phase(), bundle, vote, header.epoch())
-                        .isCurrent()) {
-                    verifyCertificate(header, range.last().hash(), proof);
-                    return;
-                }
-                missing--;
-            }
-        }
-    }
-
-    private static void checkContinues(ChainHead from, CertifiedRange range) throws InvalidProofException {
-        check(from.isFollowedBy(range.first().header()), "the batches do not continue the chain");
     }
 
     public static void verifyLinks(List<Batch> batches) throws InvalidProofException {

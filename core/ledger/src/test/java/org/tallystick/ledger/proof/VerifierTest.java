@@ -170,26 +170,23 @@ class VerifierTest {
     }
 
     @Test
-    void twoLiarsCannotServeAnUncommittedRangeEvenWithFewChecks() throws InvalidProofException {
+    void twoLiarsCannotServeAnUncommittedRange() {
         List<SignedVote> genuine =
                 proof(roster, Phase.ATTEST, LeafSet.ALL, 0, 1, 2, 3, 4).votes();
         List<SignedVote> forged =
                 proof(roster("other"), Phase.ATTEST, LeafSet.ALL, 0, 1, 2, 3, 4).votes();
         for (int server = 0; server < 7; server++) {
-            int serving = server;
-            verifier.verifyServedAfter(genesis, range(certificate), server);
             for (int ally = 0; ally < 7; ally++) {
                 var votes = new ArrayList<SignedVote>();
                 for (int signer = 0; signer < 5; signer++) {
                     votes.add((signer == server || signer == ally ? genuine : forged).get(signer));
                 }
                 var lie = new QuorumProof(Phase.ATTEST, certificate.leaf(), certificate.path(), votes);
-                assertRejected(() -> verifier.verifyServedAfter(genesis, range(lie), serving), "signature");
+                assertRejected(() -> verifier.verifyAfter(genesis, range(lie)), "signature");
             }
         }
         assertRejected(
-                () -> verifier.verifyServedAfter(
-                        genesis, range(proof(roster, Phase.ATTEST, LeafSet.ALL, 1, 1, 2, 3, 4)), 0),
+                () -> verifier.verifyAfter(genesis, range(proof(roster, Phase.ATTEST, LeafSet.ALL, 1, 1, 2, 3, 4))),
                 "twice");
     }
 

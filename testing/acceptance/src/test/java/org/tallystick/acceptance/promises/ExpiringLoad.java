@@ -15,9 +15,9 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.TallyClient;
-import org.tallystick.client.engine.Identity;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.Identity;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.TopicPartition;
 

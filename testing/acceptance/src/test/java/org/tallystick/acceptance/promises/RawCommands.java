@@ -3,7 +3,7 @@ package org.tallystick.acceptance.promises;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.tallystick.client.engine.Identity;
+import org.tallystick.client.model.Identity;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Authenticator;

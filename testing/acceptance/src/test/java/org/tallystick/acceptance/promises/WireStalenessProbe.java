@@ -10,7 +10,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.client.engine.Identity;
+import org.tallystick.client.model.Identity;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.log.PublisherId;

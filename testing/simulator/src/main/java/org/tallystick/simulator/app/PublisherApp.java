@@ -11,7 +11,7 @@ import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.ClientEngine;
-import org.tallystick.client.engine.PublisherEngine;
+import org.tallystick.client.engine.publish.PublisherEngine;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Failure;

@@ -5,7 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
-import org.tallystick.client.engine.Network.Receiver;
+import org.tallystick.client.engine.route.Network.Receiver;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.TagKey;
 import org.tallystick.ledger.log.Authenticator;

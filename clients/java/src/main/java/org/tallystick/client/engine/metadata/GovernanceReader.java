@@ -1,0 +1,353 @@
+package org.tallystick.client.engine.metadata;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.engine.route.Link;
+import org.tallystick.client.engine.route.QuorumQuery;
+import org.tallystick.client.engine.route.Route;
+import org.tallystick.client.engine.route.RouteUser;
+import org.tallystick.client.engine.time.DoublingTimeout;
+import org.tallystick.client.engine.time.Scheduler;
+import org.tallystick.client.engine.verify.GovernanceLog;
+import org.tallystick.client.engine.verify.TrustedRoster;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.MemberChange.Reason;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Revocations;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.GroupTree;
+import org.tallystick.ledger.wire.PartitionHeight;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
+
+/**
+ * Replays the governance log while somebody waits for something in it. What is there needs only its certificate. That
+ * something is not there takes a quorum of members, because one member may lag or lie.
+ */
+public final class GovernanceReader implements RouteUser {
+    private static final int PARTITION = Catalog.GOVERNANCE_PARTITION;
+    private static final long CHECK_MICROS = 250 * Scheduler.MILLIS;
+    private static final long ASK_AGAIN_MICROS = 2 * Scheduler.SECONDS;
+    private static final long PATIENCE_MICROS = 2 * Scheduler.SECONDS;
+    private static final long FORGET_MICROS = 5 * Scheduler.SECONDS;
+    private static final long UNKNOWN = Long.MAX_VALUE;
+
+    /** How sure a wait must be that nothing more is coming before it gives up. */
+    public enum Assurance {
+        ONE_MEMBER,
+        /** Those members that answer, however few. */
+        BEST_EFFORT,
+        QUORUM,
+        /** Nothing is enough: it waits for its goal or its deadline. */
+        NONE
+    }
+
+    public interface Outcome {
+        /** @param isConfirmed whether a quorum has shown that the catalog lacks nothing older than the wait */
+        void accept(Catalog catalog, boolean isConfirmed);
+    }
+
+    private static final class Wait {
+        final Predicate<Catalog> goal;
+        final Assurance assurance;
+        final long deadlineMicros;
+        final Outcome outcome;
+        final Consumer<ClientException> onFailure;
+        boolean wereAllAsked;
+        boolean isConfirmed;
+
+        Wait(
+                Predicate<Catalog> goal,
+                Assurance assurance,
+                long deadlineMicros,
+                Outcome outcome,
+                Consumer<ClientException> onFailure) {
+            this.goal = goal;
+            this.assurance = assurance;
+            this.deadlineMicros = deadlineMicros;
+            this.outcome = outcome;
+            this.onFailure = onFailure;
+        }
+    }
+
+    private final Scheduler scheduler;
+    private final TrustedRoster trusted;
+    private final AppId app;
+    private final Route route;
+    private final List<Wait> waits = new ArrayList<>();
+    private final Scheduler.DeferredTask advance;
+    private final Scheduler.Alarm check;
+    private final Scheduler.Alarm forget;
+    private final DoublingTimeout timeout;
+    private GovernanceLog log;
+    /** The ranges that the catalog was made from, once somebody has asked for them. */
+    private @Nullable List<CertifiedRange> history;
+
+    private boolean hasForgotten;
+
+    /** Only while it is reading, as every message of the client would otherwise pass through here. */
+    private boolean isOnRoute;
+
+    private @Nullable Link link;
+    private long subscriptionId;
+    private boolean isSubscribed;
+    private long claimedHeight = UNKNOWN;
+    private long provenHeight;
+    private long progressAtMicros;
+    private long nextQueryAtMicros = Long.MIN_VALUE;
+
+    GovernanceReader(Scheduler scheduler, TrustedRoster trusted, AppId app, Route route) {
+        this.scheduler = scheduler;
+        this.trusted = trusted;
+        this.app = app;
+        this.route = route;
+        this.log = new GovernanceLog(trusted);
+        this.advance = scheduler.deferred(this::advance);
+        this.check = scheduler.alarm(this::advance);
+        this.forget = scheduler.alarm(this::forget);
+        this.timeout = new DoublingTimeout(scheduler, PATIENCE_MICROS);
+    }
+
+    /** Reads all that the log holds, within the time that a request may take. */
+    public void readAll(Assurance assurance, Outcome outcome, Consumer<ClientException> onFailure) {
+        await(catalog -> false, assurance, route.requestDeadline(), outcome, onFailure);
+    }
+
+    /** Reads up to a height that the log is known to have reached. */
+    public void readUpTo(long height, Outcome outcome, Consumer<ClientException> onFailure) {
+        expect(height);
+        await(
+                catalog -> catalog.head().height() >= height,
+                Assurance.QUORUM,
+                route.requestDeadline(),
+                outcome,
+                onFailure);
+    }
+
+    /** Calls {@code outcome} once the goal holds, or there is assurance that it does not. */
+    public void await(
+            Predicate<Catalog> goal,
+            Assurance assurance,
+            long deadlineMicros,
+            Outcome outcome,
+            Consumer<ClientException> onFailure) {
+        waits.add(new Wait(goal, assurance, deadlineMicros, outcome, onFailure));
+        if (!isOnRoute) {
+            isOnRoute = true;
+            route.add(this);
+        }
+        forget.cancel();
+        advance.request();
+    }
+
+    /** From now on the list that this returns is all of the log that has been read. It may have to be read again. */
+    public List<CertifiedRange> keepHistory() {
+        if (history == null) {
+            history = new ArrayList<>();
+            hasForgotten = true;
+            log = new GovernanceLog(trusted);
+            subscribe(link);
+        }
+        return history;
+    }
+
+    /** The log is known to reach this height. */
+    private void expect(long height) {
+        provenHeight = Math.max(provenHeight, height);
+    }
+
+    private void advance() {
+        ClientException revoked = revocation(log.catalog());
+        if (revoked != null) {
+            waits.forEach(wait -> scheduler.later(() -> wait.onFailure.accept(revoked)));
+            waits.clear();
+        }
+        long height = log.height();
+        boolean isCaughtUp = link != null && height >= Math.max(claimedHeight, provenHeight);
+        waits.removeIf(wait -> settle(wait, isCaughtUp));
+        if (waits.isEmpty()) {
+            stop();
+            return;
+        }
+        check.setIn(CHECK_MICROS);
+        route.wake();
+        Link reader = route.reader();
+        if (!Objects.equals(reader, link)) {
+            subscribe(reader);
+        } else if (isCaughtUp) {
+            progressAtMicros = scheduler.now();
+            route.withdraw(this);
+            if (route.group == GroupTree.ROOT) {
+                askAll();
+            }
+        } else if (link != null && scheduler.now() - progressAtMicros > timeout.micros()) {
+            Reason reason = height < provenHeight ? Reason.STALE : Reason.SLOW;
+            if (route.suspect(this, reason, "it does not serve the governance log beyond height " + height)) {
+                timeout.ranOut();
+            }
+            subscribe(link);
+        }
+    }
+
+    private boolean settle(Wait wait, boolean isCaughtUp) {
+        boolean isAssured = switch (wait.assurance) {
+            case ONE_MEMBER -> true;
+            case BEST_EFFORT -> wait.wereAllAsked;
+            case QUORUM -> wait.isConfirmed;
+            case NONE -> false;
+        };
+        if (wait.goal.test(log.catalog()) || (isCaughtUp && isAssured)) {
+            Catalog seen = log.catalog();
+            scheduler.later(() -> wait.outcome.accept(seen, wait.isConfirmed));
+            return true;
+        }
+        if (scheduler.now() >= wait.deadlineMicros) {
+            var error = new ClientException(
+                    Failure.UNAVAILABLE,
+                    "Too few members answered in time to tell which topics exist. Check their status, then try again.");
+            scheduler.later(() -> wait.onFailure.accept(error));
+            return true;
+        }
+        return false;
+    }
+
+    private void subscribe(@Nullable Link reader) {
+        link = reader;
+        isSubscribed = false;
+        claimedHeight = UNKNOWN;
+        progressAtMicros = scheduler.now();
+        if (reader == null) {
+            return;
+        }
+        long id = route.nextId();
+        subscriptionId = id;
+        reader.send(new ToNode.Subscribe(id, List.of(new PartitionHeight(PARTITION, log.height()))));
+        reader.ask(questionId -> new ToNode.HeadQuery(questionId, List.of(PARTITION)), answer -> {
+            if (id == subscriptionId
+                    && answer instanceof ToClient.Heads heads
+                    && !heads.heights().isEmpty()) {
+                claimedHeight = heads.heights().get(0).height();
+                advance.request();
+            }
+        });
+    }
+
+    private void askAll() {
+        // Those who wait for a batch that is yet to be certified need only find out, now and then, whether it is being
+        // hidden.
+        long pauseMicros = waits.stream().allMatch(wait -> wait.isConfirmed) ? ASK_AGAIN_MICROS : 0;
+        if (scheduler.now() - pauseMicros < nextQueryAtMicros) {
+            return;
+        }
+        nextQueryAtMicros = Scheduler.NEVER;
+        // A wait that begins later may be for a topic created after these answers.
+        List<Wait> covered = List.copyOf(waits);
+        var newest = log.laterHead();
+        QuorumQuery.run(route, newest, answers -> {
+            boolean isQuorum = answers >= route.members.quorum();
+            expect(newest.head().height());
+            for (Wait wait : covered) {
+                wait.wereAllAsked = true;
+                wait.isConfirmed |= isQuorum;
+            }
+            nextQueryAtMicros = scheduler.now() + (isQuorum ? 0 : scheduler.jittered(ASK_AGAIN_MICROS));
+            advance.request();
+        });
+    }
+
+    private void stop() {
+        if (link != null) {
+            link.send(new ToNode.Unsubscribe(List.of(PARTITION)));
+            subscribe(null);
+        }
+        check.cancel();
+        isOnRoute = false;
+        route.remove(this);
+        if ((!hasForgotten || hasSeveralGroups()) && !route.isOffline()) {
+            forget.setIn(FORGET_MICROS);
+        }
+    }
+
+    private boolean hasSeveralGroups() {
+        return trusted.roster().groups().size() > 1;
+    }
+
+    /** Most clients find their topics at the start and never look again. One that does keeps its catalog from then on. */
+    private void forget() {
+        if (!hasForgotten) {
+            hasForgotten = true;
+            log = new GovernanceLog(trusted);
+        }
+        if (hasSeveralGroups()) {
+            // The client's topics may all be in other groups.
+            route.disconnectIfUnused();
+        }
+    }
+
+    void failAll(ClientException error) {
+        waits.forEach(wait -> scheduler.later(() -> wait.onFailure.accept(error)));
+        waits.clear();
+        advance.request();
+    }
+
+    @Override
+    public boolean isWaiting() {
+        return !waits.isEmpty();
+    }
+
+    @Override
+    public void onRouteChanged() {
+        if (isWaiting()) {
+            advance.request();
+        }
+    }
+
+    @Override
+    public void onBadData(ClientException error) {
+        failAll(error);
+    }
+
+    @Override
+    public void onMessage(Link from, ToClient message) throws InvalidProofException {
+        if (!from.equals(link)) {
+            return;
+        }
+        if (message instanceof ToClient.Subscribed subscribed && subscribed.id() == subscriptionId) {
+            isSubscribed = true;
+        } else if (isSubscribed
+                && message instanceof ToClient.Deliver deliver
+                && deliver.range().partition() == PARTITION) {
+            log.append(deliver.range());
+            if (history != null) {
+                history.add(deliver.range());
+            }
+
+            progressAtMicros = scheduler.now();
+            advance.request();
+        }
+    }
+
+    /** Null unless the catalog shows that this client's credential is revoked. */
+    @Nullable
+    ClientException revocation(Catalog catalog) {
+
+        if (catalog.revisedAtHeight() == 0) {
+            return null;
+        }
+        String member = catalog.roster().memberName(app.member());
+        long height = catalog.revocations().heightOf(member, app);
+        return height == Revocations.NEVER
+                ? null
+                : new ClientException(
+                        Failure.REVOKED,
+                        "The credential of " + member + "/" + app.name() + " was revoked at governance height " + height
+                                + ", so it can do nothing more. Only " + member + " can issue another.");
+    }
+}

@@ -1,0 +1,309 @@
+package org.tallystick.client.engine.metadata;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.engine.metadata.GovernanceReader.Assurance;
+import org.tallystick.client.engine.route.Routes;
+import org.tallystick.client.engine.time.Scheduler;
+import org.tallystick.client.engine.verify.LoggedRecord;
+import org.tallystick.client.engine.verify.ReceiptFactory;
+import org.tallystick.client.engine.verify.TrustedRoster;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.Receipt;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.PlacementProof;
+import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.GroupTree;
+
+/**
+ * Finds topics. Any group can prove that a topic exists, so clients spread their look-ups, and need
+ * group 0 only to create topics or to learn that one does not exist.
+ */
+public final class TopicDirectory {
+    /** How long the group first asked has to itself. */
+    private static final long HEAD_START_MICROS = 3 * Scheduler.SECONDS;
+
+    /** In place of an epoch, for a look-up that makes no receipts. Reading must not wait for anything but the topic. */
+    private static final int NO_PROOF = -1;
+
+    /** A partition by its name, its ID and the group that hosts it. */
+    public record Place(TopicPartition name, int partition, int group) {}
+
+    public final GovernanceReader governance;
+    public final DenialChecker denials;
+
+    private final Scheduler scheduler;
+    private final TrustedRoster trusted;
+    private final AppId app;
+    private final Routes routes;
+    private final ReceiptFactory receipts;
+    private final Map<String, Topic> used = new HashMap<>(2);
+    private final Set<String> renewing = new HashSet<>(2);
+
+    private @Nullable GovernanceReader follower;
+
+    public TopicDirectory(Scheduler scheduler, TrustedRoster trusted, AppId app, Routes routes) {
+        this.scheduler = scheduler;
+        this.trusted = trusted;
+        this.app = app;
+        this.routes = routes;
+        this.governance = new GovernanceReader(scheduler, trusted, app, routes.main(GroupTree.ROOT));
+        this.denials = new DenialChecker(app, governance);
+        this.receipts = new ReceiptFactory(trusted);
+    }
+
+    public @Nullable Topic known(String name) {
+        return used.get(name);
+    }
+
+    /** Null unless receipts can be made for it. */
+    public @Nullable Topic proven(String name) {
+        return known(name, 0);
+    }
+
+    private @Nullable Topic known(String name, int proofEpoch) {
+        Topic topic = used.get(name);
+        if (topic == null || proofEpoch == NO_PROOF) {
+            return topic;
+        }
+        PlacementProof proof = receipts.proofOf(topic.firstPartition());
+        return proof != null && proof.epoch() >= proofEpoch ? topic : null;
+    }
+
+    /** Calls back at the end of a turn, never from within this call. */
+    public void find(String name, long deadlineMicros, Consumer<Topic> found, Consumer<ClientException> failed) {
+        findProven(name, NO_PROOF, deadlineMicros, found, failed);
+    }
+
+    /** Like {@link #find}, and also waits for the checkpoint that receipts need in order to name the topic. */
+    public void findProven(String name, long deadlineMicros, Consumer<Topic> found, Consumer<ClientException> failed) {
+        findProven(name, 0, deadlineMicros, found, failed);
+    }
+
+    /** @param proofEpoch the earliest that the checkpoint may be of */
+    private void findProven(
+            String name, int proofEpoch, long deadlineMicros, Consumer<Topic> found, Consumer<ClientException> failed) {
+        Topic known = known(name, proofEpoch);
+        if (known != null) {
+            scheduler.later(() -> found.accept(known));
+            return;
+        }
+        var search = new Search(name, proofEpoch, deadlineMicros, found, failed);
+        if (trusted.roster().groups().size() == 1) {
+            search.askRoot();
+        } else {
+            search.askFollower();
+        }
+    }
+
+    /** Like {@link #find}, for one partition and within the time that a request may take. */
+    public void locate(TopicPartition name, Consumer<Place> found, Consumer<ClientException> failed) {
+        int index = name.partition();
+        find(
+                name.topic(),
+                routes.requestDeadline(),
+                topic -> {
+                    if (index < topic.partitionCount()) {
+                        found.accept(new Place(name, topic.partitionId(index), topic.groupOf(index)));
+                    } else {
+                        failed.accept(noSuchPartition(topic, index));
+                    }
+                },
+                failed);
+    }
+
+    /** Finds the proof of a partition's topic and group, under the present keys of group 0. */
+    public void provePlacement(Place place, Consumer<PlacementProof> found, Consumer<ClientException> failed) {
+        findProven(
+                place.name.topic(),
+                receipts.lastRekeying(),
+                routes.requestDeadline(),
+                topic -> found.accept(Objects.requireNonNull(receipts.proofOf(place.partition))),
+                failed);
+    }
+
+    /** For a record of a topic that {@link #findProven} has found. */
+    public Receipt receiptFor(LoggedRecord logged) {
+        if (receipts.lastRekeying() > 0) {
+            renewIfOld(Objects.requireNonNull(receipts.proofOf(logged.batch().partition())));
+        }
+        return receipts.make(logged);
+    }
+
+    /**
+     * Otherwise a publisher that ran for long enough would hand out receipts that are not conclusive. Nothing waits for the
+     * new proof, because group 0 may be down and the old one is conclusive until f + 1 keys have changed.
+     */
+    private void renewIfOld(PlacementProof proof) {
+        String topic = proof.placement().topic();
+        if (proof.epoch() < receipts.lastRekeying() && renewing.add(topic)) {
+            findProven(
+                    topic,
+                    receipts.lastRekeying(),
+                    routes.requestDeadline(),
+                    renewed -> renewing.remove(topic),
+                    error -> renewing.remove(topic));
+        }
+    }
+
+    /** One look-up. A following group may lag, so only its "yes" counts. Whichever group first has an answer ends it. */
+    private final class Search {
+        private final String name;
+        private final int proofEpoch;
+        private final long deadlineMicros;
+        private final Consumer<Topic> found;
+        private final Consumer<ClientException> failed;
+        private final Scheduler.Alarm headStart = scheduler.alarm(this::askRoot);
+        private boolean hasAskedRoot;
+        private boolean isOver;
+
+        Search(
+                String name,
+                int proofEpoch,
+                long deadlineMicros,
+                Consumer<Topic> found,
+                Consumer<ClientException> failed) {
+            this.name = name;
+            this.proofEpoch = proofEpoch;
+            this.deadlineMicros = deadlineMicros;
+            this.found = found;
+            this.failed = failed;
+        }
+
+        void askFollower() {
+            headStart.setIn(HEAD_START_MICROS);
+            follower()
+                    .await(
+                            this::isAnsweredBy,
+                            Assurance.ONE_MEMBER,
+                            deadlineMicros,
+                            (catalog, isConfirmed) -> {
+                                if (!conclude(catalog)) {
+                                    askBoth();
+                                }
+                            },
+                            this::fail);
+        }
+
+        /** The follower is still listened to, because group 0 may be down. */
+        private void askBoth() {
+            if (!isOver) {
+                askRoot();
+                follower()
+                        .await(
+                                this::isAnsweredBy,
+                                Assurance.NONE,
+                                deadlineMicros,
+                                (catalog, isConfirmed) -> conclude(catalog),
+                                this::fail);
+            }
+        }
+
+        void askRoot() {
+            if (!hasAskedRoot) {
+                hasAskedRoot = true;
+                askRoot(Assurance.QUORUM);
+            }
+        }
+
+        private void askRoot(Assurance assurance) {
+            governance.await(
+                    this::isAnsweredBy,
+                    assurance,
+                    deadlineMicros,
+                    (catalog, isConfirmed) -> {
+                        if (catalog.topic(name).isEmpty()) {
+                            fail(missing(name, catalog));
+                        } else if (!conclude(catalog)) {
+                            // The topic exists, so its checkpoint is due.
+                            askRoot(Assurance.NONE);
+                        }
+                    },
+                    this::fail);
+        }
+
+        private boolean isAnsweredBy(Catalog catalog) {
+            return isOver
+                    || catalog.topic(name)
+                            .filter(topic -> proofEpoch == NO_PROOF
+                                    || catalog.placements().canProve(topic.firstPartition(), proofEpoch))
+                            .isPresent();
+        }
+
+        /** Returns false if the look-up goes on. */
+        private boolean conclude(Catalog catalog) {
+            if (isAnsweredBy(catalog) && end()) {
+                found.accept(use(catalog.topic(name).orElseThrow(), catalog));
+            }
+            return isOver;
+        }
+
+        private void fail(ClientException error) {
+            if (end()) {
+                failed.accept(error);
+            }
+        }
+
+        private boolean end() {
+            boolean isFirst = !isOver;
+            isOver = true;
+            headStart.cancel();
+            return isFirst;
+        }
+    }
+
+    private GovernanceReader follower() {
+        if (follower == null) {
+            follower = new GovernanceReader(
+                    scheduler,
+                    trusted,
+                    app,
+                    routes.main(scheduler
+                            .random()
+                            .nextInt(1, trusted.roster().groups().size())));
+        }
+        return follower;
+    }
+
+    /** Remembers a topic of the verified catalog, with the proof that its receipts need. */
+    public Topic use(Topic topic, Catalog catalog) {
+        receipts.learn(topic, catalog);
+        used.put(topic.name(), topic);
+        trusted.learnHosts(topic);
+        return topic;
+    }
+
+    private ClientException missing(String name, Catalog catalog) {
+        Topic deleted = catalog.everCreated(name).orElse(null);
+        if (deleted != null) {
+            return new ClientException(Failure.NO_SUCH_TOPIC, DenialChecker.deleted(deleted));
+        }
+        String who = trusted.members.isHomeOnly() ? trusted.memberName(trusted.members.home()) : "a quorum of members";
+        return new ClientException(
+                Failure.NO_SUCH_TOPIC,
+                "There is no topic '" + name + "', according to " + who + ". Check the name, or create it first.");
+    }
+
+    public static ClientException noSuchPartition(Topic topic, int partition) {
+        return new ClientException(
+                Failure.NO_SUCH_TOPIC,
+                "Topic '" + topic.name() + "' has no partition " + partition + ". Its partitions are 0 to "
+                        + (topic.partitionCount() - 1) + ".");
+    }
+
+    public void close() {
+        denials.close();
+        governance.failAll(ClientException.closed());
+        if (follower != null) {
+            follower.failAll(ClientException.closed());
+        }
+    }
+}

@@ -1,0 +1,80 @@
+package org.tallystick.client.engine.publish;
+
+import org.tallystick.client.engine.metadata.DenialChecker;
+import org.tallystick.client.engine.route.QuorumQuery;
+import org.tallystick.client.engine.route.Route;
+import org.tallystick.client.engine.time.Scheduler;
+import org.tallystick.client.engine.verify.ProvenAbsence;
+import org.tallystick.client.engine.verify.Sequencer;
+import org.tallystick.client.engine.verify.TrustedRoster;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.ledger.log.PublisherId;
+
+/** Asks the members for a {@link ProvenAbsence} when a partition's slices are refused because their ID has expired. */
+final class ExpiryResolver {
+    private final Scheduler scheduler;
+    private final TrustedRoster trusted;
+    private final Route route;
+    private final DenialChecker denials;
+    private final Sequencer<PendingMessage> sequencer;
+    private final PublisherId publisher;
+    private boolean isAsking;
+
+    /** Since when a quorum has been answering, with the ID expired by this client's clock too. */
+    private long answeredSinceMicros = Scheduler.NEVER;
+
+    ExpiryResolver(
+            Scheduler scheduler,
+            TrustedRoster trusted,
+            Route route,
+            DenialChecker denials,
+            Sequencer<PendingMessage> sequencer) {
+        this.scheduler = scheduler;
+        this.trusted = trusted;
+        this.route = route;
+        this.denials = denials;
+        this.sequencer = sequencer;
+        this.publisher = sequencer.publisher();
+    }
+
+    /** False once the partition has moved on to another ID. */
+    boolean isCurrent() {
+        return sequencer.publisher().equals(publisher);
+    }
+
+    /** Call it at each refusal. The slices are sent again meanwhile, which is what fetches the receipts of those that are logged. */
+    void ask() {
+        if (!isAsking) {
+            isAsking = true;
+            var absence = new ProvenAbsence(trusted, publisher, sequencer.partition);
+            QuorumQuery.run(route, absence, answers -> onAnswers(absence, answers));
+        }
+    }
+
+    private void onAnswers(ProvenAbsence absence, int answers) {
+        boolean wasAnswered = answers >= route.members.quorum() && publisher.isExpiredAt(scheduler.wallMillis());
+        answeredSinceMicros = wasAnswered ? Math.min(answeredSinceMicros, scheduler.now()) : Scheduler.NEVER;
+        if (!absence.isShown()) {
+            finish();
+            return;
+        }
+        denials.checkAt(absence.governanceHeight(), sequencer.partition, publisher, (denial, catalog) -> {
+            if (denial != null && isCurrent()) {
+                sequencer.onForbidden(denial);
+            } else if (catalog != null) {
+                sequencer.onAbsent(absence, catalog);
+            }
+            finish();
+        });
+    }
+
+    private void finish() {
+        isAsking = false;
+        if (isCurrent() && scheduler.now() - answeredSinceMicros >= PublisherIds.MARGIN_MILLIS * Scheduler.MILLIS) {
+            answeredSinceMicros = Scheduler.NEVER;
+            sequencer.giveUp(
+                    ClientException.outcomeUnknown(
+                            "The publisher ID expired before the acknowledgement came, and no member can prove what became of it"));
+        }
+    }
+}

@@ -1,0 +1,99 @@
+package org.tallystick.client.engine.publish;
+
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.engine.verify.Sequencer;
+import org.tallystick.ledger.log.Limits;
+
+/**
+ * Decides which of a publisher's partitions cuts the next slice. While there is room for all, they simply take turns. While there
+ * is not, the oldest messages go first, or the busiest partition would do all the waiting.
+ */
+final class PartitionPicker {
+    /** Small, because a node admits whole slices and others wait behind them. */
+    static final int SLICE_BYTES = 64 * Limits.KIB;
+
+    /** Bounds the work for one slice. A partition that has had its turn goes to the back, so every partition comes into view. */
+    private static final int PARTITIONS_COMPARED = 32;
+
+    /** Partitions that may have a slice to cut. */
+    private final Set<Sequencer<PendingMessage>> ready = new LinkedHashSet<>(2);
+    /** Those that may be able to go past {@link CongestionWindow}. */
+    private final Set<Sequencer<PendingMessage>> gathered = new LinkedHashSet<>(2);
+
+    /** The partition has messages waiting. */
+    void add(Sequencer<PendingMessage> sequencer) {
+        ready.add(sequencer);
+        if (hasGathered(sequencer)) {
+            gathered.add(sequencer);
+        }
+    }
+
+    void remove(Sequencer<PendingMessage> sequencer) {
+        ready.remove(sequencer);
+        if (!gathered.isEmpty()) {
+            gathered.remove(sequencer);
+        }
+    }
+
+    void clear() {
+        ready.clear();
+        gathered.clear();
+    }
+
+    boolean isEmpty() {
+        for (Sequencer<PendingMessage> sequencer; (sequencer = first()) != null && sequencer.queuedCount() == 0; ) {
+            remove(sequencer);
+        }
+        return ready.isEmpty();
+    }
+
+    @Nullable
+    Sequencer<PendingMessage> next(boolean isRoomShort) {
+        return isRoomShort ? oldestOf(ready) : first();
+    }
+
+    @Nullable
+    Sequencer<PendingMessage> nextGathered() {
+        for (Sequencer<PendingMessage> sequencer;
+                (sequencer = oldestOf(gathered)) != null;
+                gathered.remove(sequencer)) {
+            if (hasGathered(sequencer)) {
+                return sequencer;
+            }
+        }
+        return null;
+    }
+
+    private static @Nullable Sequencer<PendingMessage> oldestOf(Iterable<Sequencer<PendingMessage>> sequencers) {
+        Sequencer<PendingMessage> oldest = null;
+        long oldestMicros = Long.MAX_VALUE;
+        int compared = 0;
+        for (Sequencer<PendingMessage> sequencer : sequencers) {
+            PendingMessage first = sequencer.firstQueued();
+            long micros = first == null ? Long.MIN_VALUE : first.acceptedAtMicros;
+            if (micros < oldestMicros) {
+                oldest = sequencer;
+                oldestMicros = micros;
+            }
+            if (++compared == PARTITIONS_COMPARED) {
+                break;
+            }
+        }
+        return oldest;
+    }
+
+    private @Nullable Sequencer<PendingMessage> first() {
+        return ready.isEmpty() ? null : ready.iterator().next();
+    }
+
+    /** Whether enough messages wait for a slice of them to go past the {@link CongestionWindow}. */
+    private static boolean hasGathered(Sequencer<PendingMessage> sequencer) {
+        PendingMessage first = sequencer.firstQueued();
+        boolean mayFillASlice = first != null && (long) sequencer.queuedCount() * first.sizeBytes() >= SLICE_BYTES / 2;
+        return (mayFillASlice
+                        || sequencer.queuedCount() >= CongestionWindow.messagesToGather(sequencer.pipelinedCount()))
+                && !sequencer.hasResends();
+    }
+}

@@ -1,0 +1,78 @@
+package org.tallystick.client.engine.publish;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.apache.commons.codec.digest.MurmurHash2;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.engine.verify.OutgoingRecord;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Compression;
+import org.tallystick.client.model.Content;
+import org.tallystick.client.model.OutgoingMessage;
+import org.tallystick.client.model.Receipt;
+import org.tallystick.client.model.TopicPartition;
+
+/** A message from the moment it is encoded, which any thread may do, until the engine lets go of it. */
+public final class PendingMessage extends OutgoingRecord {
+    /** About what the objects around a record take, so that tiny records are bounded too. */
+    private static final int OVERHEAD_BYTES = 256;
+
+    private static final int KAFKA_HASH_SEED = 0x9747b28c;
+
+    final String topic;
+    final @Nullable Integer partition;
+    final @Nullable Integer keyHash;
+    final CompletableFuture<Receipt> receipt = new CompletableFuture<>();
+    long acceptedAtMicros;
+    long loggedAtHeight;
+
+    /** Takes it out of the queue that holds it. It returns false if the message is in a slice, and so may be logged. */
+    Predicate<PendingMessage> withdrawal = message -> false;
+
+    PendingMessage(
+            String topic,
+            @Nullable Integer partition,
+            @Nullable Integer keyHash,
+            @Nullable Long sequence,
+            byte[] record) {
+        super(record, sequence);
+        this.topic = topic;
+        this.partition = partition;
+        this.keyHash = keyHash;
+    }
+
+    /** Copies what it needs, so the message's arrays may be reused. Throws a {@link ClientException} if too large. */
+    public static PendingMessage of(OutgoingMessage message, Compression compression) {
+        byte[] key = message.content().key();
+        Integer keyHash = key == null ? null : MurmurHash2.hash32(key, key.length, KAFKA_HASH_SEED) & Integer.MAX_VALUE;
+        return new PendingMessage(
+                message.topic(),
+                message.partition(),
+                keyHash,
+                message.sequence(),
+                message.content().encode(compression));
+    }
+
+    /** Like {@link #of}, for messages that go to one partition in as few slices as can hold them. */
+    public static List<PendingMessage> together(
+            TopicPartition partition, @Nullable Long firstSequence, List<Content> contents, Compression compression) {
+        var messages = new ArrayList<PendingMessage>(contents.size());
+        Integer index = partition.partition();
+        for (Content content : contents) {
+            Long sequence = firstSequence == null ? null : firstSequence + messages.size();
+            messages.add(new PendingMessage(partition.topic(), index, null, sequence, content.encode(compression)));
+        }
+        keepTogether(messages);
+        return messages;
+    }
+
+    public CompletableFuture<Receipt> receipt() {
+        return receipt;
+    }
+
+    public int costBytes() {
+        return sizeBytes() + OVERHEAD_BYTES;
+    }
+}

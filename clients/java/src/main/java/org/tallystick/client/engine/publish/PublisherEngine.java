@@ -1,0 +1,274 @@
+package org.tallystick.client.engine.publish;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.engine.metadata.TopicDirectory;
+import org.tallystick.client.engine.route.QuorumQuery;
+import org.tallystick.client.engine.route.Routes;
+import org.tallystick.client.engine.time.Scheduler;
+import org.tallystick.client.engine.verify.Sequencer;
+import org.tallystick.client.engine.verify.TrustedRoster;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Compression;
+import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.OutgoingMessage;
+import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.client.model.Receipt;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
+
+/** One publisher's messages. It takes all that it is given: bounding that is up to the caller. */
+public final class PublisherEngine {
+
+    private static final long STICKY_MICROS = Scheduler.MILLIS;
+    private static final long ASK_AGAIN_MICROS = Scheduler.SECONDS;
+
+    private final Scheduler scheduler;
+    private final TrustedRoster trusted;
+    private final Routes routes;
+    private final TopicDirectory topics;
+    private final PublisherIds ids;
+    private final Compression compression;
+    private final SliceSigner signer;
+    private final SendResults results;
+    private final Map<Integer, Sender> sendersByGroup = new TreeMap<>();
+    private final Map<String, Deque<PendingMessage>> awaitingTopic = new TreeMap<>();
+    private final Consumer<PublisherEngine> onClosed;
+    private @Nullable ClientException stoppedBy;
+
+    /** Most publishers keep to one topic, and so are spared three look-ups. No earlier message still waits for it. */
+    private @Nullable Topic lastTopic;
+
+    private @Nullable Sender lastSender;
+    private int lastGroup;
+    private int stickyChoice;
+    private long stickySinceMicros;
+
+    public PublisherEngine(
+            Scheduler scheduler,
+            TrustedRoster trusted,
+            SliceSigner signer,
+            Routes routes,
+            TopicDirectory topics,
+            PublisherOptions options,
+            IntConsumer onReleased,
+            Consumer<PublisherEngine> onClosed) {
+        this.scheduler = scheduler;
+        this.trusted = trusted;
+        this.routes = routes;
+        this.topics = topics;
+        this.ids = new PublisherIds(scheduler, signer.app(), options.ids());
+        this.compression = options.compression();
+        this.signer = signer;
+        this.results = new SendResults(scheduler, topics, options.deliveryTimeout(), onReleased);
+        this.stickyChoice = scheduler.random().nextInt(Integer.MAX_VALUE);
+        this.onClosed = onClosed;
+    }
+
+    /** The one that new messages go under. */
+    public PublisherId id() {
+        return ids.current();
+    }
+
+    private static ClientException noFixedId() {
+        return new ClientException(
+                Failure.NO_FIXED_ID,
+                "Sequence numbers belong to one publisher ID, and this publisher renews its own, so nothing was"
+                        + " published. Give it a named ID, with PublisherOptions.withInstance.");
+    }
+
+    public CompletableFuture<Receipt> send(OutgoingMessage message) {
+        try {
+            return send(PendingMessage.of(message, compression));
+        } catch (ClientException tooLarge) {
+            return CompletableFuture.failedFuture(tooLarge);
+        }
+    }
+
+    public CompletableFuture<Receipt> send(PendingMessage message) {
+        results.add(message);
+        if (message.isPinned() && ids.areRenewed()) {
+            results.fail(message, noFixedId());
+            return message.receipt;
+        }
+        if (stoppedBy == null && lastTopic != null && lastTopic.name().equals(message.topic)) {
+
+            assign(lastTopic, message);
+            return message.receipt;
+        }
+        Topic topic = topics.proven(message.topic);
+        if (stoppedBy != null) {
+            results.fail(message, stoppedBy);
+        } else if (topic == null || awaitingTopic.containsKey(message.topic)) {
+            Deque<PendingMessage> waiting = awaitingTopic.computeIfAbsent(message.topic, this::lookUp);
+            waiting.add(message);
+            message.withdrawal = waiting::remove;
+        } else {
+            lastTopic = topic;
+            assign(topic, message);
+        }
+        return message.receipt;
+    }
+
+    /** Completes with the height of the batch that holds it. */
+    public CompletableFuture<Long> sendCommand(Encodable command) {
+        var message = new PendingMessage("", null, null, null, command.encode());
+        results.add(message);
+        if (stoppedBy != null) {
+            results.fail(message, stoppedBy);
+        } else {
+            sender(0).add(Catalog.GOVERNANCE_PARTITION, message);
+        }
+        var height = new CompletableFuture<Long>();
+        message.receipt.whenComplete((none, error) -> {
+            if (error == null) {
+                height.complete(message.loggedAtHeight);
+            } else {
+                height.completeExceptionally(error);
+            }
+        });
+        return height;
+    }
+
+    private Deque<PendingMessage> lookUp(String name) {
+        var waiting = new ArrayDeque<PendingMessage>();
+        topics.findProven(
+                name,
+                Scheduler.NEVER,
+                topic -> {
+                    awaitingTopic.remove(name);
+                    for (PendingMessage message; (message = waiting.poll()) != null; ) {
+                        assign(topic, message);
+                    }
+                },
+                error -> {
+                    awaitingTopic.remove(name);
+                    results.failAll(waiting, error);
+                });
+        return waiting;
+    }
+
+    private void assign(Topic topic, PendingMessage message) {
+        int index = message.partition != null
+                ? message.partition
+                : (message.keyHash != null ? message.keyHash : stickyChoice()) % topic.partitionCount();
+        if (index < topic.partitionCount()) {
+            int group = topic.groupOf(index);
+            if (lastSender == null || group != lastGroup) {
+                lastSender = sender(group);
+                lastGroup = group;
+            }
+            lastSender.add(topic.partitionId(index), message);
+        } else {
+            results.fail(message, TopicDirectory.noSuchPartition(topic, index));
+        }
+    }
+
+    /** Messages without a key that come together go to one partition, where they share a slice. */
+    private int stickyChoice() {
+        if (scheduler.now() - stickySinceMicros >= STICKY_MICROS) {
+            stickySinceMicros = scheduler.now();
+            stickyChoice = (stickyChoice + 1) & Integer.MAX_VALUE;
+        }
+        return stickyChoice;
+    }
+
+    private Sender sender(int group) {
+        Sender sender = sendersByGroup.get(group);
+        if (sender == null) {
+            sender = new Sender(
+                    scheduler, trusted, routes.main(group), topics.denials, ids, signer, results, this::stop);
+            sendersByGroup.put(group, sender);
+        }
+        return sender;
+    }
+
+    /** The number that the log expects next, by the newest slice that a quorum of members can prove. */
+    public CompletableFuture<Long> nextSequence(TopicPartition partition) {
+        if (ids.areRenewed()) {
+            return CompletableFuture.failedFuture(noFixedId());
+        }
+        var result = new CompletableFuture<Long>();
+        long deadlineMicros = routes.requestDeadline();
+        topics.locate(
+                partition,
+                place -> askForSequence(place.group(), place.partition(), deadlineMicros, result),
+                result::completeExceptionally);
+        return result;
+    }
+
+    private void askForSequence(int group, int partition, long deadlineMicros, CompletableFuture<Long> result) {
+        if (stoppedBy != null) {
+            result.completeExceptionally(stoppedBy);
+            return;
+        }
+        Sequencer<PendingMessage> sequencer = sender(group).sequencer(partition);
+        QuorumQuery.run(
+                routes.main(group),
+                queryId -> new ToNode.SequenceQuery(queryId, id(), partition),
+                (member, answer) -> {
+                    if (answer instanceof ToClient.Latest latest) {
+                        sequencer.onLatest(latest);
+                    }
+                    return answer instanceof ToClient.Latest;
+                },
+                trusted.members.quorum(),
+                answers -> {
+                    if (answers >= trusted.members.quorum() || stoppedBy != null) {
+                        completeUnlessStopped(result, sequencer.provenNextSequence());
+                    } else if (scheduler.now() >= deadlineMicros) {
+                        result.completeExceptionally(new ClientException(
+                                Failure.UNAVAILABLE,
+                                "Only " + answers + " members answered, too few to be sure of the next sequence"
+                                        + " number. Check their status, then try again."));
+                    } else {
+                        scheduler
+                                .alarm(() -> askForSequence(group, partition, deadlineMicros, result))
+                                .setIn(scheduler.jittered(ASK_AGAIN_MICROS));
+                    }
+                });
+    }
+
+    private void completeUnlessStopped(CompletableFuture<Long> result, long sequence) {
+        if (stoppedBy == null) {
+            result.complete(sequence);
+        } else {
+            result.completeExceptionally(stoppedBy);
+        }
+    }
+
+    /** Completes when the future of every message sent so far has, whatever the outcomes. */
+    public CompletableFuture<Void> flush() {
+        var result = new CompletableFuture<Void>();
+        // Outcomes decided in this turn are told first.
+        CompletableFuture<Void> untold = results.flush();
+        scheduler.later(() -> untold.thenRun(() -> result.complete(null)));
+        return result;
+    }
+
+    /** Fails what has not been sent, and all that comes later. Slices already out still get their proofs. */
+    private void stop(ClientException error) {
+        stoppedBy = error;
+        awaitingTopic.values().forEach(waiting -> results.failAll(waiting, error));
+        sendersByGroup.values().forEach(sender -> sender.failQueued(error));
+    }
+
+    /** Fails every message that has no outcome yet. */
+    public void close() {
+        stop(ClientException.closed());
+        sendersByGroup.values().forEach(Sender::close);
+        results.close();
+        onClosed.accept(this);
+    }
+}

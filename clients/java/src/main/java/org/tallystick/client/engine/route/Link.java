@@ -1,0 +1,263 @@
+package org.tallystick.client.engine.route;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.engine.time.Scheduler;
+import org.tallystick.client.engine.verify.TrustedRoster;
+import org.tallystick.client.model.MemberChange.Reason;
+import org.tallystick.client.model.Message;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.wire.Standing;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
+
+/** One connection to one member, and the questions that wait for its answer. */
+public final class Link implements Network.Receiver {
+    private static final long ANSWER_TIMEOUT_MICROS = 10 * Scheduler.SECONDS;
+    private static final long IDLE_MICROS = 4 * Scheduler.SECONDS;
+    private static final long CHECK_MICROS = Scheduler.SECONDS;
+    private static final int MAX_OPEN_QUESTIONS = 64;
+
+    /** A node still sends the few reads that it had begun when the credit ran out. */
+    private static final int MAX_OVERDRAFTS = 8;
+
+    /** Called exactly once: with null if the link ends first. If it throws, the member is a proven liar. */
+    public interface Answer {
+        void accept(@Nullable ToClient answer) throws InvalidProofException;
+    }
+
+    private record Question(long id, ToNode request, Answer answer, long askedAtMicros) {}
+
+    public final int member;
+
+    /** How many more bytes the node may deliver, as far as the client has seen. */
+    private long creditBytes;
+
+    /** Ranges delivered since the credit ran out. */
+    private int overdrafts;
+
+    int changesOfStanding;
+
+    private String failure = "the connection was closed";
+
+    private final Scheduler scheduler;
+    private final TrustedRoster trusted;
+    private final Route route;
+    private final Network.Connection connection;
+    private final Scheduler.Alarm check;
+    private final Map<Long, Question> open = new LinkedHashMap<>(2);
+    private final ArrayDeque<Question> unasked = new ArrayDeque<>(1);
+    private final List<ToNode> unsent = new ArrayList<>();
+    private @Nullable Standing standing;
+    private long heardAtMicros;
+    private long usedAtMicros;
+    private long answeredAtMicros;
+    private boolean isClosed;
+
+    Link(Scheduler scheduler, TrustedRoster trusted, Network network, Route route, int member) {
+        this.scheduler = scheduler;
+        this.trusted = trusted;
+        this.route = route;
+        this.member = member;
+        this.check = scheduler.alarm(this::check);
+        this.heardAtMicros = scheduler.now();
+        this.usedAtMicros = scheduler.now();
+        this.connection = network.connect(route.group, member, this);
+        check.setIn(CHECK_MICROS);
+    }
+
+    /** Null until the connection is open. */
+    public @Nullable Standing standing() {
+        return standing;
+    }
+
+    public Message.Source source() {
+        return new Message.Source(member, standing != Standing.CURRENT);
+    }
+
+    /** What ended it, as the rest of a sentence. */
+    public String failure() {
+        return failure;
+    }
+
+    public long creditBytes() {
+        return creditBytes;
+    }
+
+    public void grantCreditUpTo(int bytes) {
+        send(new ToNode.Credit((int) (bytes - creditBytes)));
+        creditBytes = bytes;
+    }
+
+    public void spendCredit(int bytes) throws InvalidProofException {
+        overdrafts = creditBytes > 0 ? 0 : overdrafts + 1;
+        InvalidProofException.check(overdrafts <= MAX_OVERDRAFTS, "it delivers more than it was asked for");
+        creditBytes -= bytes;
+    }
+
+    public boolean isClosed() {
+        return isClosed;
+    }
+
+    public long silenceMicros() {
+        return scheduler.now() - heardAtMicros;
+    }
+
+    public void send(ToNode message) {
+        usedAtMicros = scheduler.now();
+        if (standing == null) {
+            unsent.add(message);
+        } else if (!isClosed) {
+            connection.send(message);
+        }
+    }
+
+    public void ask(LongFunction<ToNode> request, Answer answer) {
+        long id = route.nextId();
+        unasked.add(new Question(id, request.apply(id), answer, scheduler.now()));
+        if (isClosed) {
+            abandonQuestions();
+        } else {
+            askMore();
+            check.setIn(CHECK_MICROS);
+        }
+    }
+
+    private void askMore() {
+        while (open.size() < MAX_OPEN_QUESTIONS && !unasked.isEmpty()) {
+            Question next = unasked.remove();
+            open.put(next.id, new Question(next.id, next.request, next.answer, scheduler.now()));
+            send(next.request);
+        }
+    }
+
+    @Override
+    public void onMessage(ToClient message) {
+        if (isClosed) {
+            return;
+        }
+        heardAtMicros = scheduler.now();
+        trusted.refresh();
+        try {
+            if (message instanceof ToClient.StandingIs news) {
+                if (standing != null && standing != news.standing()) {
+                    changesOfStanding++;
+                }
+                standing = news.standing();
+                unsent.forEach(this::send);
+                unsent.clear();
+                route.onStanding(this);
+                return;
+            }
+            if (message instanceof ToClient.Leaving) {
+                route.onLeaving(this);
+                return;
+            }
+            InvalidProofException.check(standing != null, "it did not begin by stating its standing");
+            Question question = open.isEmpty() ? null : open.remove(idOf(message));
+            if (question == null) {
+                route.onMessage(this, message);
+            } else {
+                answeredAtMicros = scheduler.now();
+                askMore();
+                question.answer.accept(message);
+            }
+        } catch (InvalidProofException e) {
+            fail(e.isOutdated() ? Reason.STALE : Reason.LYING, String.valueOf(e.getMessage()));
+        }
+    }
+
+    /** 0, which no question has, for a message that answers none. */
+    private static long idOf(ToClient message) {
+        if (message instanceof ToClient.Heads heads) {
+            return heads.id();
+        } else if (message instanceof ToClient.HeadProof head) {
+            return head.id();
+        } else if (message instanceof ToClient.Located located) {
+            return located.id();
+        } else if (message instanceof ToClient.Latest latest) {
+            return latest.id();
+        } else if (message instanceof ToClient.FinalSequence last) {
+            return last.id();
+        } else if (message instanceof ToClient.Status status) {
+            return status.id();
+        } else if (message instanceof ToClient.Pong pong) {
+            return pong.id();
+        } else if (message instanceof ToClient.Fetched fetched) {
+            return fetched.id();
+        } else if (message instanceof ToClient.Trimmed trimmed) {
+            return trimmed.id();
+        } else if (message instanceof ToClient.LatestCheckpoint checkpoint) {
+            return checkpoint.id();
+        }
+        return message instanceof ToClient.Failed failed ? failed.id() : 0;
+    }
+
+    @Override
+    public void onMalformed(String problem) {
+        fail(Reason.LYING, problem);
+    }
+
+    @Override
+    public void onClosed(String reason) {
+        fail(Reason.DOWN, reason);
+    }
+
+    public void fail(Reason reason, String detail) {
+        if (!isClosed) {
+            failure = reason == Reason.LYING ? "it sent damaged or forged data: " + detail : detail;
+            close();
+            route.onFailed(this, reason, detail);
+        }
+    }
+
+    public void close() {
+        if (!isClosed) {
+            isClosed = true;
+            check.cancel();
+            connection.close();
+            abandonQuestions();
+        }
+    }
+
+    private void abandonQuestions() {
+        unasked.addAll(open.values());
+        open.clear();
+        for (Question question; (question = unasked.poll()) != null; ) {
+            Answer answer = question.answer;
+            scheduler.later(() -> {
+                try {
+                    answer.accept(null);
+                } catch (InvalidProofException e) {
+                    throw new IllegalStateException("No answer is no lie", e);
+                }
+            });
+        }
+    }
+
+    /** Runs while the link is not the route's own or has questions open, so that an idle client has no timer. */
+    private void check() {
+        if (standing == null && silenceMicros() > ANSWER_TIMEOUT_MICROS) {
+            fail(Reason.FROZEN, "it did not answer the connection");
+        } else if (!open.isEmpty() && longestWaitMicros() > ANSWER_TIMEOUT_MICROS) {
+            fail(Reason.SLOW, "it left a question unanswered");
+        } else if (!route.uses(this) && standing != null && open.isEmpty() && idleMicros() > IDLE_MICROS) {
+            close();
+        } else if (!route.uses(this) || !open.isEmpty()) {
+            check.setIn(CHECK_MICROS);
+        }
+    }
+
+    private long longestWaitMicros() {
+        return scheduler.now() - open.values().iterator().next().askedAtMicros;
+    }
+
+    private long idleMicros() {
+        return scheduler.now() - Math.max(usedAtMicros, answeredAtMicros);
+    }
+}

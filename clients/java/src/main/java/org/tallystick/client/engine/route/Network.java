@@ -1,0 +1,38 @@
+package org.tallystick.client.engine.route;
+
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
+
+/** How the engine reaches nodes. No method may block or call back into the engine. */
+public interface Network {
+    /** Starts to connect. The engine sends nothing until the node's first message arrives. */
+    Connection connect(int group, int member, Receiver receiver);
+
+    /** A later roster if a connection has brought proof of one. It has before any message that rests on it. */
+    default Roster latest(Roster known) {
+        return known;
+    }
+
+    /** The governance log has added groups, which the engine may now connect to. */
+    default void rosterGrew(Roster roster) {}
+
+    /** Carries messages in order, or breaks. */
+    interface Connection {
+        void send(ToNode message);
+
+        /** The engine ignores whatever the receiver is told after this. */
+        void close();
+    }
+
+    /** The engine's end of a connection. Each call is an input of the engine's present turn. */
+    interface Receiver {
+        void onMessage(ToClient message);
+
+        /** The node, whose key was proven, sent bytes that do not decode. */
+        void onMalformed(String problem);
+
+        /** The connection could not be made, or is gone. */
+        void onClosed(String reason);
+    }
+}

@@ -1,0 +1,73 @@
+package org.tallystick.client.engine.route;
+
+import java.util.function.IntConsumer;
+import java.util.function.LongFunction;
+import org.tallystick.client.engine.time.Scheduler;
+import org.tallystick.client.engine.verify.Inquiry;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.wire.Standing;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
+
+/** Puts one question to every member, for when one member's "there is nothing more" cannot be believed. */
+public final class QuorumQuery {
+    /** How long the rest get once one member has answered. */
+    private static final long STRAGGLER_MICROS = 2 * Scheduler.SECONDS;
+
+    public interface AnswerCheck {
+        /** Checks an answer and takes what it proves. Returns false if it is not an answer to the question. */
+        boolean accept(int member, ToClient answer) throws InvalidProofException;
+    }
+
+    private final Scheduler.Alarm timeout;
+    private final IntConsumer whenDone;
+    private int answers;
+    private int outstanding;
+    private boolean isDone;
+
+    private QuorumQuery(Scheduler scheduler, IntConsumer whenDone) {
+        this.whenDone = count -> scheduler.later(() -> whenDone.accept(count));
+        this.timeout = scheduler.alarm(this::finish);
+    }
+
+    /** Waits for a quorum of answers. */
+    public static void run(Route route, Inquiry inquiry, IntConsumer whenDone) {
+        run(route, inquiry::question, (member, answer) -> inquiry.accept(answer), route.members.quorum(), whenDone);
+    }
+
+    /** @param whenDone gets the number of members that answered: {@code enough}, unless the others failed to */
+    public static void run(
+            Route route, LongFunction<ToNode> question, AnswerCheck check, int enough, IntConsumer whenDone) {
+        var query = new QuorumQuery(route.scheduler, whenDone);
+        if (route.isOffline()) {
+            query.finish();
+            return;
+        }
+        for (int member : route.members.all()) {
+            query.outstanding++;
+            Link link = route.linkTo(member);
+            link.ask(question, answer -> {
+                try { // P7: a member that is catching up may describe itself, but not the log.
+                    boolean counts = !query.isDone
+                            && (link.standing() != Standing.CATCHING_UP || answer instanceof ToClient.Status);
+                    if (counts && answer != null && check.accept(member, answer)) {
+                        query.answers++;
+                        query.timeout.setIn(STRAGGLER_MICROS);
+                    }
+                } finally {
+                    if (--query.outstanding == 0 || query.answers >= enough) {
+                        query.finish();
+                    }
+                }
+            });
+        }
+    }
+
+    private void finish() {
+        if (!isDone) {
+            isDone = true;
+            timeout.cancel();
+            whenDone.accept(answers);
+        }
+    }
+}

@@ -1,0 +1,85 @@
+package org.tallystick.client.engine.route;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.tallystick.client.engine.time.Scheduler;
+import org.tallystick.client.engine.verify.TrustedRoster;
+import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.MemberListener;
+
+/** The client's routes. Each group has a main one, and a further one for each subscriber after the first. */
+public final class Routes {
+    final Scheduler scheduler;
+    final TrustedRoster trusted;
+    final Network network;
+    final MemberListener listener;
+
+    private final long requestTimeoutMicros;
+    private final Map<Integer, Route> mainByGroup = new TreeMap<>();
+    private final List<Route> all = new ArrayList<>(1);
+    private final List<Route> takenByReaders = new ArrayList<>();
+    private boolean isOffline;
+    private long lastId;
+
+    public Routes(Scheduler scheduler, TrustedRoster trusted, Network network, ClientOptions options) {
+        this.scheduler = scheduler;
+        this.trusted = trusted;
+        this.network = network;
+        this.listener = options.listener();
+        this.requestTimeoutMicros = Scheduler.microsOf(options.requestTimeout());
+    }
+
+    /** By when a request of the application that starts now must be answered. */
+    public long requestDeadline() {
+        return scheduler.now() + requestTimeoutMicros;
+    }
+
+    boolean isOffline() {
+        return isOffline;
+    }
+
+    public long nextId() {
+        return ++lastId;
+    }
+
+    public Route main(int group) {
+        return mainByGroup.computeIfAbsent(group, ignored -> open(group, new MemberRanking(scheduler, trusted)));
+    }
+
+    /** Subscriptions and credit belong to a connection, so two subscribers cannot share one. */
+    public Route takeForReading(int group) {
+        Route main = main(group);
+        Route route = takenByReaders.contains(main) ? open(group, main.ranking) : main;
+        takenByReaders.add(route);
+        return route;
+    }
+
+    /** Disconnects, so that nothing of this reader's subscriptions or credit reaches the next. */
+    public void giveBack(Route route) {
+        takenByReaders.remove(route);
+        route.disconnect();
+        if (route.equals(main(route.group))) {
+            route.wake();
+        } else {
+            all.remove(route);
+        }
+    }
+
+    private Route open(int group, MemberRanking ranking) {
+        var route = new Route(this, group, ranking);
+        all.add(route);
+        return route;
+    }
+
+    public void disconnect() {
+        isOffline = true;
+        all.forEach(Route::disconnect);
+    }
+
+    public void reconnect() {
+        isOffline = false;
+        all.forEach(Route::wake);
+    }
+}

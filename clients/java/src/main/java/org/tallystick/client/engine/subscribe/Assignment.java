@@ -1,0 +1,36 @@
+package org.tallystick.client.engine.subscribe;
+
+import org.tallystick.client.engine.verify.Cursor;
+import org.tallystick.client.model.Start;
+
+/** One partition that a subscriber reads: its cursor, and the state of its subscription. */
+final class Assignment {
+    final Cursor cursor;
+    final Fetcher fetcher;
+
+    /** Where the application stands: after the last message or gap that it was given. */
+    Start resumeAt;
+
+    boolean isPaused;
+
+    /** Whether it has been replaced or dropped. */
+    boolean isRetired;
+
+    boolean isForbidden;
+
+    /** The subscription that the member's deliveries must belong to, once it has confirmed it. */
+    long subscriptionId;
+
+    boolean isSubscribed;
+    int refusals;
+
+    Assignment(Cursor cursor, Fetcher fetcher, Start start) {
+        this.cursor = cursor;
+        this.fetcher = fetcher;
+        this.resumeAt = start;
+    }
+
+    boolean isActive() {
+        return !isPaused && !isRetired;
+    }
+}

@@ -1,0 +1,349 @@
+package org.tallystick.client.engine.subscribe;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.engine.route.Link;
+import org.tallystick.client.engine.route.Route;
+import org.tallystick.client.engine.route.RouteUser;
+import org.tallystick.client.engine.time.Scheduler;
+import org.tallystick.client.engine.verify.MessageIterator;
+import org.tallystick.client.engine.verify.TrustedRoster;
+import org.tallystick.client.engine.verify.VerifiedRange;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.MemberChange.Reason;
+import org.tallystick.client.model.Message;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.proof.CertifiedCheckpoint;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.wire.PartitionHeight;
+import org.tallystick.ledger.wire.QueryError;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
+
+/** One subscriber's subscriptions in one group, kept up through every change of member. */
+final class Fetcher implements RouteUser {
+    /** Bounds what a member may have on its way, plus what waits for a paused application. */
+    private static final int MIN_WINDOW_BYTES = 4 * Limits.MIB;
+
+    /** The window doubles up to this while half of it is used within {@link #FAST_MICROS}, and halves otherwise. */
+    private static final int MAX_WINDOW_BYTES = 16 * Limits.MIB;
+
+    private static final long FAST_MICROS = 100 * Scheduler.MILLIS;
+
+    private static final long RETRY_MICROS = 200 * Scheduler.MILLIS;
+
+    /** A member may lag a moment behind the one that a new topic was learnt from. */
+    private static final int REFUSALS_TOLERATED = 8;
+
+    final Route route;
+
+    private final Scheduler scheduler;
+    private final TrustedRoster trusted;
+    private final SubscriberEngine subscriber;
+    private final ForkReporter forks;
+    private final NavigableMap<Integer, Assignment> assignments = new TreeMap<>();
+
+    /** The same again, for the look-up that each delivery needs. */
+    private final Int2ObjectHashMap<Assignment> assignmentIndex = new Int2ObjectHashMap<>();
+
+    private final Set<Assignment> unsubscribed = new LinkedHashSet<>();
+    private final Set<Assignment> refused = new LinkedHashSet<>();
+    private final Map<Long, List<Assignment>> unconfirmed = new HashMap<>(2);
+    private final Scheduler.DeferredTask subscribe;
+    private final Scheduler.Alarm retry;
+    private final WithholdingDetector watch;
+    private final StripedReader stripedReader;
+    private @Nullable Link link;
+    private int windowBytes = MIN_WINDOW_BYTES;
+    private long grantedAtMicros;
+    private long receivedBytes;
+    private long freeSinceMicros;
+
+    Fetcher(Scheduler scheduler, TrustedRoster trusted, Route route, ForkReporter forks, SubscriberEngine subscriber) {
+        this.scheduler = scheduler;
+        this.trusted = trusted;
+        this.route = route;
+        this.forks = forks;
+        this.subscriber = subscriber;
+        this.subscribe = scheduler.deferred(this::subscribe);
+        this.retry = scheduler.alarm(this::retry);
+        this.watch = new WithholdingDetector(scheduler, trusted, this);
+        this.stripedReader = new StripedReader(scheduler, trusted, this);
+        route.add(this);
+    }
+
+    NavigableMap<Integer, Assignment> assignments() {
+        return assignments;
+    }
+
+    long receivedBytes() {
+        return receivedBytes;
+    }
+
+    /** Whether one member has been in use, and free to deliver, ever since. Only then does it answer for a delay. */
+    boolean hasBeenFreeSince(long micros) {
+        return link != null && link.equals(route.reader()) && !subscriber.isPaused() && freeSinceMicros <= micros;
+    }
+
+    boolean readsFrom(Link other) {
+        return other.equals(link);
+    }
+
+    boolean holds(Assignment assignment) {
+        return assignment.equals(assignmentIndex.get(assignment.cursor.partition));
+    }
+
+    boolean isPaused() {
+        return subscriber.isPaused();
+    }
+
+    /** Subscribes after the assignment's height. */
+    void add(Assignment assignment) {
+        assignments.put(assignment.cursor.partition, assignment);
+        assignmentIndex.put(assignment.cursor.partition, assignment);
+        unsubscribed.add(assignment);
+        subscribe.request();
+        watch.start();
+    }
+
+    void remove(Assignment assignment) {
+        if (assignments.remove(assignment.cursor.partition, assignment)) {
+            assignmentIndex.remove(assignment.cursor.partition);
+            suspend(assignment);
+            stripedReader.proceed();
+        }
+    }
+
+    /** Ends the assignment's subscription, but keeps watching its partition. */
+    void suspend(Assignment assignment) {
+        if (link != null && assignment.subscriptionId != 0) {
+            link.send(new ToNode.Unsubscribe(List.of(assignment.cursor.partition)));
+        }
+        forgetSubscription(assignment);
+    }
+
+    private static void forgetSubscription(Assignment assignment) {
+        assignment.isSubscribed = false;
+        assignment.subscriptionId = 0;
+    }
+
+    void onResumed() {
+        freeSinceMicros = scheduler.now();
+        subscribe.request();
+        stripedReader.proceed();
+    }
+
+    private void subscribe() {
+        route.wake();
+        Link reader = route.reader();
+        if (!Objects.equals(reader, link)) {
+            moveTo(reader);
+        }
+        if (reader == null) {
+            return;
+        }
+        var request = new ArrayList<Assignment>();
+        for (Assignment assignment : unsubscribed) {
+            if (holds(assignment) && !assignment.cursor.isLocated()) {
+                new StartLocator(trusted, reader, assignment).start();
+            } else if (holds(assignment)) {
+                request.add(assignment);
+            }
+        }
+        unsubscribed.clear();
+        for (int from = 0; from < request.size(); from += ToNode.MAX_ITEMS) {
+            send(reader, request.subList(from, Math.min(request.size(), from + ToNode.MAX_ITEMS)));
+        }
+        grantCredit();
+    }
+
+    private void moveTo(@Nullable Link reader) {
+        link = reader;
+        freeSinceMicros = scheduler.now();
+        unconfirmed.clear();
+        refused.clear();
+        stripedReader.end(0);
+        for (Assignment assignment : assignments.values()) {
+            forgetSubscription(assignment);
+            assignment.refusals = 0;
+            assignment.cursor.forgetClaim();
+            unsubscribed.add(assignment);
+        }
+    }
+
+    private void send(Link reader, List<Assignment> request) {
+        long id = route.nextId();
+        request.forEach(assignment -> assignment.subscriptionId = id);
+        unconfirmed.put(id, request);
+        reader.send(new ToNode.Subscribe(
+                id,
+                request.stream()
+                        .map(assignment -> new PartitionHeight(assignment.cursor.partition, assignment.cursor.height()))
+                        .toList()));
+    }
+
+    void onRefused(Assignment assignment, ToClient answer) {
+        QueryError problem = answer instanceof ToClient.Failed failed ? failed.problem() : QueryError.UNAVAILABLE;
+        forgetSubscription(assignment);
+        if (problem == QueryError.DAMAGED && trusted.members.isHomeOnly()) {
+            subscriber.stop(
+                    assignment,
+                    new ClientException(
+                            Failure.BAD_DATA,
+                            trusted.memberName(trusted.members.home()) + "'s copy of " + assignment.cursor.name
+                                    + " is damaged at or"
+                                    + " after offset " + assignment.cursor.nextOffset()
+                                    + ". None of the damaged data was"
+                                    + " accepted. Read from another member."));
+            return;
+        }
+        if (problem == QueryError.FORBIDDEN) {
+            subscriber.stopIfForbidden(assignment);
+        }
+        if (problem == QueryError.DAMAGED || ++assignment.refusals > REFUSALS_TOLERATED) {
+            route.suspect(this, Reason.CANNOT_SERVE, "it cannot serve " + assignment.cursor.name + ": " + problem);
+        }
+        refused.add(assignment);
+        retry.setIn(scheduler.jittered(RETRY_MICROS));
+    }
+
+    private void retry() {
+        unsubscribed.addAll(refused);
+        refused.clear();
+        subscribe.request();
+    }
+
+    private void grantCredit() {
+        if (link != null && !subscriber.isPaused() && link.creditBytes() <= windowBytes / 2) {
+            boolean isFast = receivedBytes > 0 && scheduler.now() - grantedAtMicros < FAST_MICROS;
+            windowBytes =
+                    isFast ? Math.min(2 * windowBytes, MAX_WINDOW_BYTES) : Math.max(windowBytes / 2, MIN_WINDOW_BYTES);
+            grantedAtMicros = scheduler.now();
+            link.grantCreditUpTo(windowBytes);
+        }
+    }
+
+    @Override
+    public void onMessage(Link from, ToClient message) throws InvalidProofException {
+        if (message instanceof ToClient.Deliver deliver) {
+            if (deliver.range().partition() != Catalog.GOVERNANCE_PARTITION) {
+                onRange(from, deliver.range());
+            }
+        } else if (message instanceof ToClient.Subscribed subscribed && from.equals(link)) {
+            for (Assignment assignment :
+                    Objects.requireNonNullElse(unconfirmed.remove(subscribed.id()), List.<Assignment>of())) {
+                assignment.isSubscribed |= assignment.subscriptionId == subscribed.id();
+            }
+        } else if (message instanceof ToClient.Failed failed && from.equals(link)) {
+            Assignment assignment = assignmentIndex.get(failed.partition());
+            if (assignment != null && assignment.subscriptionId != 0 && assignment.subscriptionId == failed.id()) {
+                onRefused(assignment, failed);
+            }
+        } else if (message instanceof ToClient.Trimmed trimmed && from.equals(link)) {
+            Assignment assignment = assignmentIndex.get(trimmed.proof().partition());
+            if (assignment != null && assignment.isSubscribed && assignment.subscriptionId == trimmed.id()) {
+                forgetSubscription(assignment);
+                skip(assignment, trimmed.proof(), assignment.cursor.height());
+                if (holds(assignment)) {
+                    add(assignment);
+                }
+            }
+        }
+    }
+
+    private void onRange(Link from, CertifiedRange range) throws InvalidProofException {
+        int bytes = range.sizeBytes();
+        from.spendCredit(bytes);
+        if (from.creditBytes() <= windowBytes / 2) {
+            subscribe.request();
+        }
+        Assignment assignment = assignmentIndex.get(range.partition());
+        if (!from.equals(link) || assignment == null || !assignment.isSubscribed) {
+            return;
+        }
+        try {
+            enqueue(assignment, assignment.cursor.onDelivered(range, from.source()), bytes);
+        } catch (ClientException diverged) {
+            forks.investigate(route, range.first().height(), range);
+            subscriber.stop(assignment, diverged);
+            return;
+        } catch (InvalidProofException e) {
+            if (range.first().height() == assignment.cursor.height() + 1) {
+                forks.investigate(route, assignment.cursor.height(), range);
+            }
+            throw e;
+        }
+
+        if (bytes >= StripedReader.TELLING_RANGE_BYTES) {
+            stripedReader.consider(from, assignment, bytes / range.batches().size());
+        }
+    }
+
+    void take(Assignment assignment, VerifiedRange range, int bytes, Message.Source source) {
+        try {
+            enqueue(assignment, assignment.cursor.onFetched(range, source), bytes);
+        } catch (ClientException diverged) {
+            subscriber.stop(assignment, diverged);
+        }
+    }
+
+    private void enqueue(Assignment assignment, @Nullable MessageIterator wanted, int bytes) {
+        assignment.refusals = 0;
+        receivedBytes += bytes;
+        if (wanted != null) {
+            subscriber.enqueue(assignment, wanted);
+        }
+    }
+
+    void skip(Assignment assignment, CertifiedCheckpoint proof, long askedAfter) throws InvalidProofException {
+        try {
+            assignment.cursor.onTrimmed(proof, askedAfter).ifPresent(gap -> subscriber.enqueue(assignment, gap));
+        } catch (ClientException diverged) {
+            subscriber.stop(assignment, diverged);
+        }
+    }
+
+    @Override
+    public boolean isWaiting() {
+        return !assignments.isEmpty() && !subscriber.isPaused();
+    }
+
+    @Override
+    public boolean isSubscriber() {
+        return true;
+    }
+
+    @Override
+    public void onRouteChanged() {
+        if (route.reader() == null) {
+            moveTo(null);
+        }
+        subscribe.request();
+    }
+
+    @Override
+    public void onBadData(ClientException error) {
+        List.copyOf(assignments.values()).forEach(assignment -> subscriber.stop(assignment, error));
+    }
+
+    void close() {
+        assignments.clear();
+        assignmentIndex.clear();
+        stripedReader.end(0);
+        unsubscribed.clear();
+        refused.clear();
+        route.remove(this);
+    }
+}

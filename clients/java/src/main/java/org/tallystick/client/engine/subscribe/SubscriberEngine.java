@@ -1,0 +1,343 @@
+package org.tallystick.client.engine.subscribe;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.engine.metadata.TopicDirectory;
+import org.tallystick.client.engine.route.QuorumQuery;
+import org.tallystick.client.engine.route.Routes;
+import org.tallystick.client.engine.time.Scheduler;
+import org.tallystick.client.engine.verify.Cursor;
+import org.tallystick.client.engine.verify.Inquiry;
+import org.tallystick.client.engine.verify.MessageIterator;
+import org.tallystick.client.engine.verify.ProvenCheckpoint;
+import org.tallystick.client.engine.verify.ProvenHead;
+import org.tallystick.client.engine.verify.TrustedRoster;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Gap;
+import org.tallystick.client.model.Message;
+import org.tallystick.client.model.MessageHandler;
+import org.tallystick.client.model.Position;
+import org.tallystick.client.model.Start;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.ledger.governance.Right;
+import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.wire.QueryError;
+import org.tallystick.ledger.wire.ToClient;
+
+/** One reader of any number of partitions. The handler gets verified messages only, in order within each partition. */
+public final class SubscriberEngine {
+    private static final long ASK_AGAIN_MICROS = Scheduler.SECONDS;
+
+    /** One of some messages, a gap, and the error that follows the partition's last message. */
+    private record Item(
+            Assignment assignment,
+            @Nullable MessageIterator messages,
+            @Nullable Gap gap,
+            @Nullable ClientException error) {}
+
+    private final Scheduler scheduler;
+    private final TrustedRoster trusted;
+    private final Routes routes;
+    private final TopicDirectory topics;
+    private final ForkReporter forks;
+    private final MessageHandler handler;
+    private final Map<Integer, Fetcher> fetchersByGroup = new TreeMap<>();
+    private final Map<TopicPartition, Assignment> assignments = new HashMap<>();
+    private final Set<TopicPartition> paused = new HashSet<>();
+
+    /** Calls that wait for their topic to be found, so that they take effect in the order in which they were made. */
+    private final Map<String, List<Consumer<Topic>>> awaitingTopic = new HashMap<>();
+
+    private final Map<Long, CompletableFuture<Void>> unfinished = new LinkedHashMap<>(2);
+    private final ArrayDeque<Item> backlog = new ArrayDeque<>();
+    private final Scheduler.DeferredTask drain;
+    private final Consumer<SubscriberEngine> onClosed;
+    private boolean isPaused;
+    private boolean isClosed;
+
+    public SubscriberEngine(
+            Scheduler scheduler,
+            TrustedRoster trusted,
+            Routes routes,
+            TopicDirectory topics,
+            ForkReporter forks,
+            MessageHandler handler,
+            Consumer<SubscriberEngine> onClosed) {
+        this.scheduler = scheduler;
+        this.trusted = trusted;
+        this.routes = routes;
+        this.topics = topics;
+        this.forks = forks;
+        this.handler = handler;
+        this.drain = scheduler.deferred(this::drain);
+        this.onClosed = onClosed;
+    }
+
+    /** Reads every partition of a topic. The future completes once the start is fixed. */
+    public CompletableFuture<Void> subscribe(String topic, Start start) {
+        if (start instanceof Position) {
+            throw new IllegalArgumentException("A position belongs to one partition: seek that partition instead");
+        }
+        return start(topic, found -> IntStream.range(0, found.partitionCount()), start);
+    }
+
+    /** Reads one partition from here, whether or not it was being read. Nothing from before reaches the handler. */
+    public CompletableFuture<Void> seek(TopicPartition partition, Start start) {
+        if (start instanceof Position position && !position.topicPartition().equals(partition)) {
+            throw new IllegalArgumentException(
+                    "The position is in " + position.topicPartition() + ", not " + partition);
+        }
+        return start(partition.topic(), found -> IntStream.of(partition.partition()), start);
+    }
+
+    private CompletableFuture<Void> start(String name, Function<Topic, IntStream> indexes, Start start) {
+        if (isClosed) {
+            return CompletableFuture.failedFuture(ClientException.closed());
+        }
+        var result = new CompletableFuture<Void>();
+        long id = routes.nextId();
+        unfinished.put(id, result);
+        result.whenComplete((done, error) -> unfinished.remove(id));
+        Consumer<ClientException> onError = error -> scheduler.later(() -> {
+            if (result.completeExceptionally(error)) {
+                handler.onError(error);
+            }
+        });
+        withTopic(name, onError, topic -> {
+            var starts = new ArrayList<CompletableFuture<Void>>();
+            try {
+                indexes.apply(topic).forEach(index -> starts.add(open(topic, index, start)));
+            } catch (ClientException error) {
+                onError.accept(error);
+                return;
+            }
+            CompletableFuture.allOf(starts.toArray(CompletableFuture<?>[]::new))
+                    .thenRun(() -> scheduler.complete(result, null));
+        });
+        return result;
+    }
+
+    private void withTopic(String name, Consumer<ClientException> onError, Consumer<Topic> action) {
+        Topic known = topics.known(name);
+        if (known != null && !awaitingTopic.containsKey(name)) {
+            action.accept(known);
+            return;
+        }
+        awaitingTopic.computeIfAbsent(name, ignored -> new ArrayList<>()).add(action);
+        topics.find(
+                name,
+                Scheduler.NEVER,
+                topic -> {
+                    List<Consumer<Topic>> actions = awaitingTopic.remove(name);
+                    if (actions != null) {
+                        actions.forEach(waiting -> waiting.accept(topic));
+                    }
+                },
+                error -> {
+                    awaitingTopic.remove(name);
+                    onError.accept(error);
+                });
+    }
+
+    private CompletableFuture<Void> open(Topic topic, int index, Start start) {
+        if (index >= topic.partitionCount()) {
+            throw TopicDirectory.noSuchPartition(topic, index);
+        }
+        var name = new TopicPartition(topic.name(), index);
+        int partition = topic.partitionId(index);
+        retire(name);
+        var cursor =
+                new Cursor(trusted, name, partition, start, unsure -> askAboutRecovery(topic.groupOf(index), unsure));
+        Fetcher fetcher = fetchersByGroup.computeIfAbsent(
+                topic.groupOf(index),
+                group -> new Fetcher(scheduler, trusted, routes.takeForReading(group), forks, this));
+        var assignment = new Assignment(cursor, fetcher, start);
+        assignments.put(name, assignment);
+        var fixed = new CompletableFuture<Void>();
+        if (assignment.cursor.needsLandmark()) {
+            findLandmark(assignment, fixed);
+        } else {
+            activate(assignment, fixed);
+        }
+        return fixed;
+    }
+
+    /** A start that is too early only gives the application some older messages, so any answers will do if few come. */
+    private void findLandmark(Assignment assignment, CompletableFuture<Void> fixed) {
+        var end = new ProvenHead(trusted, assignment.cursor.partition);
+        var checkpoint = new ProvenCheckpoint(trusted, assignment.cursor.partition, null);
+        boolean isEnd = assignment.resumeAt == Start.Landmark.END;
+        Inquiry inquiry = isEnd ? end : checkpoint;
+        QuorumQuery.AnswerCheck check = (member, answer) -> {
+            if (answer instanceof ToClient.Failed failed && failed.problem() == QueryError.FORBIDDEN) {
+                stopIfForbidden(assignment);
+            }
+            return inquiry.accept(answer);
+        };
+        QuorumQuery.run(assignment.fetcher.route, inquiry::question, check, trusted.members.quorum(), answers -> {
+            if (assignment.isRetired || assignment.isForbidden) {
+                fixed.complete(null);
+            } else if (answers > 0) {
+                assignment.resumeAt = assignment.cursor.startAtLandmark(end, checkpoint);
+                activate(assignment, fixed);
+            } else {
+                scheduler.alarm(() -> findLandmark(assignment, fixed)).setIn(scheduler.jittered(ASK_AGAIN_MICROS));
+            }
+        });
+    }
+
+    private void askAboutRecovery(int group, Cursor cursor) {
+        var latest = new ProvenHead(trusted, cursor.partition);
+        QuorumQuery.run(
+                Objects.requireNonNull(fetchersByGroup.get(group)).route,
+                latest,
+                answers -> cursor.onLaterRecovery(latest));
+    }
+
+    private void activate(Assignment assignment, CompletableFuture<Void> fixed) {
+        assignment.isPaused = paused.contains(assignment.cursor.name);
+        if (!assignment.isPaused) {
+            assignment.fetcher.add(assignment);
+        }
+        fixed.complete(null);
+    }
+
+    /** Where each partition that was sought to a position, or to its end, began. */
+    public List<Position> starts() {
+        return assignments.values().stream()
+                .map(assignment -> assignment.cursor.origin())
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    public void unsubscribe(TopicPartition partition) {
+        List<Consumer<Topic>> earlier = awaitingTopic.get(partition.topic());
+        if (earlier != null) {
+            earlier.add(topic -> retire(partition));
+        }
+        retire(partition);
+    }
+
+    private void retire(TopicPartition name) {
+        Assignment assignment = assignments.remove(name);
+        if (assignment != null) {
+            assignment.isRetired = true;
+            assignment.fetcher.remove(assignment);
+        }
+    }
+
+    /** Drops what has been fetched but not handed over, so a paused partition holds no memory and holds up no other. */
+    public void pause(TopicPartition partition) {
+        paused.add(partition);
+        Assignment assignment = assignments.get(partition);
+        if (assignment != null) {
+            assignment.isPaused = true;
+            assignment.fetcher.remove(assignment);
+        }
+    }
+
+    public void resume(TopicPartition partition) {
+        Assignment assignment = assignments.get(partition);
+        if (!paused.remove(partition) || assignment == null || !assignment.isPaused) {
+            return;
+        }
+        if (assignment.cursor.needsLandmark()) {
+            assignment.isPaused = false;
+        } else {
+            open(Objects.requireNonNull(topics.known(partition.topic())), partition.partition(), assignment.resumeAt);
+        }
+    }
+
+    /** Stays connected, hands over nothing, and lets the member's credit run out. */
+    public void pauseAll() {
+        isPaused = true;
+    }
+
+    public void resumeAll() {
+        if (isPaused) {
+            isPaused = false;
+            drain.request();
+            fetchersByGroup.values().forEach(Fetcher::onResumed);
+        }
+    }
+
+    boolean isPaused() {
+        return isPaused;
+    }
+
+    void enqueue(Assignment assignment, MessageIterator messages) {
+        backlog.add(new Item(assignment, messages, null, null));
+        drain.request();
+    }
+
+    void enqueue(Assignment assignment, Gap gap) {
+        backlog.add(new Item(assignment, null, gap, null));
+        drain.request();
+    }
+
+    void stopIfForbidden(Assignment assignment) {
+        topics.denials.check(assignment.cursor.partition, Right.READ, assignment, error -> {
+            if (!assignment.isRetired && !assignment.isForbidden) {
+                assignment.isForbidden = true;
+                stop(assignment, error);
+            }
+        });
+    }
+
+    /** Stops a partition. The application hears why after the messages that were verified before. */
+    void stop(Assignment assignment, ClientException error) {
+        assignment.fetcher.remove(assignment);
+        backlog.add(new Item(assignment, null, null, error));
+        drain.request();
+    }
+
+    private void drain() {
+        ClientException lastError = null;
+        for (Item item; !isPaused && (item = backlog.peek()) != null; ) {
+            Message message = item.messages != null && item.assignment.isActive() ? item.messages.next() : null;
+            if (message != null) {
+                item.assignment.resumeAt = message.positionAfter();
+                handler.onMessage(message);
+                continue;
+            }
+            backlog.remove();
+            if (!item.assignment.isActive()) {
+                continue;
+            }
+            if (item.gap != null) {
+                item.assignment.resumeAt = item.gap.resumeAt();
+                handler.onGap(item.gap);
+            } else if (item.error != null && !item.error.equals(lastError)) {
+                lastError = item.error;
+                handler.onError(item.error);
+            }
+        }
+    }
+
+    public void close() {
+        isClosed = true;
+        assignments.values().forEach(assignment -> assignment.isRetired = true);
+        awaitingTopic.clear();
+        backlog.clear();
+        for (Fetcher fetcher : fetchersByGroup.values()) {
+            fetcher.close();
+            routes.giveBack(fetcher.route);
+        }
+        fetchersByGroup.clear();
+        unfinished.values().forEach(result -> scheduler.fail(result, ClientException.closed()));
+        onClosed.accept(this);
+    }
+}

@@ -1,0 +1,326 @@
+package org.tallystick.client.engine.verify;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.Gap;
+import org.tallystick.client.model.Message;
+import org.tallystick.client.model.Position;
+import org.tallystick.client.model.Start;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.proof.CertifiedCheckpoint;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.KeptHead;
+import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.roster.LeaderSchedule;
+import org.tallystick.ledger.wire.ToNode;
+
+/**
+ * A subscriber's place in one partition, and the checks that a range or a trim point must pass to move it (P2, P3).
+ *
+ * <p>A cursor is unlocated, located or pinned. Only a pinned one knows the hash of its last batch, and from then on it takes
+ * nothing that does not continue that chain. These are all of the transitions:
+ *
+ * <pre>
+ * (constructor)            pinned at genesis; or located, at a saved position; or else unlocated
+ * startAtLandmark, waitAt  unlocated -> pinned, at a proven head
+ * startAtClaimed           unlocated -> located, on one member's word
+ * forgetClaim              located -> unlocated
+ * onDelivered, onTrimmed   located or pinned -> pinned further on
+ * onFetched                pinned -> pinned further on
+ * onLaterRecovery          moves nothing, and only changes which batches count as given up
+ * </pre>
+ */
+public final class Cursor {
+    public final TopicPartition name;
+    public final int partition;
+
+    private final TrustedRoster trusted;
+    private final Start start;
+    private final Consumer<Cursor> onLostBatch;
+    private @Nullable Position origin;
+
+    /** The last batch verified. It is null until the first range has shown that it starts in the right place. */
+    private @Nullable ChainHead head;
+
+    /** The height to subscribe after, or -1 while that has to be found out. */
+    private long height = -1;
+
+    /** A message is wanted if it lies at or after both of these. */
+    private long nextOffset;
+
+    private long fromTimeMillis;
+
+    /** The number of the group's latest recovery, as far as the certificates that it has verified show. */
+    private long lastRecovery;
+
+    /** What a recovery kept of the partition, if f + 1 members have said so. */
+    private @Nullable KeptHead kept;
+
+    /**
+     * @param onLostBatch hears that a member has served what a recovery gave up, and should ask whether there is a later one
+     * @throws ClientException if the start is a position that cannot be in this partition
+     */
+    public Cursor(
+            TrustedRoster trusted, TopicPartition name, int partition, Start start, Consumer<Cursor> onLostBatch) {
+        this.trusted = trusted;
+        this.name = name;
+        this.partition = partition;
+        this.start = start;
+        this.onLostBatch = onLostBatch;
+        if (start instanceof Position position) {
+            ChainHead pinned = position.batch();
+            if (pinned.height() > 0 ? pinned.partition() != partition : !pinned.equals(trusted.genesis(partition))) {
+                throw diverged(position);
+            }
+            // The pinned batch is fetched again: that checks the pin at once, and gets the rest of a half-read batch.
+            origin = position;
+            nextOffset = position.nextOffset();
+            height = pinned.height() - 1;
+        } else if (start instanceof Start.Offset offset) {
+            nextOffset = offset.offset();
+        } else if (start instanceof Start.Time time) {
+            fromTimeMillis = time.timeMillis();
+        }
+        if (!needsLandmark() && height < 0 && nextOffset == 0 && fromTimeMillis == 0) {
+            pin(trusted.genesis(partition));
+        }
+    }
+
+    /** Where it began, if that is known exactly. */
+    public @Nullable Position origin() {
+        return origin;
+    }
+
+    public boolean needsLandmark() {
+        return origin == null && (start == Start.Landmark.END || start == Start.Landmark.LATEST_CHECKPOINT);
+    }
+
+    public boolean isLocated() {
+        return height >= 0;
+    }
+
+    public long height() {
+        return height;
+    }
+
+    public long nextOffset() {
+        return nextOffset;
+    }
+
+    /** The time of the last batch verified, or 0. */
+    public long timeMillis() {
+        return head == null ? 0 : head.timeMillis();
+    }
+
+    public ToNode locateQuestion(long id) {
+        return start instanceof Start.Time
+                ? new ToNode.LocateTime(id, partition, fromTimeMillis)
+                : new ToNode.Locate(id, partition, nextOffset);
+    }
+
+    /** Whether the log up to this head holds nothing that is wanted. */
+    private boolean wantsNothingUpTo(ChainHead other) {
+        return other.nextOffset() <= nextOffset || other.timeMillis() < fromTimeMillis;
+    }
+
+    private void pin(ChainHead proven) {
+        head = proven;
+        height = proven.height();
+        nextOffset = Math.max(nextOffset, proven.nextOffset());
+    }
+
+    /** Starts at the end or at the latest checkpoint, whichever the application asked for, and returns that place. */
+    public Position startAtLandmark(ProvenHead end, ProvenCheckpoint checkpoint) {
+        require(needsLandmark());
+        boolean isEnd = start == Start.Landmark.END;
+        ChainHead proven = isEnd ? end.head() : checkpoint.head();
+        pin(proven);
+        lastRecovery = isEnd ? end.recovery() : checkpoint.recovery();
+        kept = isEnd ? end.kept() : checkpoint.kept();
+        origin = Position.after(name, proven);
+        return origin;
+    }
+
+    /** Starts at the end of the log, if nothing up to there is wanted. Returns whether that is so. */
+    public boolean waitAt(ProvenHead end) {
+        require(!isLocated());
+        if (wantsNothingUpTo(end.head())) {
+            pin(end.head());
+            lastRecovery = end.recovery();
+        }
+        return isLocated();
+    }
+
+    /**
+     * Takes a member's word for the first batch that is wanted, and asks for the one before it too. That batch proves that
+     * nothing wanted was skipped (P3). If it is trimmed, the member has to prove that instead.
+     */
+    public void startAtClaimed(long batchHeight) {
+        require(!isLocated());
+        if (batchHeight <= 2) {
+            pin(trusted.genesis(partition));
+        } else {
+            height = batchHeight - 2;
+        }
+    }
+
+    /** One member's word does not carry over to the next. */
+    public void forgetClaim() {
+        if (head == null && !(start instanceof Position)) {
+            height = -1;
+        }
+    }
+
+    /**
+     * P3: moves past a range only if it is certified and is the next one.
+     *
+     * @return its wanted messages, or null if there are none
+     * @throws ClientException if the range is genuine but contradicts the saved position, or shows that a recovery has given
+     *     up what was read
+     */
+    public @Nullable MessageIterator onDelivered(CertifiedRange range, Message.Source source)
+            throws InvalidProofException {
+        require(range.partition() == partition);
+        Batch first = range.first();
+        long recovery = LeaderSchedule.recoveryOf(range.certificate().leaf().view());
+        if (head != null
+                && recovery > lastRecovery
+                && first.height() == height + 1
+                && !head.isFollowedBy(first.header())) {
+            // The server is right, so another member would be no help.
+            trusted.verifier().verify(range);
+            throw diverged(Position.after(name, head));
+        }
+        verifyIsKept(range.certificate().leaf());
+        if (head == null) {
+            verifyFirst(range);
+        } else {
+            trusted.verifier().verifyAfter(head, range);
+        }
+        lastRecovery = Math.max(lastRecovery, recovery);
+        return advance(range.batches(), source);
+    }
+
+    /**
+     * Refuses a batch that a recovery is known to have given up. An honest member may hold one, and a later recovery may have brought
+     * it back. So its server is only taken for stale, and the members are asked again.
+     */
+    public void verifyIsKept(Leaf certified) throws InvalidProofException {
+        KeptHead known = kept;
+        if (known != null && known.givesUp(certified)) {
+            onLostBatch.accept(this);
+            throw InvalidProofException.outdated("it serves batches that recovery " + known.recovery() + " gave up");
+        }
+    }
+
+    public void onLaterRecovery(ProvenHead asked) {
+        KeptHead later = asked.kept();
+        if (kept != null && later != null && later.recovery() > kept.recovery()) {
+            kept = later;
+        }
+    }
+
+    private void verifyFirst(CertifiedRange range) throws InvalidProofException {
+        Batch first = range.first();
+        InvalidProofException.check(first.height() == height + 1, "the batches do not start where they were asked to");
+        trusted.verifier().verify(range);
+        if (!(start instanceof Position position)) {
+            InvalidProofException.check(wantsNothingUpTo(first.head()), "it skipped the place that was asked for");
+        } else if (!first.head().equals(position.batch()) || first.header().firstOffset() > nextOffset) {
+            throw diverged(position);
+        }
+    }
+
+    /**
+     * Moves past a range that was fetched out of turn. It may overlap what has been read.
+     *
+     * @return its wanted messages, or null if there are none
+     * @throws ClientException if it does not join on, which takes more liars than the exchange tolerates
+     */
+    public @Nullable MessageIterator onFetched(VerifiedRange range, Message.Source source) {
+        require(head != null);
+        return advance(range.batches(), source);
+    }
+
+    private @Nullable MessageIterator advance(List<Batch> batches, Message.Source source) {
+        int next = 0;
+        while (next < batches.size() && batches.get(next).height() <= height) {
+            next++;
+        }
+        if (next == batches.size()) {
+            return null;
+        }
+        // P2: each batch names the hash of the one before, so offsets have no gaps and all subscribers see one history.
+        if (head != null && !head.isFollowedBy(batches.get(next).header())) {
+            throw diverged(Position.after(name, head));
+        }
+        // Offsets and times never fall, so all that follows the first wanted batch is wanted too.
+        while (next < batches.size() && wantsNothingUpTo(batches.get(next).head())) {
+            next++;
+        }
+        MessageIterator wanted = next == batches.size()
+                ? null
+                : new MessageIterator(trusted.roster(), name, batches, next, nextOffset, source);
+        pin(batches.get(batches.size() - 1).head());
+        return wanted;
+    }
+
+    /**
+     * P3: jumps to a trim point only if a certified checkpoint shows that the batch after {@code askedAfter} is gone.
+     *
+     * @return what the application has missed, if anything
+     * @throws ClientException if the checkpoint is genuine but contradicts what was read or saved
+     */
+    public Optional<Gap> onTrimmed(CertifiedCheckpoint proof, long askedAfter) throws InvalidProofException {
+        ChainHead trim = proof.checkpoint().start().head();
+        InvalidProofException.check(
+                proof.partition() == partition && trim.height() > askedAfter,
+                "it says that data has expired which its own checkpoint keeps");
+        trusted.verifier().verify(proof);
+        if (trim.height() <= height) {
+            return Optional.empty();
+        }
+        verifyIsKept(proof.batch().certificate().leaf());
+        long recovery = proof.batch().recovery();
+        InvalidProofException.check(recovery >= lastRecovery, "its checkpoint is one that a recovery has given up");
+        if (head != null && recovery > lastRecovery && contradicts(trim, head)) {
+            throw diverged(Position.after(name, head));
+        }
+        if (head == null && start instanceof Position position && contradicts(trim, position.batch())) {
+            throw diverged(position);
+        }
+        boolean isStartingEarliest = start == Start.Landmark.EARLIEST && height == 0;
+        boolean missesSome = !wantsNothingUpTo(trim) && !isStartingEarliest;
+        long fromOffset = nextOffset;
+        pin(trim);
+        return missesSome ? Optional.of(new Gap(fromOffset, Position.after(name, trim), proof)) : Optional.empty();
+    }
+
+    /** Below the trim point the pin cannot be checked any more, only its plausibility. */
+    private static boolean contradicts(ChainHead trim, ChainHead pinned) {
+        return trim.height() == pinned.height() ? !trim.equals(pinned) : trim.nextOffset() < pinned.nextOffset();
+    }
+
+    /** Guards against the client's own bugs. Nothing that a member sends can break these conditions. */
+    private void require(boolean isAllowed) {
+        if (!isAllowed) {
+            throw new IllegalStateException("The cursor of " + name + " cannot take this step at height " + height);
+        }
+    }
+
+    static ClientException diverged(Position position) {
+        return new ClientException(
+                Failure.DIVERGED,
+                "The certified log of " + position.topicPartition() + " does not hold the chain hash pinned at offset "
+                        + position.nextOffset() + ". The position is damaged or from another exchange, or more members"
+                        + " lied than the exchange tolerates, or a recovery gave those messages up (see `tally recover list`)."
+                        + " Nothing after it was read. Keep the position as evidence.");
+    }
+}

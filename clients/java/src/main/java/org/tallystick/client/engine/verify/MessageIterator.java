@@ -1,0 +1,72 @@
+package org.tallystick.client.engine.verify;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.model.Message;
+import org.tallystick.client.model.Position;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.roster.Roster;
+
+/** Makes the messages of verified batches one at a time, so that those not yet wanted take no more room than they came in. */
+public final class MessageIterator {
+    private final Roster roster;
+    private final TopicPartition name;
+    private final List<Batch> batches;
+    private final long fromOffset;
+    private final Message.Source source;
+
+    private int batchIndex;
+    private int sliceIndex;
+    private int recordIndex;
+    private List<ByteBuffer> records = List.of();
+    private long offset;
+
+    MessageIterator(
+            Roster roster,
+            TopicPartition name,
+            List<Batch> batches,
+            int firstBatch,
+            long fromOffset,
+            Message.Source source) {
+        this.roster = roster;
+        this.name = name;
+        this.batches = batches;
+        this.batchIndex = firstBatch;
+        this.offset = batches.get(firstBatch).header().firstOffset();
+        this.fromOffset = fromOffset;
+        this.source = source;
+    }
+
+    /** Null after the last. */
+    public @Nullable Message next() {
+        while (batchIndex < batches.size()) {
+            Batch batch = batches.get(batchIndex);
+            if (sliceIndex == batch.slices().size()) {
+                batchIndex++;
+                sliceIndex = 0;
+                continue;
+            }
+            Slice slice = batch.slices().get(sliceIndex);
+            if (recordIndex == 0) {
+                records = slice.records().views();
+            }
+            int index = recordIndex++;
+            if (recordIndex == records.size()) {
+                sliceIndex++;
+                recordIndex = 0;
+            }
+            if (offset++ >= fromOffset) {
+                return message(new Position(name, offset, batch.head()), slice.header(), index);
+            }
+        }
+        return null;
+    }
+
+    private Message message(Position after, SliceHeader slice, int index) {
+        return new Message(after, slice.publisher(), roster, slice.firstSequence() + index, records.get(index), source);
+    }
+}

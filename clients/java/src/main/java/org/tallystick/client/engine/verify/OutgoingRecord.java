@@ -1,0 +1,71 @@
+package org.tallystick.client.engine.verify;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.log.Limits;
+
+/** What a {@link Sequencer} knows of a message. */
+public abstract class OutgoingRecord {
+    /** Records that get consecutive offsets, because they make one slice. */
+    record Run(int count, int bytes) {}
+
+    final byte[] bytes;
+
+    /** Null unless the application chose the number. */
+    final @Nullable Long sequence;
+
+    private @Nullable Run run;
+    private boolean isQueued;
+
+    protected OutgoingRecord(byte[] bytes, @Nullable Long sequence) {
+        this.bytes = bytes;
+        this.sequence = sequence;
+    }
+
+    /** Divides new records into as few runs as slices can hold. */
+    protected static void keepTogether(List<? extends OutgoingRecord> records) {
+        for (int from = 0, to = 0; from < records.size(); from = to) {
+            int bytes = 0;
+            do {
+                bytes += records.get(to++).bytesInSlice();
+            } while (to < records.size()
+                    && to - from < Limits.MAX_SLICE_RECORDS
+                    && bytes + records.get(to).bytesInSlice() <= Limits.MAX_SLICE_BODY_BYTES);
+            var run = new Run(to - from, bytes);
+            for (OutgoingRecord record : records.subList(from, to)) {
+                record.run = run;
+            }
+        }
+    }
+
+    public final int sizeBytes() {
+        return bytes.length;
+    }
+
+    public final boolean isPinned() {
+        return sequence != null;
+    }
+
+    /** Two runs of the same size are still two runs. */
+    @SuppressWarnings("ReferenceEquality")
+    final boolean sharesRunWith(OutgoingRecord other) {
+        return run != null && run == other.run;
+    }
+
+    /** What a slice needs room for, to take this record and the rest of its run. */
+    final int bytesInSlice() {
+        return run == null ? Integer.BYTES + bytes.length : run.bytes;
+    }
+
+    final int recordsInSlice() {
+        return run == null ? 1 : run.count;
+    }
+
+    final boolean isQueued() {
+        return isQueued;
+    }
+
+    final void setQueued(boolean isQueued) {
+        this.isQueued = isQueued;
+    }
+}

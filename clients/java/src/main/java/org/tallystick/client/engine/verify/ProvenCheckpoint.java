@@ -1,0 +1,134 @@
+package org.tallystick.client.engine.verify;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.ExtensionProof;
+import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.Position;
+import org.tallystick.ledger.crypto.InclusionProof;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.proof.CertifiedCheckpoint;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.KeptHead;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
+
+/** The newest checkpoint of one partition that any member asked has proved, and whether it extends a saved position. */
+public final class ProvenCheckpoint implements Inquiry {
+    private final TrustedRoster trusted;
+    private final int partition;
+    private final @Nullable Position saved;
+    private final RecoveryWitnesses witnesses;
+    private final List<CertifiedCheckpoint> proofs = new ArrayList<>();
+    private final List<ExtensionProof> extensions = new ArrayList<>();
+    private int contradictions;
+
+    public ProvenCheckpoint(TrustedRoster trusted, int partition, @Nullable Position saved) {
+        this.trusted = trusted;
+        this.partition = partition;
+        this.saved = saved;
+        this.witnesses = new RecoveryWitnesses(trusted.members.maxFaulty());
+    }
+
+    @Override
+    public ToNode question(long id) {
+        return new ToNode.CheckpointQuery(
+                id, partition, saved == null ? 0 : saved.batch().height());
+    }
+
+    /** The head at the checkpoint's own batch, or genesis. */
+    public ChainHead head() {
+        CertifiedCheckpoint newest = newest();
+        return newest == null
+                ? trusted.genesis(partition)
+                : ChainHead.at(newest.batch().header());
+    }
+
+    /** The number of the last recovery before the checkpoint was certified. */
+    long recovery() {
+        CertifiedCheckpoint newest = newest();
+        return newest == null ? 0 : newest.batch().recovery();
+    }
+
+    @Nullable
+    KeptHead kept() {
+        return witnesses.agreed();
+    }
+
+    private @Nullable CertifiedCheckpoint newest() {
+        return proofs.stream()
+                .filter(proof -> !witnesses.disown(proof.batch()))
+                .reduce((one, other) -> other.batch().isLaterThan(one.batch().recovery(), heightOf(one)) ? other : one)
+                .orElse(null);
+    }
+
+    public ChainHead trimPoint() {
+        CertifiedCheckpoint newest = newest();
+        return newest == null ? head() : newest.checkpoint().start().head();
+    }
+
+    @Override
+    public boolean accept(ToClient answer) throws InvalidProofException {
+        if (!(answer instanceof ToClient.LatestCheckpoint reply)) {
+            return false;
+        }
+        witnesses.hear(reply.kept());
+        CertifiedCheckpoint proof = reply.proof();
+        if (proof == null) {
+            return true;
+        }
+        InvalidProofException.check(proof.partition() == partition, "the checkpoint is of another partition");
+        trusted.verifier().verify(proof);
+        proofs.add(proof);
+        InclusionProof path = reply.path();
+        if (saved != null && path != null) {
+            try {
+                trusted.verifier()
+                        .verifyExtends(
+                                proof, saved.batch().height(), saved.batch().hash(), path);
+                extensions.add(new ExtensionProof(saved, proof, path));
+            } catch (InvalidProofException e) {
+                // Either the path is false or the position is, so this alone convicts nobody.
+                contradictions++;
+            }
+        }
+        return true;
+    }
+
+    private static long heightOf(CertifiedCheckpoint proof) {
+        return proof.batch().header().height();
+    }
+
+    /** Completes with the proof, or fails with the reason why the members' answers hold none. */
+    public void conclude(Position position, int answers, CompletableFuture<ExtensionProof> result) {
+        long height = position.batch().height();
+        String where = "offset " + position.nextOffset() + " of " + position.topicPartition();
+        CertifiedCheckpoint newest = newest();
+        ExtensionProof extension = extensions.stream()
+                .filter(found -> !witnesses.disown(found.checkpoint().batch()))
+                .max(Comparator.comparingLong(found -> heightOf(found.checkpoint())))
+                .orElse(null);
+        if (extension != null) {
+            result.complete(extension);
+        } else if (contradictions > trusted.members.maxFaulty()) {
+            result.completeExceptionally(Cursor.diverged(position));
+        } else if (newest != null && newest.checkpoint().start().height() >= height) {
+            result.completeExceptionally(new ClientException(
+                    Failure.POSITION_EXPIRED,
+                    "The batch at " + where + " has passed the topic's retention, so no member can prove it any more."
+                            + " Seeking to the position still works, and reports the gap."));
+        } else if (answers >= trusted.members.quorum()
+                && (newest == null || newest.checkpoint().here().height() < height)) {
+            result.completeExceptionally(new ClientException(
+                    Failure.NO_CHECKPOINT_YET, "No checkpoint covers " + where + " yet. One is due within a minute."));
+        } else {
+            result.completeExceptionally(new ClientException(
+                    Failure.UNAVAILABLE,
+                    "No member gave a proof for " + where + ". Check their status, then try again."));
+        }
+    }
+}

@@ -1,0 +1,79 @@
+package org.tallystick.client.engine.verify;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.proof.CertifiedHeader;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.KeptHead;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
+
+/** The newest head of one partition that any member asked has proved, and that no recovery is known to have given up. */
+public final class ProvenHead implements Inquiry {
+    private final TrustedRoster trusted;
+    private final ChainHead known;
+    private final RecoveryWitnesses witnesses;
+    private final List<CertifiedHeader> proofs = new ArrayList<>();
+
+    public ProvenHead(TrustedRoster trusted, int partition) {
+        this(trusted, trusted.genesis(partition));
+    }
+
+    /** Proofs of heads up to {@code known} are not worth checking. */
+    ProvenHead(TrustedRoster trusted, ChainHead known) {
+        this.trusted = trusted;
+        this.known = known;
+        this.witnesses = new RecoveryWitnesses(trusted.members.maxFaulty());
+    }
+
+    public ChainHead head() {
+        CertifiedHeader newest = newest();
+        return newest == null ? known : ChainHead.at(newest.header());
+    }
+
+    /** The number of the last recovery before the head was certified. */
+    long recovery() {
+        CertifiedHeader newest = newest();
+        return newest == null ? 0 : newest.recovery();
+    }
+
+    @Nullable
+    KeptHead kept() {
+        return witnesses.agreed();
+    }
+
+    private @Nullable CertifiedHeader newest() {
+        return proofs.stream()
+                .filter(proof -> !witnesses.disown(proof))
+                .reduce((one, other) ->
+                        other.isLaterThan(one.recovery(), one.header().height()) ? other : one)
+                .orElse(null);
+    }
+
+    @Override
+    public ToNode question(long id) {
+        return new ToNode.HeadProofQuery(id, known.partition());
+    }
+
+    @Override
+    public boolean accept(ToClient answer) throws InvalidProofException {
+        if (!(answer instanceof ToClient.HeadProof reply)) {
+            return false;
+        }
+        CertifiedHeader proof = reply.proof();
+        // After a recovery a lower head is kept too, because later answers may show that the higher one is lost.
+        if (proof != null
+                && (reply.kept() == null
+                        ? proof.isLaterThan(recovery(), head().height())
+                        : proof.isLaterThan(0, known.height()))) {
+            InvalidProofException.check(
+                    proof.header().partition() == known.partition(), "the proof is for another partition");
+            trusted.verifier().verify(proof);
+            proofs.add(proof);
+        }
+        witnesses.hear(reply.kept());
+        return true;
+    }
+}

@@ -1,0 +1,76 @@
+package org.tallystick.client.engine.verify;
+
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.proof.FinalSequenceProof;
+import org.tallystick.ledger.proof.SequenceProof;
+import org.tallystick.ledger.proof.SliceProof;
+
+/** What an application is told when a {@link Sequencer} ends a message without a receipt. */
+final class PublishErrors {
+    private PublishErrors() {}
+
+    static ClientException idExpired(FinalSequenceProof proof) {
+        return new ClientException(
+                Failure.ID_EXPIRED,
+                "The publisher ID expired before the message was logged, so it is not published. It is safe to send"
+                        + " it again under a new ID.",
+                proof);
+    }
+
+    static ClientException receiptExpired(boolean isPinned, SequenceProof proof) {
+        return new ClientException(
+                Failure.RECEIPT_EXPIRED,
+                "The log took " + (isPinned ? "a" : "this") + " message under its sequence number, and has since"
+                        + " trimmed it, so there is no receipt. Nothing was logged twice. Do not send it again.",
+                proof);
+    }
+
+    static ClientException conflict(long sequence, long offset, SliceProof proof) {
+        return new ClientException(
+                Failure.SEQUENCE_CONFLICT,
+                "Sequence number " + sequence + " already holds different bytes, at offset " + offset
+                        + ". This message was not published."
+                        + " A resend must repeat the original exactly; a new message needs a new number.",
+                proof);
+    }
+
+    static ClientException fenced(Encodable proof) {
+        return new ClientException(
+                Failure.FENCED,
+                "Another process has taken over this publisher ID, so the message was not published and this publisher"
+                        + " has stopped. Give each process that runs at the same time its own instance number, or leave"
+                        + " it out.",
+                proof);
+    }
+
+    static ClientException gap(long sequence, long expected) {
+        return new ClientException(
+                Failure.SEQUENCE_GAP,
+                "Sequence number " + sequence + " skips numbers: the log expects " + expected
+                        + ". The message was not published. Send the missing ones first.");
+    }
+
+    static ClientException overQuota(int partition) {
+        return new ClientException(
+                Failure.OVER_QUOTA,
+                "This app or its member has used up its budget of publisher IDs in the partition"
+                        + (partition == Catalog.GOVERNANCE_PARTITION ? ", or its share of the governance log" : "")
+                        + ", so the message was not published. Only a member that has kept it could still log it, once."
+                        + " An expiring ID comes back within 2 minutes of its expiry, which by default is "
+                        + PublisherOptions.DEFAULT_ID_LIFE.toMinutes()
+                        + " minutes after its first use. A named ID comes back"
+                        + " by `tally propose retire-publishers`, and all of an app's by revoking it. A quorum can raise a"
+                        + " topic's budget with `tally propose publisher-budget`.");
+    }
+
+    static ClientException notAuthentic() {
+        return new ClientException(
+                Failure.NOT_AUTHENTIC,
+                "The members do not accept this app's credential or signature, and this publisher has stopped."
+                        + " Check that the profile belongs to this exchange, or ask its member for a new one.");
+    }
+}

@@ -1,0 +1,74 @@
+package org.tallystick.client.engine.verify;
+
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.model.Receipt;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.PlacementProof;
+import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.proof.SliceProof;
+import org.tallystick.ledger.roster.GroupTree;
+import org.tallystick.ledger.trust.Provenance;
+
+/** Makes all of a client's receipts. Those of one topic share one proof of its placement, so a receipt is only a few references. */
+public final class ReceiptFactory {
+    private final TrustedRoster trusted;
+
+    private final NavigableMap<Integer, PlacementProof> byFirstPartition = new TreeMap<>();
+
+    /** The epoch of the roster for which {@link #rekeyedIn} was worked out. */
+    private int rosterEpoch;
+
+    private int rekeyedIn;
+
+    // A slice's receipts are made one after another.
+    private @Nullable SliceProof lastSlice;
+    private @Nullable Provenance lastProvenance;
+
+    public ReceiptFactory(TrustedRoster trusted) {
+        this.trusted = trusted;
+    }
+
+    /** Keeps the catalog's proof of the topic, if it has one and that rests on later keys than the one in hand. */
+    public void learn(Topic topic, Catalog catalog) {
+        PlacementProof held = proofOf(topic.firstPartition());
+        if (catalog.placements().canProve(topic.firstPartition(), held == null ? 0 : held.epoch() + 1)) {
+            catalog.placements()
+                    .prove(topic.firstPartition())
+                    .ifPresent(proof -> byFirstPartition.put(proof.placement().firstPartition(), proof));
+        }
+    }
+
+    public @Nullable PlacementProof proofOf(int partition) {
+        Map.Entry<Integer, PlacementProof> nearest = byFirstPartition.floorEntry(partition);
+        return nearest != null && nearest.getValue().placement().covers(partition) ? nearest.getValue() : null;
+    }
+
+    /** The last epoch that retired a node key of group 0. A proof of this epoch rests on keys in use alone. */
+    public int lastRekeying() {
+        if (rosterEpoch != trusted.roster().epoch()) {
+            rosterEpoch = trusted.roster().epoch();
+            for (int member = 0; member < trusted.roster().members().size(); member++) {
+                rekeyedIn = Math.max(rekeyedIn, trusted.roster().keyEpoch(GroupTree.ROOT, member));
+            }
+        }
+        return rekeyedIn;
+    }
+
+    /** P10: the receipt names its topic by a certified proof. Call only if {@link #proofOf} the partition is known. */
+    @SuppressWarnings("ReferenceEquality")
+    public Receipt make(LoggedRecord logged) {
+        SliceProof slice = logged.slice;
+        if (slice != lastSlice || lastProvenance == null) {
+            int partition = slice.header().partition();
+            PlacementProof proof = Objects.requireNonNull(proofOf(partition));
+
+            lastSlice = slice;
+            lastProvenance = Provenance.of(trusted.roster(), proof, partition);
+        }
+        return new Receipt(lastProvenance, logged.bytes, logged.path, slice);
+    }
+}

@@ -1,0 +1,571 @@
+package org.tallystick.client.engine.verify;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.MerklePath;
+import org.tallystick.ledger.crypto.MerkleTree;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.Records;
+import org.tallystick.ledger.log.SequenceEntry;
+import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.SequenceProof;
+import org.tallystick.ledger.proof.SliceProof;
+import org.tallystick.ledger.wire.Refusal;
+import org.tallystick.ledger.wire.ToClient;
+
+/**
+ * One publisher's sequence numbers in one partition. It alone decides that a message is acknowledged (P1), and that one may
+ * get another number (P4).
+ *
+ * <p>A new process does not know where an earlier one stopped, and that one's slices may still be on their way. So its
+ * first slice goes alone, at the best number known, and is renumbered only on proof that it can never be logged. Once a
+ * slice of this session is in the log, no earlier session's can follow: the numbers are this process's, and it pipelines.
+ *
+ * <p>Two IDs' slices have no order between them. So when the publisher has a new ID, nothing is cut until the old one has
+ * no slice left that could still be logged, and then the numbers start again from 0.
+ *
+ * <p>A message is queued, then in a slice, then settled. These are all of the transitions:
+ *
+ * <pre>
+ * add                    new -> queued
+ * cut                    queued -> in a slice
+ * withdraw, failQueued   queued -> not published
+ * onLogged               in a slice -> acknowledged; or, if another slice has its place, queued, in conflict or fenced
+ * onTrimmed              the same, but a logged message has no receipt
+ * onAbsent               in a slice -> queued for the next ID, or not published
+ * onRefused              in a slice -> failed, once enough members refuse it
+ * giveUp, onForbidden    in a slice -> failed, though it may yet be logged
+ * onLatest               moves no message, and only learns the log's next number
+ * </pre>
+ */
+public final class Sequencer<M extends OutgoingRecord> {
+    /** The publisher's IDs and sessions. They come from its clock, and P1 and P4 hold however wrong that is. */
+    public interface Ids {
+        /** The ID that new messages should go under. */
+        PublisherId current();
+
+        /** False if the application has chosen the ID. */
+        boolean areRenewed();
+
+        boolean hasSurelyExpired(PublisherId publisher);
+
+        long firstSession();
+
+        /** Whether the application has chosen the session, which then must not overtake another. */
+        boolean isSessionFixed();
+
+        long sessionAbove(long logged);
+    }
+
+    /** Hears what became of each message, once. */
+    public interface Results<M> {
+        /** False once the application has stopped waiting for it. */
+        boolean isWanted(M message);
+
+        void acknowledge(M message, LoggedRecord logged);
+
+        void fail(M message, ClientException error);
+
+        /** The message is not wanted, and will not be sent again. */
+        void release(M message);
+    }
+
+    /** Hears what became of each slice. */
+    public interface Listener<M extends OutgoingRecord> {
+        /** The slice need not be sent any more. */
+        void onSettled(InFlightSlice<M> slice, boolean isNumberLogged);
+
+        void onRenumbered(int times);
+
+        /** Another process has the ID, so the publisher must stop. */
+        void onFenced(ClientException error);
+
+        /** No slice of this publisher can be logged, in any partition. */
+        void onNotAuthentic(ClientException error);
+    }
+
+    public final int partition;
+
+    private final TrustedRoster trusted;
+
+    private final Ids ids;
+    private final Results<M> results;
+    private final Listener<M> listener;
+    private final Deque<M> queue = new ArrayDeque<>(1);
+
+    /** Slices that would extend the log, in order. */
+    private final Deque<InFlightSlice<M>> pipeline = new ArrayDeque<>(1);
+
+    /** Slices under numbers that the log has passed. They only fetch the proof of what it holds. */
+    private final List<InFlightSlice<M>> resends = new ArrayList<>();
+
+    private PublisherId publisher;
+
+    /** True if a slice that was given up could still be logged. The next acknowledgement under the same ID rules that out. */
+    private boolean hasLooseSlices;
+
+    private long session;
+    private boolean ownsNumbers;
+    private long nextSequence;
+    private long provenNextSequence;
+    private long provenSession;
+    private int renumberings;
+
+    public Sequencer(int partition, TrustedRoster trusted, Ids ids, Results<M> results, Listener<M> listener) {
+        this.partition = partition;
+        this.trusted = trusted;
+
+        this.ids = ids;
+        this.results = results;
+        this.listener = listener;
+        this.session = ids.firstSession();
+        this.publisher = ids.current();
+    }
+
+    public PublisherId publisher() {
+        return publisher;
+    }
+
+    public long provenNextSequence() {
+        return provenNextSequence;
+    }
+
+    public @Nullable M firstQueued() {
+        return queue.peek();
+    }
+
+    public int queuedCount() {
+        return queue.size();
+    }
+
+    public int pipelinedCount() {
+        return pipeline.size();
+    }
+
+    public boolean hasResends() {
+        return !resends.isEmpty();
+    }
+
+    public Stream<InFlightSlice<M>> slices() {
+        return Stream.concat(pipeline.stream(), resends.stream());
+    }
+
+    public void add(M message) {
+        message.setQueued(true);
+        queue.add(message);
+    }
+
+    /**
+     * Takes a message back, unless it is in a slice. P4: it then holds a sequence number, and a copy of it may be anywhere.
+     * Dropping it would leave a gap, and reusing the number would let a liar choose which message is logged.
+     */
+    public boolean withdraw(M message) {
+        return message.isQueued() && queue.remove(message);
+    }
+
+    public void failQueued(ClientException error) {
+        for (M message; (message = queue.poll()) != null; ) {
+            results.fail(message, error);
+        }
+    }
+
+    /** The bytes that the next slice needs at least, or 0 if none can be cut now. */
+    public int nextCostBytes() {
+        M first = queue.peek();
+        if (first == null) {
+            return 0;
+        }
+        InFlightSlice<M> last = pipeline.peekLast();
+        boolean mayFollow = last == null
+                || (ownsNumbers
+                        && !last.maySkip
+                        && !shouldRenew()
+                        && (first.sequence == null || first.sequence == nextSequence));
+        return mayFollow || isResend(first) ? first.bytesInSlice() + InFlightSlice.OVERHEAD_BYTES : 0;
+    }
+
+    private boolean isResend(M message) {
+        return message.sequence != null && message.sequence < provenNextSequence;
+    }
+
+    private boolean shouldRenew() {
+        return !publisher.equals(ids.current()) && (!hasLooseSlices || ids.hasSurelyExpired(publisher));
+    }
+
+    /**
+     * Numbers the next messages. Call only if {@link #nextCostBytes} is not 0.
+     *
+     * @param roomBytes the most that the slice may cost
+     * @param bodyBytes the most that its records should take. A larger record or run gets a slice of its own
+     */
+    public InFlightSlice<M> cut(int roomBytes, int bodyBytes) {
+        if (pipeline.isEmpty() && shouldRenew()) {
+            publisher = ids.current();
+            hasLooseSlices = false;
+            ownsNumbers = false;
+            provenNextSequence = 0;
+            provenSession = 0;
+        }
+        List<M> messages = take(Math.min(roomBytes - InFlightSlice.OVERHEAD_BYTES, bodyBytes));
+        M first = messages.get(0);
+        boolean isResend = isResend(first);
+        if (!ownsNumbers && !isResend) {
+            nextSequence = provenNextSequence;
+            session = session > provenSession || ids.isSessionFixed() ? session : ids.sessionAbove(provenSession);
+        }
+        long sequence = first.sequence == null ? nextSequence : first.sequence;
+        var bodies = new ArrayList<byte[]>(messages.size());
+        messages.forEach(message -> bodies.add(message.bytes));
+        Records records = Records.of(bodies);
+        var header = new SliceHeader(publisher, partition, session, sequence, messages.size(), records.root());
+        var slice = new InFlightSlice<>(header, records, messages, !isResend && sequence > nextSequence);
+        (isResend ? resends : pipeline).add(slice);
+        if (!isResend && !slice.maySkip) {
+            nextSequence = header.nextSequence();
+        }
+        return slice;
+    }
+
+    private List<M> take(int maxBytes) {
+        var taken = new ArrayList<M>(1);
+        int bytes = 0;
+        for (M next, last = null; (next = queue.peek()) != null; last = next) {
+            if (last == null || !last.sharesRunWith(next)) {
+                bytes += next.bytesInSlice();
+                boolean fits = bytes <= maxBytes && taken.size() + next.recordsInSlice() <= Limits.MAX_SLICE_RECORDS;
+                if (last != null && (!fits || next.isPinned() || last.isPinned())) {
+                    break;
+                }
+            }
+            queue.remove().setQueued(false);
+            taken.add(next);
+        }
+        return taken;
+    }
+
+    /** P1: a slice is acknowledged only by a certified batch that holds its very header, and after those before it. */
+    public void onLogged(ToClient.Logged logged) throws InvalidProofException {
+        SliceHeader header = logged.proof().header();
+        if (!isOwn(header) || !wouldLearnFrom(header)) {
+            return;
+        }
+        trusted.verifier().verify(logged.proof());
+        learn(header.session(), header.nextSequence());
+        if (!resends.isEmpty()) {
+            resends.removeIf(resend -> resend.startsWithin(header) && settlePinned(resend, logged));
+        }
+        InFlightSlice<M> oldest = pipeline.peek();
+        if (oldest != null && oldest.isRuledOutBy(header)) {
+            onRuledOut(pipeline.remove(), logged);
+            return;
+        }
+        for (InFlightSlice<M> slice : pipeline) {
+            if (slice.header.firstSequence() >= header.firstSequence()) {
+                if (slice.header.equals(header)) {
+                    slice.onProven(logged.proof());
+                }
+                break;
+            }
+        }
+        acknowledgeInOrder();
+    }
+
+    private boolean isOwn(SliceHeader header) {
+        return header.partition() == partition && header.publisher().equals(publisher);
+    }
+
+    private boolean isOwn(SequenceProof proof) {
+        return proof.trim().partition() == partition && proof.entry().isOf(publisher);
+    }
+
+    /** False if a proof of this slice would teach nothing, as with the second copy of an acknowledgement. */
+    private boolean wouldLearnFrom(SliceHeader logged) {
+        if (logged.nextSequence() > provenNextSequence) {
+            return true;
+        }
+        InFlightSlice<M> oldest = pipeline.peek();
+        return (oldest != null
+                        && (logged.nextSequence() > oldest.header.firstSequence() || oldest.isRuledOutBy(logged)))
+                || (!resends.isEmpty() && resends.stream().anyMatch(resend -> resend.startsWithin(logged)));
+    }
+
+    /** Takes what a verified proof shows of this publisher ID in the partition. */
+    private void learn(long loggedSession, long loggedNextSequence) {
+        provenNextSequence = Math.max(provenNextSequence, loggedNextSequence);
+        provenSession = Math.max(provenSession, loggedSession);
+    }
+
+    private void acknowledgeInOrder() {
+        while (!pipeline.isEmpty() && pipeline.element().proof() != null) {
+            acknowledge(pipeline.remove());
+        }
+    }
+
+    private void acknowledge(InFlightSlice<M> slice) {
+        SliceProof proof = Objects.requireNonNull(slice.proof());
+        hasLooseSlices &= slice.header.session() != session;
+        ownsNumbers = true;
+        nextSequence = Math.max(nextSequence, slice.header.nextSequence());
+        MerkleTree tree = slice.messages.size() == 1 ? null : new MerkleTree(slice.records.hashes());
+        for (int i = 0; i < slice.messages.size(); i++) {
+            M message = slice.messages.get(i);
+            MerklePath path = tree == null ? MerkleTree.lonePath() : tree.path(i);
+            results.acknowledge(message, new LoggedRecord(message.bytes, path, proof));
+        }
+        listener.onSettled(slice, true);
+    }
+
+    /** P4: the same bytes get the original receipt, and other bytes the proof of what is there. Always returns true. */
+    private boolean settlePinned(InFlightSlice<M> slice, ToClient.Logged holder) {
+        SliceProof proof = holder.proof();
+        var tree = new MerkleTree(holder.recordHashes());
+        List<Digest> own = slice.records.hashes();
+        int passed = slice.countBelow(proof.header().nextSequence());
+        ClientException conflict = null;
+        for (int i = 0; i < passed; i++) {
+            M message = slice.messages.get(i);
+            long sequence = slice.header.firstSequence() + i;
+            int index = (int) (sequence - proof.header().firstSequence());
+            if (holder.recordHashes().get(index).equals(own.get(i))) {
+                results.acknowledge(message, new LoggedRecord(message.bytes, tree.path(index), proof));
+            } else {
+                conflict = PublishErrors.conflict(sequence, proof.firstOffset() + index, proof);
+                results.fail(message, conflict);
+            }
+        }
+        if (conflict == null) {
+            requeueFrom(passed, slice);
+        } else {
+            fail(slice.messages.subList(passed, slice.messages.size()), conflict);
+        }
+        listener.onSettled(slice, true);
+        return true;
+    }
+
+    private void onRuledOut(InFlightSlice<M> slice, ToClient.Logged rival) {
+        SliceHeader header = rival.proof().header();
+        if (slice.isPinned() && slice.startsWithin(header)) {
+            settlePinned(slice, rival);
+        } else {
+            renumber(slice);
+        }
+        if (ownsNumbers || (ids.isSessionFixed() && header.session() > session)) {
+            fence(header.session(), header.firstSequence(), rival.proof());
+        }
+    }
+
+    /** The slices up to a trim point are gone. All that is left of them is the last one's session and number. */
+    public void onTrimmed(SequenceProof proof) throws InvalidProofException {
+        if (!isOwn(proof)) {
+            return;
+        }
+        trusted.verifier().verify(proof);
+        SequenceEntry last = proof.entry();
+        learn(last.session(), last.nextSequence());
+        resends.removeIf(resend -> resend.header.firstSequence() < last.nextSequence() && settleTrimmed(resend, proof));
+        for (InFlightSlice<M> oldest; (oldest = pipeline.peek()) != null; acknowledgeInOrder()) {
+            SliceHeader own = oldest.header;
+            boolean isPassed = own.firstSequence() < last.nextSequence();
+            if (!isPassed && last.session() <= own.session()) {
+                return;
+            }
+            pipeline.remove();
+            if (isPassed && last.session() == own.session()) {
+                // A session signs one live slice for each number, so the one that was logged is this.
+                ownsNumbers = true;
+                nextSequence = Math.max(nextSequence, own.nextSequence());
+                settleTrimmed(oldest, proof);
+                continue;
+            }
+            if (isPassed && oldest.isPinned()) {
+                settleTrimmed(oldest, proof);
+            } else if (isPassed && last.session() > own.session()) {
+                fail(
+                        oldest,
+                        ClientException.outcomeUnknown(
+                                "A process with a later clock has used this publisher ID, and its messages have been trimmed"));
+            } else {
+                renumber(oldest);
+            }
+            if (ownsNumbers) {
+                fence(last.session(), last.nextSequence(), proof);
+            }
+        }
+    }
+
+    /** Always returns true. */
+    private boolean settleTrimmed(InFlightSlice<M> slice, SequenceProof proof) {
+        int passed = slice.countBelow(proof.entry().nextSequence());
+        fail(slice.messages.subList(0, passed), PublishErrors.receiptExpired(slice.isPinned(), proof));
+        requeueFrom(passed, slice);
+        listener.onSettled(slice, true);
+        return true;
+    }
+
+    /** Takes a member's answer to the question of how far this ID has come. */
+    public void onLatest(ToClient.Latest latest) throws InvalidProofException {
+        String foreign = "the proof is for another publisher or partition";
+        SliceProof slice = latest.proof();
+        if (slice != null && slice.header().nextSequence() > provenNextSequence) {
+            InvalidProofException.check(isOwn(slice.header()), foreign);
+            trusted.verifier().verify(slice);
+            learn(slice.header().session(), slice.header().nextSequence());
+        }
+        SequenceProof trimmed = latest.expired();
+        if (trimmed != null && trimmed.entry().nextSequence() > provenNextSequence) {
+            InvalidProofException.check(isOwn(trimmed), foreign);
+            trusted.verifier().verify(trimmed);
+            learn(trimmed.entry().session(), trimmed.entry().nextSequence());
+        }
+    }
+
+    /**
+     * P4: the only way by which a message that has been in a slice moves to a new ID. The old one has expired, and no slice from
+     * its final number on is in the log or ever will be. The earlier ones await their receipts.
+     */
+    public void onAbsent(ProvenAbsence absence, Catalog catalog) {
+        if (!absence.holdsFor(publisher, partition, catalog)) {
+            return;
+        }
+        long finalSequence = absence.finalSequence();
+        hasLooseSlices = false;
+        for (InFlightSlice<M> last;
+                (last = pipeline.peekLast()) != null && last.header.firstSequence() >= finalSequence; ) {
+            requeueFrom(0, pipeline.removeLast());
+            listener.onSettled(last, false);
+        }
+        if (!ids.areRenewed()) {
+            // A resend of an earlier number still gets its receipt.
+            Predicate<M> isAbsent = message -> message.sequence == null || message.sequence >= finalSequence;
+            fail(queue.stream().filter(isAbsent).toList(), PublishErrors.idExpired(absence.proof()));
+            queue.removeIf(isAbsent);
+        }
+    }
+
+    /** Whether the log could turn this slice down for good without holding anything in its place. */
+    public boolean couldBeRefused(InFlightSlice<M> slice, Refusal reason) {
+        return switch (reason) {
+            case NOT_AUTHENTIC -> true;
+            case SEQUENCE_GAP -> slice.maySkip;
+            case OVER_QUOTA -> provenNextSequence == 0 || partition == Catalog.GOVERNANCE_PARTITION;
+            default -> false;
+        };
+    }
+
+    /**
+     * P6: a refusal is one member's word. It ends a slice only if enough members give it, and it never renumbers one.
+     *
+     * @param isInUse whether the client publishes through this member
+     * @return whether the slice has ended
+     */
+    public boolean onRefused(InFlightSlice<M> slice, int member, Refusal reason, boolean isInUse) {
+        boolean isRepeat = isInUse && slice.wasRefusedBy(member, reason);
+        if (!couldBeRefused(slice, reason) || slice.countRefusal(member, reason) < refusalsNeeded(reason, isRepeat)) {
+            return false;
+        }
+        if (reason == Refusal.NOT_AUTHENTIC) {
+            listener.onNotAuthentic(PublishErrors.notAuthentic());
+            return true;
+        }
+        // It is signed, and a liar could keep it until the log would take it. A later session gets there first.
+        session++;
+        // A share comes back, and the next slice must then take the number that this one has left unused.
+        ownsNumbers &= reason == Refusal.SEQUENCE_GAP;
+        ClientException error = reason == Refusal.SEQUENCE_GAP
+                ? PublishErrors.gap(slice.header.firstSequence(), provenNextSequence)
+                : PublishErrors.overQuota(partition);
+        abandonPipeline(any -> error);
+        return true;
+    }
+
+    /**
+     * An honest member that is behind sees a gap where there is none. A quorum includes one that holds the whole log.
+     *
+     * <p>Room comes back at each member at a slightly different moment, so one may have taken the slice that the rest refuse.
+     * Unless all refuse it, the member in use must do so again after the sender's pause, by when it would have that room too.
+     */
+    private int refusalsNeeded(Refusal reason, boolean isRepeat) {
+        MemberSet members = trusted.members;
+        if (reason == Refusal.OVER_QUOTA && !isRepeat) {
+            return members.all().size();
+        }
+        return reason == Refusal.SEQUENCE_GAP ? members.quorum() : members.maxFaulty() + 1;
+    }
+
+    /** The governance log shows that this ID may not publish here. */
+    public void onForbidden(ClientException error) {
+        failQueued(error);
+        giveUp(error);
+    }
+
+    /** Fails the slices that are out. They may yet be logged, so later messages go on as a new process's would. */
+    public void giveUp(ClientException error) {
+        abandonPipeline(any -> error);
+        resends.forEach(slice -> fail(slice, error));
+        resends.clear();
+        session++;
+        ownsNumbers = false;
+    }
+
+    /** @param rivalFromSequence from this number on, the log is known to belong to the rival's session or a later one */
+    private void fence(long rivalSession, long rivalFromSequence, Encodable proof) {
+        ClientException fenced = PublishErrors.fenced(proof);
+        // Nothing of this session can follow a later one. A rival with the very same session rules out nothing more.
+        abandonPipeline(slice -> rivalSession > session && slice.header.firstSequence() >= rivalFromSequence
+                ? fenced
+                : ClientException.outcomeUnknown("Another process uses this publisher ID"));
+        listener.onFenced(fenced);
+    }
+
+    private void abandonPipeline(Function<InFlightSlice<M>, ClientException> error) {
+        for (InFlightSlice<M> slice; (slice = pipeline.poll()) != null; ) {
+            if (slice.proof() != null) {
+                acknowledge(slice);
+            } else {
+                hasLooseSlices = true;
+                fail(slice, error.apply(slice));
+            }
+        }
+    }
+
+    /** P4: call only with proof that the slice can never be logged. Its messages go back to the front of the queue. */
+    private void renumber(InFlightSlice<M> slice) {
+        requeueFrom(0, slice);
+        listener.onSettled(slice, false);
+        listener.onRenumbered(++renumberings);
+    }
+
+    private void requeueFrom(int first, InFlightSlice<M> slice) {
+        for (int i = slice.messages.size() - 1; i >= first; i--) {
+            M message = slice.messages.get(i);
+            if (results.isWanted(message)) {
+                message.setQueued(true);
+                queue.addFirst(message);
+            } else {
+                results.release(message);
+            }
+        }
+    }
+
+    private void fail(InFlightSlice<M> slice, ClientException error) {
+        fail(slice.messages, error);
+        listener.onSettled(slice, false);
+    }
+
+    private void fail(List<M> messages, ClientException error) {
+        messages.forEach(message -> results.fail(message, error));
+    }
+}

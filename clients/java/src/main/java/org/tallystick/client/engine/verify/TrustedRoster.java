@@ -1,0 +1,115 @@
+package org.tallystick.client.engine.verify;
+
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.tallystick.ledger.evidence.Evidence;
+import org.tallystick.ledger.evidence.LeafVotes;
+import org.tallystick.ledger.evidence.ProvenOffence;
+import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.ProofCache;
+import org.tallystick.ledger.proof.Verifier;
+import org.tallystick.ledger.proof.WaitReport;
+import org.tallystick.ledger.roster.Roster;
+
+/** The keys that every proof is checked against. They change only by a proven change of a seat, or when a group is added. */
+public final class TrustedRoster {
+    public final MemberSet members;
+
+    private final ProofCache proofs;
+    private final UnaryOperator<Roster> latest;
+    private final Consumer<Roster> onGroupsAdded;
+    private final NavigableMap<Integer, Topic> topicsByFirstPartition = new TreeMap<>();
+    private Roster roster;
+    private Verifier verifier;
+
+    /** @param latest gives a later roster than its argument, if a connection has brought proof of one */
+    public TrustedRoster(
+            Roster roster,
+            MemberSet members,
+            ProofCache proofs,
+            UnaryOperator<Roster> latest,
+            Consumer<Roster> onGroupsAdded) {
+        this.members = members;
+        this.proofs = proofs;
+        this.latest = latest;
+        this.onGroupsAdded = onGroupsAdded;
+        this.roster = roster;
+        this.verifier = new Verifier(roster, proofs, this::mayHost);
+    }
+
+    public Roster roster() {
+        return roster;
+    }
+
+    public String memberName(int member) {
+        return roster.memberName(member);
+    }
+
+    ChainHead genesis(int partition) {
+        return ChainHead.genesis(roster.exchange(), partition);
+    }
+
+    Verifier verifier() {
+        return verifier;
+    }
+
+    /** Call it before judging a message, which may rest on a change of seat that its connection has just proved. */
+    public void refresh() {
+        Roster proven = latest.apply(roster);
+        if (proven.epoch() > roster.epoch()) {
+            adopt(proven);
+        }
+    }
+
+    /** Takes the groups that the verified governance log has added. */
+    void learnGroups(Roster logged) {
+        if (logged.groups().size() > roster.groups().size()) {
+            adopt(logged);
+            onGroupsAdded.accept(roster);
+        }
+    }
+
+    private void adopt(Roster other) {
+        roster = roster.mergedWith(other);
+        verifier = new Verifier(roster, proofs, this::mayHost);
+    }
+
+    /** From now on, only the groups that host the topic can certify its batches. */
+    public void learnHosts(Topic topic) {
+        topicsByFirstPartition.put(topic.firstPartition(), topic);
+    }
+
+    /** A proof about a topic that the client does not use is believed for nothing, so it need not be judged. */
+    private boolean mayHost(int group, int partition) {
+        Map.Entry<Integer, Topic> nearest =
+                roster.groups().size() == 1 ? null : topicsByFirstPartition.floorEntry(partition);
+        if (nearest == null) {
+            return true;
+        }
+        Topic topic = nearest.getValue();
+        int index = partition - topic.firstPartition();
+        return index >= topic.partitionCount() || topic.groupOf(index) == group;
+    }
+
+    /** Checks that a range is part of its partition's log, wherever it starts. */
+    public VerifiedRange verify(CertifiedRange range) throws InvalidProofException {
+        verifier.verify(range);
+        return new VerifiedRange(range);
+    }
+
+    public void verify(int group, WaitReport report) throws InvalidProofException {
+        verifier.verify(group, report);
+    }
+
+    /** What two sets of votes for one height prove against their signers, if anything. */
+    public Optional<ProvenOffence> evidenceBetween(int group, LeafVotes one, LeafVotes other) {
+        return Evidence.between(verifier, group, one, other);
+    }
+}

@@ -1,0 +1,69 @@
+package org.tallystick.client.engine.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tallystick.client.engine.ScriptedExchange.TOPIC;
+
+import org.junit.jupiter.api.Test;
+import org.tallystick.client.engine.ScriptedExchange;
+import org.tallystick.client.engine.ScriptedExchange.App;
+import org.tallystick.client.engine.ScriptedNode;
+import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.TopicCreation;
+import org.tallystick.client.model.TopicList;
+import org.tallystick.ledger.governance.Catalog;
+
+class TopicDirectoryTest {
+    private final ScriptedExchange exchange = new ScriptedExchange();
+    private final App app = exchange.app();
+
+    @Test
+    void creatingATopicTwiceSaysThatItExistsAndLogsNothing() {
+        TopicCreation first = exchange.await(app.engine.createTopic("cargo", 3));
+        TopicCreation second = exchange.await(exchange.app().engine.createTopic("cargo", 9));
+
+        assertThat(first.alreadyExisted()).isFalse();
+        assertThat(second).isEqualTo(new TopicCreation(first.topic(), true));
+        assertThat(exchange.log.slices(Catalog.GOVERNANCE_PARTITION)).hasSize(2);
+        assertThat(exchange.await(app.engine.listTopics()))
+                .isEqualTo(new TopicList(exchange.log.catalog.topics(), false));
+    }
+
+    @Test
+    void ofTwoRivalCreationsOneWins() {
+        var one = app.engine.createTopic("cargo", 3);
+        var other = exchange.app().engine.createTopic("cargo", 3);
+
+        assertThat(exchange.await(one).alreadyExisted())
+                .isNotEqualTo(exchange.await(other).alreadyExisted());
+    }
+
+    @Test
+    void aTopicThatTheHomeHidesIsFound() {
+        exchange.home().hidesNewBatchesOf(Catalog.GOVERNANCE_PARTITION);
+        exchange.nodes.get(1).hidesNewBatchesOf(Catalog.GOVERNANCE_PARTITION);
+        exchange.createTopic("hidden", 1);
+
+        assertThat(exchange.await(app.engine.topic("hidden")).name()).isEqualTo("hidden");
+        assertThat(app.reasons()).startsWith("0 STALE");
+    }
+
+    @Test
+    void noSuchTopicTakesAQuorum() {
+        exchange.nodes.subList(5, 7).forEach(ScriptedNode::crashes);
+        assertThat(exchange.failureOf(app.engine.topic("typo")).failure()).isEqualTo(Failure.NO_SUCH_TOPIC);
+
+        exchange.nodes.get(4).crashes();
+        assertThat(exchange.failureOf(app.engine.topic("typo")).failure()).isEqualTo(Failure.UNAVAILABLE);
+        assertThat(exchange.await(app.engine.listTopics()).possiblyStale()).isTrue();
+        assertThat(exchange.await(app.engine.topic(TOPIC)).partitionCount()).isEqualTo(2);
+    }
+
+    @Test
+    void aTopicCreatedLongAfterTheStartIsFound() {
+        exchange.await(app.engine.topic(TOPIC));
+        exchange.runFor(60_000);
+        exchange.createTopic("late", 1);
+
+        assertThat(exchange.await(app.engine.topic("late")).firstPartition()).isEqualTo(3);
+    }
+}

@@ -1,0 +1,185 @@
+package org.tallystick.client.engine.publish;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tallystick.client.engine.ScriptedExchange.FIRST;
+import static org.tallystick.client.engine.ScriptedExchange.FIRST_ID;
+import static org.tallystick.client.engine.ScriptedExchange.text;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.tallystick.client.engine.LogQueries;
+import org.tallystick.client.engine.ScriptedExchange;
+import org.tallystick.client.engine.ScriptedExchange.App;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.Compression;
+import org.tallystick.client.model.Content;
+import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.client.model.Receipt;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.ledger.wire.Refusal;
+import org.tallystick.ledger.wire.ToClient;
+
+/** Two processes with one publisher ID. */
+class RestartTest {
+    private final ScriptedExchange exchange = new ScriptedExchange();
+    private final App first = exchange.app();
+    private final PublisherEngine before = first.publisher();
+    private final App second = exchange.secondProcessOf(first, ClientOptions.DEFAULT.withHome(1));
+
+    @Test
+    void aRestartedAppGoesOnFromItsLastNumberEvenWithTheSameBytes() {
+        for (int i = 0; i < 5; i++) {
+            exchange.await(before.send(text("tick")));
+        }
+        PublisherEngine after = second.publisher();
+
+        var again = after.send(text("tick"));
+        exchange.await(after.send(text("tock")));
+
+        assertThat(again.join().sequence()).isEqualTo(5);
+        assertThat(exchange.loggedTexts(FIRST_ID)).hasSize(7).endsWith("tick", "tock");
+    }
+
+    @Test
+    void aProcessWhoseClockIsBehindStillTakesOver() {
+        exchange.await(second.publisher().send(text("from the later clock")));
+
+        assertThat(exchange.await(before.send(text("from the earlier clock"))).sequence())
+                .isEqualTo(1);
+    }
+
+    @Test
+    void theEarlierProcessIsFenced() {
+        exchange.await(before.send(text("a")));
+        exchange.await(second.publisher().send(text("b")));
+
+        ClientException error = exchange.failureOf(before.send(text("zombie")));
+
+        assertThat(error.failure()).isEqualTo(Failure.FENCED);
+        assertThat(error.evidence()).isPresent();
+        assertThat(exchange.failureOf(before.send(text("zombie").withPartition(1)))
+                        .failure())
+                .isEqualTo(Failure.FENCED);
+        assertThat(exchange.loggedTexts(FIRST_ID)).containsExactly("a", "b");
+    }
+
+    @Test
+    void aProcessWithAGivenSessionNeverGoesAboveALaterOne() {
+        PublisherEngine frozen = first.engine.newPublisher(PublisherOptions.DEFAULT.withId(0, 0, 1000));
+        PublisherEngine successor = second.engine.newPublisher(PublisherOptions.DEFAULT.withId(0, 0, 2000));
+        exchange.await(successor.send(text("successor")));
+        exchange.await(frozen.nextSequence(FIRST));
+
+        assertThat(exchange.failureOf(frozen.send(text("zombie"))).failure()).isEqualTo(Failure.FENCED);
+        assertThat(exchange.loggedTexts(FIRST_ID)).containsExactly("successor");
+    }
+
+    @Test
+    void aRefusalNeverRenumbersASliceThatALiarStillHolds() {
+        exchange.home().answersInstead = slice -> ToClient.Refused.of(slice.header(), Refusal.SEQUENCE_GAP);
+        exchange.await(before.send(text("once")));
+
+        exchange.home().received.forEach(kept -> exchange.offer(kept.slice()));
+
+        assertThat(exchange.home().received).isNotEmpty();
+        assertThat(exchange.loggedTexts(FIRST_ID)).containsExactly("once");
+    }
+
+    @Test
+    void aLaterSessionFurtherOnDoesNotShowThatASliceWasLost() {
+        // The liar has the slice logged, hides that, and shows only what the next process logged after it.
+        exchange.home().says = message -> message instanceof ToClient.Logged logged
+                        && logged.proof().header().firstSequence() == 0
+                ? null
+                : message;
+        var hidden = before.send(text("once"));
+        exchange.runUntil(() -> !exchange.loggedTexts(FIRST_ID).isEmpty());
+        exchange.await(second.publisher().send(text("later")));
+        assertThat(hidden).isNotDone();
+
+        assertThat(exchange.await(hidden).offset()).isZero();
+        assertThat(exchange.loggedTexts(FIRST_ID)).containsExactly("once", "later");
+    }
+
+    @Test
+    void anAppSettlesItsUnacknowledgedMessagesByNumber() {
+        before.send(text("a"));
+        Receipt original = exchange.await(before.send(text("b")));
+        PublisherEngine after = second.publisher();
+
+        var repeated = after.send(text("b").withSequence(1));
+        var fresh = after.send(text("c").withSequence(2));
+
+        assertThat(exchange.await(fresh).offset()).isEqualTo(2);
+        assertThat(repeated.join()).isEqualTo(original);
+        assertThat(exchange.loggedTexts(FIRST_ID)).containsExactly("a", "b", "c");
+    }
+
+    private static List<CompletableFuture<Receipt>> sendTogether(
+            PublisherEngine publisher, long sequence, String... texts) {
+        List<Content> contents =
+                Arrays.stream(texts).map(each -> text(each).content()).toList();
+        return PendingMessage.together(new TopicPartition(text("").topic(), 0), sequence, contents, Compression.NONE)
+                .stream()
+                .map(publisher::send)
+                .toList();
+    }
+
+    @Test
+    void aRunThatReachesBeyondWhatTheLogHoldsIsCompletedOnce() {
+        Receipt original = exchange.await(sendTogether(before, 0, "a", "b").get(1));
+
+        var again = sendTogether(second.publisher(), 0, "a", "b", "c", "d");
+
+        assertThat(exchange.await(again.get(3)).proof().header().count()).isEqualTo(2);
+        assertThat(again.get(1).join()).isEqualTo(original);
+        assertThat(exchange.loggedTexts(FIRST_ID)).containsExactly("a", "b", "c", "d");
+    }
+
+    @Test
+    void nothingOfARunIsPublishedBehindAConflict() {
+        exchange.await(sendTogether(before, 0, "a").get(0));
+
+        var other = sendTogether(second.publisher(), 0, "x", "y");
+
+        assertThat(exchange.failureOf(other.get(1)).failure()).isEqualTo(Failure.SEQUENCE_CONFLICT);
+        assertThat(exchange.loggedTexts(FIRST_ID)).containsExactly("a");
+    }
+
+    @Test
+    void takingOverFindsALastMessageThatNoMemberShows() {
+        Receipt first = exchange.await(before.send(text("a")));
+        exchange.await(before.send(text("a")));
+        exchange.await(before.send(text("b")));
+        exchange.nodes.forEach(node -> node.says = message -> message instanceof ToClient.Latest latest
+                ? new ToClient.Latest(latest.id(), latest.partition(), first.proof())
+                : message);
+        var partition = new TopicPartition(text("").topic(), 0);
+        LogQueries queries = second.engine.queries();
+
+        assertThat(exchange.await(queries.lastOf(partition, 0))).contains(first);
+        Receipt last = exchange.await(queries.takeOver(
+                        partition, second.publisher(), text("none").content()))
+                .orElseThrow();
+
+        assertThat(last.content().value()).asString().isEqualTo("b");
+        assertThat(exchange.loggedTexts(FIRST_ID)).containsExactly("a", "a", "b", "b");
+        assertThat(exchange.failureOf(before.send(text("zombie"))).failure()).isEqualTo(Failure.FENCED);
+    }
+
+    @Test
+    void twoLiarsCannotHideTheLatestSequenceNumber() {
+        exchange.await(before.send(text("a")));
+        exchange.nodes
+                .subList(0, 2)
+                .forEach(node -> node.says = message -> message instanceof ToClient.Latest latest
+                        ? new ToClient.Latest(latest.id(), latest.partition(), null)
+                        : message);
+
+        assertThat(exchange.await(second.publisher().nextSequence(FIRST))).isEqualTo(1);
+    }
+}

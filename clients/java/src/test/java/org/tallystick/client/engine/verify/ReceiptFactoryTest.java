@@ -1,0 +1,90 @@
+package org.tallystick.client.engine.verify;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tallystick.client.engine.ScriptedExchange.SECOND;
+import static org.tallystick.client.engine.ScriptedExchange.SECOND_ID;
+import static org.tallystick.client.engine.ScriptedExchange.TOPIC;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.tallystick.client.engine.ScriptedExchange;
+import org.tallystick.client.engine.ScriptedExchange.App;
+import org.tallystick.client.engine.publish.PublisherEngine;
+import org.tallystick.client.model.OutgoingMessage;
+import org.tallystick.client.model.Receipt;
+import org.tallystick.client.model.Start;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.wire.ToNode;
+
+class ReceiptFactoryTest {
+    private final ScriptedExchange exchange = new ScriptedExchange();
+    private final App app = exchange.app();
+
+    @Test
+    void aReceiptForAnotherAppsMessageProvesItsTopicAndThatAppsCredential() throws InvalidProofException {
+        exchange.write(SECOND_ID, List.of(new byte[] {1}, new byte[] {2}));
+
+        Receipt fetched =
+                exchange.await(app.engine.queries().receiptAt(SECOND, 1)).orElseThrow();
+        Receipt receipt = Receipt.verified(fetched.encode(), exchange.log.roster);
+
+        assertThat(receipt.topicPartition()).isEqualTo(SECOND);
+        assertThat(receipt.publisherMember(exchange.log.roster)).isEqualTo("member-0");
+        assertThat(receipt.publisher().app().name()).isEqualTo("author");
+    }
+
+    @Test
+    void aTopicsReceiptsShareOneProofOfIt() {
+        PublisherEngine publisher = app.publisher();
+
+        Receipt first = exchange.await(publisher.send(to(TOPIC).withPartition(0)));
+        Receipt second = exchange.await(publisher.send(to(TOPIC).withPartition(1)));
+
+        assertThat(second.provenance().proof()).isSameAs(first.provenance().proof());
+    }
+
+    @Test
+    void publishingWaitsForTheTopicsCheckpointAndReadingDoesNot() throws InvalidProofException {
+        exchange.statesPlacements = false;
+        exchange.await(app.engine.createTopic("fresh", 1));
+        CompletableFuture<Receipt> sent = app.publisher().send(to("fresh"));
+        exchange.await(exchange.app().subscriber().subscribe("fresh", Start.beginning()));
+        var surveys = new AtomicInteger();
+        exchange.nodes.get(3).hears = request -> {
+            surveys.addAndGet(request instanceof ToNode.HeadProofQuery ? 1 : 0);
+            return request;
+        };
+
+        exchange.runFor(5_000);
+
+        assertThat(sent).isNotDone();
+        assertThat(surveys).hasValueBetween(1, 6);
+
+        exchange.statePlacements();
+
+        assertThat(Receipt.verified(exchange.await(sent).encode(), exchange.log.roster)
+                        .topic())
+                .isEqualTo("fresh");
+    }
+
+    @Test
+    void aCheckpointThatTheHomeHidesIsFound() {
+        exchange.statesPlacements = false;
+        exchange.createTopic("fresh", 1);
+        CompletableFuture<Receipt> sent = app.publisher().send(to("fresh"));
+        exchange.runFor(1_000);
+
+        exchange.home().hidesNewBatchesOf(Catalog.GOVERNANCE_PARTITION);
+        exchange.statePlacements();
+
+        assertThat(exchange.await(sent).topic()).isEqualTo("fresh");
+        assertThat(app.reasons()).startsWith("0 STALE");
+    }
+
+    private static OutgoingMessage to(String topic) {
+        return OutgoingMessage.ofText(topic, "Release MSKU-4711");
+    }
+}
