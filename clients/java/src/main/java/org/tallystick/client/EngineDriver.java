@@ -1,12 +1,13 @@
 package org.tallystick.client;
 
 import java.security.SecureRandom;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.ClientEngine;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Identity;
@@ -17,22 +18,9 @@ import org.tallystick.transport.Transport;
 /** Runs one engine on one network thread: it supplies the time, the turns, and the connections. */
 final class EngineDriver implements Runnable {
     private static final SecureRandom SEEDS = new SecureRandom();
-    private static final AtomicReferenceFieldUpdater<EngineDriver, Input> NEWEST =
-            AtomicReferenceFieldUpdater.newUpdater(EngineDriver.class, Input.class, "newest");
 
     /** So that a thread that sends without pause cannot keep the loop from its other clients. */
     private static final int MAX_INPUTS_PER_TURN = 1024;
-
-    private static final class Input {
-        final Runnable task;
-
-        @Nullable
-        Input next;
-
-        Input(Runnable task) {
-            this.task = task;
-        }
-    }
 
     /** Touch it only within an input. */
     final ClientEngine engine;
@@ -43,16 +31,14 @@ final class EngineDriver implements Runnable {
     private final SharedTimers sharedTimers;
     private final boolean ownsSockets;
 
-    /** What other threads have submitted, newest first. Whoever finds it empty asks for a turn. */
-    private volatile @Nullable Input newest;
+    private final Queue<Runnable> inputs = new ConcurrentLinkedQueue<>();
 
-    /** What has been taken from {@link #newest} and not run yet, oldest first. */
-    private @Nullable Input taken;
+    /** Whether a turn has been asked for that has not begun. That turn sees every input submitted until then. */
+    private final AtomicBoolean isTurnRequested = new AtomicBoolean();
 
     private long dueMicros = ClientEngine.NEVER;
     private long timerAtMicros = ClientEngine.NEVER;
     private boolean isInTurn;
-    private boolean willContinue;
 
     /** @param sockets the thread for its connections */
     EngineDriver(
@@ -81,19 +67,12 @@ final class EngineDriver implements Runnable {
 
     /** From any thread. Inputs run in order. From one of this client's own callbacks, an input takes effect at once. */
     void submit(Runnable input) {
-        if (isOwnThread() && isInTurn && taken == null && newest == null) {
+        if (isOwnThread() && isInTurn && inputs.isEmpty()) {
             input.run();
             return;
         }
-        var added = new Input(input);
-        Input before;
-        do {
-            before = newest;
-            added.next = before;
-        } while (!NEWEST.compareAndSet(this, before, added));
-        if (before == null) {
-            loop.execute(this);
-        }
+        inputs.add(input);
+        requestTurn();
     }
 
     <T> CompletableFuture<T> call(Supplier<CompletableFuture<T>> input) {
@@ -127,49 +106,34 @@ final class EngineDriver implements Runnable {
     @Override
     public void run() {
         if (isInTurn) {
-            continueLater();
+            requestTurn();
             return;
         }
         isInTurn = true;
         boolean isFinished = false;
         try {
             setTime();
-            Input input;
-            for (int i = 0; i < MAX_INPUTS_PER_TURN && (input = nextInput()) != null; i++) {
-                input.task.run();
+            Runnable input;
+            for (int i = 0; i < MAX_INPUTS_PER_TURN && (input = inputs.poll()) != null; i++) {
+                input.run();
             }
             wakeAt(engine.finishTurn());
-            isFinished = taken == null && newest == null;
+            isFinished = inputs.isEmpty();
         } finally {
             isInTurn = false;
             if (!isFinished) {
-                continueLater();
+                requestTurn();
             }
         }
     }
 
-    private void continueLater() {
-        if (!willContinue) {
-            willContinue = true;
+    private void requestTurn() {
+        if (!isTurnRequested.getAndSet(true)) {
             loop.execute(() -> {
-                willContinue = false;
+                isTurnRequested.set(false);
                 run();
             });
         }
-    }
-
-    private @Nullable Input nextInput() {
-        Input oldest = taken;
-        if (oldest == null && newest != null) {
-            for (Input rest = NEWEST.getAndSet(this, null); rest != null; ) {
-                Input older = rest.next;
-                rest.next = oldest;
-                oldest = rest;
-                rest = older;
-            }
-        }
-        taken = oldest == null ? null : oldest.next;
-        return oldest;
     }
 
     /** A timer that is too early is left alone. When it rings, the engine has usually lost interest. */
