@@ -139,8 +139,8 @@ inline raiseLock(r, v, b) {
 /* ---- The normal case ---- */
 
 /*
- * Ordering.prepare and Partition.mayPrepare: one batch for each view and height, which is the end of the backed chain or
- * follows it. Nothing waits for the batch before, so heights are pipelined. Ordering.advance drops settled heights.
+ * Ordering.prepare, BatchRules.isNext and Partition.mayPrepare: one batch for each view and height, which is the end of the
+ * backed chain or follows it. Nothing waits for the batch before, so heights are pipelined. Ordering.advance drops settled heights.
  */
 #ifdef BUG_SHORT_NEW_LOCK
 #define isNext(r, b)   (extends(replica[r].tip, b) || parent(b) == replica[r].tip)
@@ -197,7 +197,7 @@ inline attest(r, v) {
     replica[r].attests[v] = replica[r].attests[v] | attestable(v)
 }
 
-/* Certification.certify and Certification.adopt: a certificate, assembled or fetched, for a batch above the certified head. */
+/* Ordering.attestAndCertify and Certification.adopt: a certificate, assembled or fetched, for a batch above the certified head. */
 #define mayCertify(r, v, b) (has(proofs.certified[v], b) && !isSettled(r, b) && hasPathTo(r, b))
 
 /* Partition.certify. Chain.certify gives up the backed batches that the certificate contradicts. */
@@ -399,7 +399,7 @@ inline sendAndCount() {
     }
 }
 
-inline found() {
+inline begin() {
     proofs.prepared[0] = only(GENESIS);
     for (i : 0 .. 2) {
         emptyDisk(i);

@@ -68,6 +68,7 @@ c_code {
     }
 
     static void summarizeState(unsigned char *out) {
+        /* The lowest views in which each replica can still vote, and can still lower the lock that it has announced. */
         int votesFrom[3], announcesFrom[3], prepares[3][VIEWS], commits[3][VIEWS], lowestLock[3][VIEWS], baseRank[VIEWS];
         for (int r = 0; r < 3; r++) {
             votesFrom[r] = maySpeak(r) ? least(replica[r].view, firstRejoinView(r)) : firstRejoinView(r);
@@ -75,6 +76,7 @@ c_code {
             announcesFrom[r] = maySpeak(r) ? least(replica[r].view + 1, firstRejoinView(r)) : firstRejoinView(r);
         }
 
+        /* Where a replica had got to in a closed view no longer matters. */
         int isStarted[3], tip[3], prepared[3];
         for (int r = 0; r < 3; r++) {
             int isLive = replica[r].view >= openView;
@@ -83,7 +85,10 @@ c_code {
             prepared[r] = isLive ? replica[r].prepared : NO_BATCH;
         }
 
-        /* A message counts only while it could still complete a quorum. A replica's own PREPARE also lets it vote COMMIT. */
+        /*
+         * A message counts only while it could still complete a quorum. A replica's own PREPARE also lets it vote COMMIT, which
+         * for a committed leaf is no more than taking the lock. The ATTESTs follow from the COMMITs, and the bases from baseRank.
+         */
         for (int v = 0; v < VIEWS; v++) {
             int x = replica[0].lowestLock[v], y = replica[1].lowestLock[v], z = replica[2].lowestLock[v];
             int isOpen = least(votesFrom[0], least(votesFrom[1], votesFrom[2])) <= v;

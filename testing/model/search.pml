@@ -70,7 +70,7 @@ inline restartInTurn(holdsPrepared) {
 
 /* The printf lines are silent in a search. They tell the story when Spin replays a counterexample. */
 active proctype exchange() {
-    d_step { relateBatches(); found(); turn = FREE; afterStep() }
+    d_step { relateBatches(); begin(); turn = FREE; afterStep() }
 end:
     do
     :: atomic { chooseLeaf(canPrepare); d_step {
