@@ -39,7 +39,15 @@ and a counterexample is a real run with its replicas' names intact.
   exception is the echo below an ask, whose fork takes 4.8 million states in any order, or half a minute. We saw that fork once, and the script settles for the lemma.
 
 **What it showed.** Each of the rules that [rejoining](rejoining-after-amnesia.md) had to add on paper about echoes is needed: without it the log forks. The threat
-model's two caveats about lost disks are real as well, and within the bounds they are the only two.
+model's two caveats about lost disks are real as well. An unnoticed loss forks the log at once. A forgotten ask breaks the lemma in three views, where
+an exhaustive search found no fork, and forks the log in four, as a search that we steered by hand showed:
+
+1. A asks for view 3, loses its disk, and rejoins in view 1.
+2. B enters view 3 on its own ask, the liar's and A's old one. It announces an empty lock there, and loses its disk.
+3. No honest peer remembers asking for view 3, so B rejoins in view 2, and helps to commit a batch.
+4. B's old announcement lets view 3 start without that batch.
+
+The first rejoin had ended before the second loss, so waiting for it is not enough against a liar that can delay A's old ask for that long.
 
 **Longer searches,** run once, outside the script:
 
@@ -47,3 +55,5 @@ model's two caveats about lost disks are real as well, and within the bounds the
 |---|---|---|---|
 | 2, 2, 0 | any | 19,202,257 | Safe, with the same 73 outcomes as the 115,692 scheduled states. |
 | 2, 1, 1 | any, and whole states | 7,988,028 | Safe, with the same 11 outcomes as the 1,757 reduced states. |
+| 3, 2, 2 | scheduled | 22,481,953 | Safe. |
+| 4, 2, 0 | scheduled | 64,302,086 | Safe, in 6.5 minutes and 6 GB. |
