@@ -1,12 +1,9 @@
 package org.tallystick.node;
 
-import java.util.function.Consumer;
 import org.tallystick.ledger.roster.Address;
-import org.tallystick.ledger.roster.AppId;
-import org.tallystick.ledger.wire.ToClient;
-import org.tallystick.ledger.wire.ToNode;
+import org.tallystick.node.assembly.PeerSender;
+import org.tallystick.node.clients.ClientInterceptors;
 import org.tallystick.node.peers.PeerReceiver;
-import org.tallystick.node.peers.PeerSender;
 import org.tallystick.storage.StoreOptions;
 import org.tallystick.storage.device.Disk;
 
@@ -15,7 +12,7 @@ import org.tallystick.storage.device.Disk;
  * between. Every sink handed out here may be kept and called from any thread, and every sink returned must allow that
  * too, and must not block.
  */
-public interface Interceptors {
+public interface Interceptors extends ClientInterceptors {
     Interceptors DIRECT = new Interceptors() {};
 
     default Disk disk(Disk real) {
@@ -39,20 +36,6 @@ public interface Interceptors {
 
     /** Returns what is given each decoded message, before it is inspected. */
     default PeerReceiver fromPeers(PeerReceiver node) {
-        return node;
-    }
-
-    /** Called for each client connection. Returns what the node answers through. */
-    default Consumer<ToClient> toClient(AppId app, Consumer<ToClient> network) {
-        return network;
-    }
-
-    /**
-     * Called for each client connection. Returns what is given each decoded request.
-     *
-     * @param network sends straight to that client, past {@link #toClient}
-     */
-    default Consumer<ToNode> fromClient(AppId app, Consumer<ToNode> node, Consumer<ToClient> network) {
         return node;
     }
 }

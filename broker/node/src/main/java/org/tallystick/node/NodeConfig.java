@@ -15,13 +15,14 @@ import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.Tuning;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.PrivateKeys;
+import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.KeyPeriod;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.node.assembly.Scrubber;
 import org.tallystick.node.console.ConsoleAccess;
-import org.tallystick.node.upkeep.Scrubber;
 import org.tallystick.storage.archive.KeepPolicy;
 
 /**
@@ -190,7 +191,8 @@ public record NodeConfig(
     private static Scrubber.Rate parseScrub(JsonSection in) {
         Scrubber.Rate usual = Scrubber.Rate.DEFAULT;
         return new Scrubber.Rate(
-                in.integer("mibPerSecond", 1, 100_000, usual.mibPerSecond()),
+                (long) Limits.MIB * in.integer("mibPerSecond", 1, 100_000, (int) (usual.bytesPerSecond() / Limits.MIB)),
+                usual.stepBytes(),
                 Duration.ofSeconds(duration(in, "restSeconds", usual.rest().toSeconds())));
     }
 

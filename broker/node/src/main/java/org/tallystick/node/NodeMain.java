@@ -32,7 +32,7 @@ public final class NodeMain {
     }
 
     /** Makes this process a node. It never returns: SIGTERM ends it gracefully, and a failure or the loss of its seat ends it at once. */
-    public static void run(Path configFile, Function<NodeConfig, Interceptors> wiring) {
+    public static void run(Path configFile, Function<NodeConfig, Interceptors> interceptors) {
         Thread.setDefaultUncaughtExceptionHandler(NodeMain::onFailure);
         // Alongside recovery, so that a restart is over sooner.
         Thread.ofPlatform().name("preload").daemon().start(Transport::preload);
@@ -41,7 +41,7 @@ public final class NodeMain {
                 // Once the node's keys are retired, this finds the next ones or says why it cannot go on.
                 NodeConfig config = NodeConfig.read(configFile);
                 LogLines.nameNode(config.seat());
-                Node node = Node.start(config, wiring.apply(config), NodeMain::onFailure);
+                Node node = Node.start(config, interceptors.apply(config), NodeMain::onFailure);
                 if (isFirst) {
                     HeapWarmer.start();
                 }

@@ -4,7 +4,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tallystick.config.ConfigException;
@@ -14,7 +13,7 @@ import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.trust.LatestRoster;
 import org.tallystick.node.work.ReplicaInbox;
 import org.tallystick.node.work.Statistics;
-import org.tallystick.node.work.TaskScheduler;
+import org.tallystick.node.work.Worker;
 import org.tallystick.storage.device.StorageException;
 
 /** Stores each new roster in the data folder before the node acts on it, and notices when the node's own keys are retired. */
@@ -26,10 +25,9 @@ final class RosterStore {
     private final Thread.UncaughtExceptionHandler onFailure;
     private final LatestRoster latest;
     private final CountDownLatch retired = new CountDownLatch(1);
-    private final AtomicBoolean isAsking = new AtomicBoolean();
 
-    /** What the replica last said. Until it has, and while it is behind the roster, nothing counts as sealed. */
-    private record Count(int epoch, int unsealed) {}
+    /** What the replica last said. Until it has, and while it is behind the roster, some partition counts as awaiting its checkpoint. */
+    private record Count(int epoch, int awaiting) {}
 
     private volatile Count count = new Count(0, 0);
 
@@ -55,18 +53,15 @@ final class RosterStore {
         retired.await();
     }
 
-    void report(TaskScheduler scheduler, ReplicaInbox inbox, Statistics statistics) {
+    void report(Worker timer, ReplicaInbox inbox, Statistics statistics) {
         statistics.gauge("roster.epoch", () -> latest.get().epoch());
         statistics.gauge("roster.unsealed-partitions", () -> {
             Count last = count;
-            return last.epoch < latest.get().epoch() ? Math.max(1, last.unsealed) : last.unsealed;
+            return last.epoch < latest.get().epoch() ? Math.max(1, last.awaiting) : last.awaiting;
         });
-        scheduler.every(Duration.ofMillis(500), () -> {
-            if (latest.get().epoch() > 0 && isAsking.compareAndSet(false, true)) {
-                inbox.add(replica -> {
-                    isAsking.set(false);
-                    count = new Count(replica.epoch(), replica.partitionsAwaitingRekeyCheckpoint());
-                });
+        inbox.poll(timer, Duration.ofMillis(500), replica -> {
+            if (latest.get().epoch() > 0) {
+                count = new Count(replica.epoch(), replica.partitionsAwaitingRekeyCheckpoint());
             }
         });
     }

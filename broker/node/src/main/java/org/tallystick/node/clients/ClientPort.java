@@ -9,7 +9,6 @@ import org.tallystick.consensus.Seat;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.wire.ToNode;
-import org.tallystick.node.Interceptors;
 import org.tallystick.node.work.RejectedConnections;
 import org.tallystick.node.work.Statistics;
 import org.tallystick.serving.Serving;
@@ -32,7 +31,7 @@ public final class ClientPort implements Acceptor {
     private static final LinkLimits LIMITS =
             new LinkLimits(ToNode.MAX_FRAME_BYTES, 256 * Limits.KIB, Integer.MAX_VALUE, Duration.ofSeconds(20));
 
-    final Interceptors interceptors;
+    final ClientInterceptors interceptors;
     final ConnectionQuotas shares;
     final RejectedConnections dropped;
     final LongAdder bytesSent;
@@ -48,7 +47,7 @@ public final class ClientPort implements Acceptor {
             int maxClients,
             Transport transport,
             Serving serving,
-            Interceptors interceptors,
+            ClientInterceptors interceptors,
             Statistics statistics) {
         this.maxConnections = maxClients + ConnectionQuotas.reserved(seat.size());
         this.shares = new ConnectionQuotas(seat, maxClients, statistics);

@@ -8,7 +8,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.node.monitor.HealthSampler;
 import org.tallystick.node.work.Statistics;
-import org.tallystick.node.work.TaskScheduler;
+import org.tallystick.node.work.Worker;
 import org.tallystick.serving.Serving;
 
 /** The last five minutes of this node's traffic, second by second, so that the console opens with full plots. */
@@ -45,9 +45,9 @@ public final class TrafficHistory {
         this.healthSampler = healthSampler;
     }
 
-    public void start(TaskScheduler scheduler, Statistics statistics) {
+    public void start(Worker timer, Statistics statistics) {
         statistics.total("messages.certified", () -> records);
-        scheduler.every(Duration.ofSeconds(1), this::endSecond);
+        timer.every(Duration.ofSeconds(1), this::endSecond);
     }
 
     /** On the replica's thread. It samples one batch a turn, so its cost does not grow with the traffic. */

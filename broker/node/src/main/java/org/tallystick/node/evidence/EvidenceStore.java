@@ -11,7 +11,6 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -24,7 +23,7 @@ import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.node.work.Statistics;
-import org.tallystick.node.work.TaskScheduler;
+import org.tallystick.node.work.Worker;
 
 /** The evidence that this node holds: one file for each case, which {@code tally verify} checks anywhere. Thread-safe. */
 public final class EvidenceStore {
@@ -34,10 +33,10 @@ public final class EvidenceStore {
 
     private final Path folder;
     private final Supplier<Roster> rosters;
-    private final TaskScheduler writer;
+    private final Worker writer;
     private final Map<String, ProvenOffence> byFileName = new ConcurrentSkipListMap<>();
 
-    public EvidenceStore(Path dataFolder, Supplier<Roster> rosters, TaskScheduler writer, Statistics statistics) {
+    public EvidenceStore(Path dataFolder, Supplier<Roster> rosters, Worker writer, Statistics statistics) {
         this.folder = dataFolder.resolve(FOLDER);
         this.rosters = rosters;
         this.writer = writer;
@@ -91,7 +90,7 @@ public final class EvidenceStore {
     /** Does not wait for the disk. */
     public void keep(ProvenOffence found) {
         if (byFileName.putIfAbsent(found.fileName(), found) == null) {
-            writer.after(Duration.ZERO, () -> write(found));
+            writer.execute(() -> write(found));
         }
     }
 

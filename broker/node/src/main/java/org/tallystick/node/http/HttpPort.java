@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -15,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tallystick.ledger.roster.Address;
-import org.tallystick.node.work.Threads;
+import org.tallystick.node.work.TaskScheduler;
 import org.tallystick.node.work.ThrottledWarning;
 
 /**
@@ -48,7 +47,8 @@ public final class HttpPort implements AutoCloseable {
     private final Address address;
     private final HttpRoutes routes;
     private final ThrottledWarning failures = new ThrottledWarning();
-    private final ScheduledExecutorService opener = Threads.timer("http-open", 1);
+    private final TaskScheduler opener =
+            new TaskScheduler("http-open", 1, (_, e) -> LOG.warn("Cannot serve metrics and health.", e));
 
     /** One thread for each request under way. When all are taken, the server hangs up. */
     private final ExecutorService workers = new ThreadPoolExecutor(
@@ -96,7 +96,7 @@ public final class HttpPort implements AutoCloseable {
             opened.bind(new InetSocketAddress(address.host(), address.port()), MAX_CONNECTIONS);
             opened.start();
             LOG.info("Metrics and health are at http://{}/metrics, /health and /ready.", address);
-            opener.shutdown();
+
         } catch (IOException e) {
             if (!hasComplained) {
                 hasComplained = true;
@@ -106,7 +106,7 @@ public final class HttpPort implements AutoCloseable {
                         address,
                         e.getMessage());
             }
-            opener.schedule(this::open, RETRY_SECONDS, TimeUnit.SECONDS);
+            opener.after(TimeUnit.SECONDS.toMicros(RETRY_SECONDS), this::open);
         }
     }
 

@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -15,7 +14,7 @@ import org.tallystick.consensus.Seat;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.node.work.ReplicaInbox;
 import org.tallystick.node.work.Statistics;
-import org.tallystick.node.work.TaskScheduler;
+import org.tallystick.node.work.Worker;
 
 /**
  * Looks at the replica once a second, and keeps what it saw. So however often others ask, the replica's thread does no more
@@ -38,7 +37,6 @@ public final class HealthSampler {
     private final LongSupplier flushWaitingMicros;
     private final BooleanSupplier isLeaving;
     private final Statistics statistics;
-    private final AtomicBoolean isAsking = new AtomicBoolean();
     private volatile Sample last;
 
     public HealthSampler(
@@ -79,12 +77,8 @@ public final class HealthSampler {
         }
     }
 
-    public void start(TaskScheduler scheduler) {
-        scheduler.every(Duration.ofSeconds(1), () -> {
-            if (isAsking.compareAndSet(false, true)) {
-                inbox.add(this::look);
-            }
-        });
+    public void start(Worker timer) {
+        inbox.poll(timer, Duration.ofSeconds(1), this::look);
     }
 
     public ReplicaStatus status() {
@@ -147,7 +141,7 @@ public final class HealthSampler {
     }
 
     private void look(Replica replica) {
-        isAsking.set(false);
+
         List<MemberConduct> conduct =
                 IntStream.range(0, members).mapToObj(replica::conduct).toList();
         last = new Sample(

@@ -4,12 +4,10 @@ import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ScheduledExecutorService;
-import org.tallystick.consensus.HistoryServer;
 import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.node.assembly.NodeAssembly;
 import org.tallystick.node.work.Statistics;
-import org.tallystick.node.work.Threads;
-import org.tallystick.node.work.ThrottledWarning;
+import org.tallystick.node.work.TaskScheduler;
 import org.tallystick.transport.Connection;
 import org.tallystick.transport.ConnectionHandler;
 import org.tallystick.transport.RemoteIdentity;
@@ -20,16 +18,14 @@ public final class ChildLinks implements AutoCloseable {
     /** Half the time between an honest child's questions. */
     private static final long REST_MICROS = 50_000;
 
-    private final HistoryServer server;
-    private final ScheduledExecutorService reads = Threads.timer("child-reads", 1);
+    private final NodeAssembly node;
+    private final TaskScheduler reads = TaskScheduler.forReads("child-reads", 1, "another group");
     private final Map<RemoteIdentity, Connection> connections = new ConcurrentHashMap<>();
     /** A child has one question here at a time, however often it connects. */
     private final Set<RemoteIdentity> busy = ConcurrentHashMap.newKeySet();
 
-    private final ThrottledWarning failures = new ThrottledWarning();
-
-    public ChildLinks(HistoryServer server, Statistics statistics) {
-        this.server = server;
+    public ChildLinks(NodeAssembly node, Statistics statistics) {
+        this.node = node;
         statistics.gauge("governance.children", connections::size);
     }
 
@@ -62,9 +58,7 @@ public final class ChildLinks implements AutoCloseable {
 
     private void answer(Connection to, long afterHeight) {
         try {
-            server.governanceAfter(afterHeight).ifPresent(to::send);
-        } catch (RuntimeException e) {
-            failures.warn("A read of the governance log for another group failed.", e);
+            node.answerChild(afterHeight).ifPresent(to::send);
         } finally {
             busy.remove(to.peer());
         }

@@ -2,7 +2,6 @@ package org.tallystick.node.peers;
 
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.consensus.inspect.InspectedMessage;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.node.work.ReplicaInbox;
 import org.tallystick.node.work.ReplicaThread;
@@ -22,7 +21,7 @@ final class InboundLink {
     private static final long PENALTY_MICROS = 200_000;
 
     final Loop loop;
-    private final ReplicaInbox inbox;
+    final ReplicaInbox inbox;
     private @Nullable Connection connection;
     private long waitingBytes;
     private boolean isPenalized;
@@ -40,10 +39,6 @@ final class InboundLink {
         }
         connection = newer;
         regulate();
-    }
-
-    void deliver(InspectedMessage message) {
-        inbox.add(replica -> replica.onPeerMessage(message));
     }
 
     /** Counts a frame that has been delivered, or dropped. */

@@ -13,13 +13,11 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.inspect.InspectedMessage;
 import org.tallystick.consensus.inspect.Inspector;
-import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.Lane;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.ledger.codec.ByteReader;
@@ -27,6 +25,7 @@ import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.GroupTree;
+import org.tallystick.node.assembly.NodeAssembly;
 import org.tallystick.node.work.RejectedConnections;
 import org.tallystick.node.work.ReplicaThread;
 import org.tallystick.node.work.Statistics;
@@ -54,9 +53,9 @@ public final class InboundPeers implements Acceptor {
     /** Twenty times what finding a bad signature costs. An honest peer passes on a few, until the doubt reaches it. */
     private static final long PAUSE_PER_DOUBT_NANOS = 1_000_000;
 
-    private record Sender(Map<Lane, InboundLink> inlets, LongAdder rejected, ThrottledWarning warnings) {
-        InboundLink inlet(Lane lane) {
-            return Objects.requireNonNull(inlets.get(lane));
+    private record Sender(Map<Lane, InboundLink> links, LongAdder rejected, ThrottledWarning warnings) {
+        InboundLink link(Lane lane) {
+            return Objects.requireNonNull(links.get(lane));
         }
     }
 
@@ -65,32 +64,32 @@ public final class InboundPeers implements Acceptor {
     private final PeerLoops loops;
     private final OutboundPeers outbound;
     private final ChildLinks children;
-    private final BiConsumer<Integer, HistoryReply> repairReplies;
+    private final NodeAssembly assembly;
     private final Map<Integer, Sender> senders = new TreeMap<>();
     private final PeerReceiver receiver;
     private final RejectedConnections rejectedConnections;
     private final LongAdder bytesReceived;
 
-    /** Idle in steady state. Each inlet has at most one task here, which bounds the threads. */
+    /** Idle in steady state. Each link has at most one task here, which bounds the threads. */
     private final Executor signatureThreads = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("signatures-", 0).daemon().factory());
 
     public InboundPeers(
             Seat seat,
-            Inspector inspector,
+            NodeAssembly assembly,
             PeerLoops loops,
             OutboundPeers outbound,
             ChildLinks children,
             ReplicaThread replica,
-            BiConsumer<Integer, HistoryReply> repairReplies,
-            UnaryOperator<PeerReceiver> wiring,
+            UnaryOperator<PeerReceiver> interceptor,
             Statistics statistics) {
         this.seat = seat;
-        this.inspector = inspector;
+        this.assembly = assembly;
+        inspector = assembly.inspector();
         this.loops = loops;
         this.outbound = outbound;
         this.children = children;
-        this.repairReplies = repairReplies;
+
         rejectedConnections = new RejectedConnections(statistics.counter("peers.connections-refused"));
         bytesReceived = statistics.counter("peers.bytes-received");
         for (int member = 0; member < seat.size(); member++) {
@@ -106,9 +105,9 @@ public final class InboundPeers implements Acceptor {
                         .sum());
         for (Lane lane : LANES_IN_TURN) {
             senders.forEach((member, sender) ->
-                    sender.inlets.put(lane, new InboundLink(loops.forReceiving(member, lane), replica)));
+                    sender.links.put(lane, new InboundLink(loops.forReceiving(member, lane), replica)));
         }
-        receiver = wiring.apply(this::inspect);
+        receiver = interceptor.apply(this::inspect);
     }
 
     /** Room for every lane of every peer, for the child groups' nodes, and for each one's replacement. */
@@ -155,7 +154,7 @@ public final class InboundPeers implements Acceptor {
         if (isChild(peer)) {
             return present;
         }
-        return sender(((RemoteIdentity.Node) peer).member()).inlet(Lane.values()[lane]).loop;
+        return sender(((RemoteIdentity.Node) peer).member()).link(Lane.values()[lane]).loop;
     }
 
     @Override
@@ -165,7 +164,7 @@ public final class InboundPeers implements Acceptor {
         }
         int member = ((RemoteIdentity.Node) connection.peer()).member();
         Lane lane = Lane.values()[connection.lane()];
-        sender(member).inlet(lane).attach(connection);
+        sender(member).link(lane).attach(connection);
         outbound.onHeardFrom(member, lane);
         return new ConnectionHandler() {
             @Override
@@ -199,7 +198,7 @@ public final class InboundPeers implements Acceptor {
         } catch (RuntimeException e) {
             reject(member, lane, "checking it failed, which is a bug in this node", e);
         }
-        sender(member).inlet(lane).charge(frameBytes);
+        sender(member).link(lane).charge(frameBytes);
     }
 
     private void inspect(int member, PeerMessage message) {
@@ -207,15 +206,10 @@ public final class InboundPeers implements Acceptor {
             InspectedMessage inspected = inspector.inspectByTags(member, message);
             if (inspected == null) {
                 sender(member)
-                        .inlet(message.lane())
+                        .link(message.lane())
                         .doAside(signatureThreads, () -> inspectBySignatures(member, message));
-                return;
-            }
-            // The replica numbers its queries from 1 up, and repairs count down.
-            if (message instanceof HistoryReply reply && reply.id() < 0) {
-                repairReplies.accept(member, reply);
             } else {
-                sender(member).inlet(message.lane()).deliver(inspected);
+                deliver(inspected);
             }
         } catch (InvalidProofException e) {
             onInvalid(member, message, e);
@@ -225,13 +219,18 @@ public final class InboundPeers implements Acceptor {
     private void inspectBySignatures(int member, PeerMessage message) {
         try {
             InspectedMessage inspected = inspector.inspect(member, message);
-            sender(member).inlet(message.lane()).deliver(inspected);
+            deliver(inspected);
             LockSupport.parkNanos(inspected.doubts().size() * PAUSE_PER_DOUBT_NANOS);
         } catch (InvalidProofException e) {
             onInvalid(member, message, e);
         } catch (RuntimeException e) {
             reject(member, message.lane(), "checking it failed, which is a bug in this node", e);
         }
+    }
+
+    private void deliver(InspectedMessage inspected) {
+        assembly.deliver(
+                inspected, sender(inspected.sender()).link(inspected.message().lane()).inbox);
     }
 
     /** A peer that has yet to hear of a change of the roster is no liar. */
@@ -244,7 +243,7 @@ public final class InboundPeers implements Acceptor {
     private void reject(int member, Lane lane, @Nullable String problem, @Nullable Throwable cause) {
         Sender sender = sender(member);
         sender.rejected.increment();
-        sender.inlet(lane).penalize();
+        sender.link(lane).penalize();
         sender.warnings.warn(
                 "Rejected a message from " + inspector.roster().memberName(member) + ": " + problem
                         + ". It had no effect. An honest node never sends this, so tell that member's operator.",

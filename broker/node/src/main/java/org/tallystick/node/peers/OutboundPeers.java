@@ -17,6 +17,7 @@ import org.tallystick.consensus.message.Lane;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.roster.Address;
+import org.tallystick.node.assembly.PeerSender;
 import org.tallystick.node.work.Statistics;
 import org.tallystick.node.work.ThrottledWarning;
 import org.tallystick.transport.ConnectionHandler;
@@ -39,7 +40,7 @@ public final class OutboundPeers implements PeerSender {
     }
 
     /** @param unencoded how many messages wait for the loop */
-    private record Route(Loop loop, Map<Integer, OutboundLink> outlets, AtomicInteger unencoded) {}
+    private record Route(Loop loop, Map<Integer, OutboundLink> links, AtomicInteger unencoded) {}
 
     private final List<Route> routes = new ArrayList<>();
     private final LongAdder bytesSent;
@@ -55,7 +56,7 @@ public final class OutboundPeers implements PeerSender {
             Transport transport = loops.forSending(lane);
             Loop loop = transport.nextLoop();
             var limits = new LinkLimits(0, maxQueuedBytes(lane), maxQueuedBytes(lane), HANDSHAKE_TIMEOUT);
-            var outlets = new TreeMap<Integer, OutboundLink>();
+            var links = new TreeMap<Integer, OutboundLink>();
             IntStream.range(0, seat.size())
                     .filter(member -> member != seat.member())
                     .forEach(member -> {
@@ -70,7 +71,7 @@ public final class OutboundPeers implements PeerSender {
                                 lane.ordinal(),
                                 limits,
                                 handler);
-                        outlets.put(
+                        links.put(
                                 member,
                                 new OutboundLink(
                                         lane,
@@ -79,7 +80,7 @@ public final class OutboundPeers implements PeerSender {
                                         dial,
                                         warnings.get(member)));
                     });
-            routes.add(new Route(loop, outlets, new AtomicInteger()));
+            routes.add(new Route(loop, links, new AtomicInteger()));
         }
     }
 
@@ -93,12 +94,12 @@ public final class OutboundPeers implements PeerSender {
     }
 
     public void start() {
-        routes.forEach(route -> route.outlets.values().forEach(OutboundLink::start));
+        routes.forEach(route -> route.links.values().forEach(OutboundLink::start));
     }
 
     /** Closes every connection, and so drops all that the peers have yet to read. Each is then made anew. */
     public void hangUp() {
-        routes.forEach(route -> route.outlets.values().forEach(OutboundLink::hangUp));
+        routes.forEach(route -> route.links.values().forEach(OutboundLink::hangUp));
     }
 
     /** See {@link org.tallystick.consensus.Effects#absent}. */
@@ -108,7 +109,7 @@ public final class OutboundPeers implements PeerSender {
 
     /** The peer has connected to this node, so it is worth connecting to it now. */
     void onHeardFrom(int member, Lane lane) {
-        Objects.requireNonNull(routes.get(lane.ordinal()).outlets.get(member)).hurry();
+        Objects.requireNonNull(routes.get(lane.ordinal()).links.get(member)).hurry();
     }
 
     @Override
@@ -123,7 +124,7 @@ public final class OutboundPeers implements PeerSender {
             route.unencoded.decrementAndGet();
             WireFrame frame = route.loop.encodeForNow(message);
             long skipped = message.isPerishable() ? absent : 0;
-            route.outlets.forEach((peer, outboundLink) -> {
+            route.links.forEach((peer, outboundLink) -> {
                 if ((member == EVERYONE || member == peer) && (skipped >> peer & 1) == 0) {
                     write(outboundLink, frame);
                 }

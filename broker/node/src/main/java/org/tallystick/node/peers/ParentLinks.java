@@ -8,8 +8,6 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.Seat;
-import org.tallystick.consensus.inspect.InspectedMessage;
-import org.tallystick.consensus.inspect.Inspector;
 import org.tallystick.consensus.message.Lane;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.ledger.codec.ByteReader;
@@ -18,7 +16,7 @@ import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.GroupTree;
-import org.tallystick.node.work.ReplicaInbox;
+import org.tallystick.node.assembly.Platform;
 import org.tallystick.node.work.Statistics;
 import org.tallystick.node.work.ThrottledWarning;
 import org.tallystick.transport.Connection;
@@ -43,25 +41,19 @@ public final class ParentLinks {
 
     private final Seat seat;
     private final LocalIdentity self;
-    private final Inspector inspector;
+
     private final Transport transport;
     private final Loop loop;
-    private final ReplicaInbox replica;
+
     private final LongAdder bytes;
     private final LongAdder rejected;
     private final List<Source> sources;
 
-    public ParentLinks(
-            Seat seat,
-            LocalIdentity self,
-            Inspector inspector,
-            PeerLoops loops,
-            ReplicaInbox replica,
-            Statistics statistics) {
+    public ParentLinks(Seat seat, LocalIdentity self, PeerLoops loops, Statistics statistics) {
+
         this.seat = seat;
         this.self = self;
-        this.inspector = inspector;
-        this.replica = replica;
+
         transport = loops.forSending(Lane.HISTORY);
         loop = transport.nextLoop();
         bytes = statistics.counter("governance.bytes-fetched");
@@ -70,14 +62,15 @@ public final class ParentLinks {
     }
 
     /** Any thread may call this. */
-    public void ask(int member, long afterHeight) {
-        loop.execute(() -> sources.get(member).ask(afterHeight));
+    public void ask(int member, long afterHeight, Platform.ParentAnswers answers) {
+        loop.execute(() -> sources.get(member).ask(afterHeight, answers));
     }
 
     /** Its state belongs to the loop. */
     private final class Source implements ConnectionHandler {
         private final int member;
         private final ThrottledWarning warning = new ThrottledWarning();
+        private Platform.ParentAnswers answers = (_, _) -> {};
         private @Nullable Connection connection;
         private long redialAtNanos = System.nanoTime();
 
@@ -85,7 +78,8 @@ public final class ParentLinks {
             this.member = member;
         }
 
-        void ask(long afterHeight) {
+        void ask(long afterHeight, Platform.ParentAnswers taker) {
+            answers = taker;
             if (connection != null) {
                 connection.setReading(true);
                 connection.send(out -> out.i64(afterHeight));
@@ -103,9 +97,7 @@ public final class ParentLinks {
             from.setReading(false);
             bytes.add(payload.remaining());
             try {
-                InspectedMessage answer =
-                        inspector.inspectFromParent(member, ByteReader.decode(payload, PeerMessage::read));
-                replica.add(owner -> owner.onGovernance(answer));
+                answers.accept(member, ByteReader.decode(payload, PeerMessage::read));
             } catch (MalformedException | InvalidProofException e) {
                 if (e instanceof InvalidProofException invalid && invalid.isOutdated()) {
                     return;

@@ -2,7 +2,6 @@ package org.tallystick.node.upkeep;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -10,7 +9,7 @@ import org.tallystick.consensus.PublisherIdsInUse;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.node.work.ReplicaInbox;
 import org.tallystick.node.work.Statistics;
-import org.tallystick.node.work.TaskScheduler;
+import org.tallystick.node.work.Worker;
 
 /** Shows how many publisher IDs each member's apps have here, and warns if their budgets together would not fit the heap. */
 public final class PublisherIdGauges {
@@ -20,7 +19,6 @@ public final class PublisherIdGauges {
     private static final int HEAP_BYTES_PER_ROW = 250;
 
     private final ReplicaInbox inbox;
-    private final AtomicBoolean isAsking = new AtomicBoolean();
     private volatile List<PublisherIdsInUse> latest = List.of();
     private boolean hasWarned;
 
@@ -39,18 +37,11 @@ public final class PublisherIdGauges {
                 () -> latest.isEmpty() ? 0 : value.applyAsLong(latest.get(member)));
     }
 
-    public void start(TaskScheduler scheduler) {
-        scheduler.every(Duration.ofSeconds(5), this::ask);
-    }
-
-    private void ask() {
-        warnIfTooLarge();
-        if (isAsking.compareAndSet(false, true)) {
-            inbox.add(replica -> {
-                isAsking.set(false);
-                latest = replica.publisherIdsInUse();
-            });
-        }
+    public void start(Worker timer) {
+        inbox.poll(timer, Duration.ofSeconds(5), replica -> {
+            latest = replica.publisherIdsInUse();
+            warnIfTooLarge();
+        });
     }
 
     private void warnIfTooLarge() {

@@ -1,7 +1,6 @@
 package org.tallystick.node.upkeep;
 
 import java.time.Duration;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tallystick.consensus.ReplicaStatus;
@@ -9,7 +8,7 @@ import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.node.work.ReplicaInbox;
 import org.tallystick.node.work.Statistics;
-import org.tallystick.node.work.TaskScheduler;
+import org.tallystick.node.work.Worker;
 
 /** Tells the operator how far a node has come in catching up, and in regaining its votes. */
 public final class RebuildProgress {
@@ -17,7 +16,6 @@ public final class RebuildProgress {
     private static final int LOOKS_PER_LINE = 5;
 
     private final ReplicaInbox inbox;
-    private final AtomicBoolean isAsking = new AtomicBoolean();
     private volatile long batchesBehind;
     private volatile long bytesFetched;
     private int looksWhileBehind;
@@ -30,19 +28,12 @@ public final class RebuildProgress {
         statistics.total("rebuild.bytes-fetched", () -> bytesFetched);
     }
 
-    public void start(TaskScheduler scheduler) {
-        scheduler.every(Duration.ofSeconds(1), this::ask);
-    }
-
-    private void ask() {
-        if (isAsking.compareAndSet(false, true)) {
-            inbox.add(replica -> {
-                isAsking.set(false);
-                batchesBehind = replica.batchesBehind();
-                bytesFetched = replica.bytesFetched();
-                look(replica.status());
-            });
-        }
+    public void start(Worker timer) {
+        inbox.poll(timer, Duration.ofSeconds(1), replica -> {
+            batchesBehind = replica.batchesBehind();
+            bytesFetched = replica.bytesFetched();
+            look(replica.status());
+        });
     }
 
     private void look(ReplicaStatus status) {

@@ -2,18 +2,16 @@ package org.tallystick.node.upkeep;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.tallystick.consensus.SharesInUse;
 import org.tallystick.node.work.ReplicaInbox;
 import org.tallystick.node.work.Statistics;
-import org.tallystick.node.work.TaskScheduler;
+import org.tallystick.node.work.Worker;
 
 /** Shows in the node's statistics how much each member has used of its shares. */
 public final class ShareGauges {
     private final ReplicaInbox inbox;
     private final Statistics statistics;
-    private final AtomicBoolean isAsking = new AtomicBoolean();
     private volatile List<SharesInUse> latest = List.of();
 
     public ShareGauges(int members, ReplicaInbox inbox, Statistics statistics) {
@@ -35,16 +33,7 @@ public final class ShareGauges {
                 () -> latest.isEmpty() ? 0 : share.apply(latest.get(member)).limitBytes());
     }
 
-    public void start(TaskScheduler scheduler) {
-        scheduler.every(Duration.ofSeconds(1), this::ask);
-    }
-
-    private void ask() {
-        if (isAsking.compareAndSet(false, true)) {
-            inbox.add(replica -> {
-                isAsking.set(false);
-                latest = replica.sharesInUse();
-            });
-        }
+    public void start(Worker timer) {
+        inbox.poll(timer, Duration.ofSeconds(1), replica -> latest = replica.sharesInUse());
     }
 }

@@ -9,7 +9,7 @@ import org.tallystick.consensus.Replica;
  * What one source has waiting for the replica's thread. Any thread may add to it. It does not bound itself: its source
  * does, by refusing or by no longer reading.
  */
-public final class ReplicaInbox {
+public final class ReplicaInbox implements ReplicaQueue {
     /** What each inbox may use of one turn, on average. */
     static final long SHARE_NANOS = 250_000;
 
@@ -26,6 +26,7 @@ public final class ReplicaInbox {
         this.whenEmpty = whenEmpty;
     }
 
+    @Override
     public void add(Consumer<Replica> input) {
         inputs.add(input);
         wakeReplica.run();

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.Replica;
 import org.tallystick.ledger.rate.TokenBucket;
@@ -17,6 +18,11 @@ public final class ReplicaThread implements AutoCloseable {
     /** A lone message takes about this many turns, and waits for none of them. */
     private static final int BURST_TURNS = 24;
 
+    /** See {@code NodeAssembly.turn}. */
+    public interface Turn {
+        long take(Consumer<Replica> inputs);
+    }
+
     private final TokenBucket tokenBucket = new TokenBucket(() -> TURN_MICROS, BURST_TURNS);
     private final long startNanos = System.nanoTime();
     private final List<ReplicaInbox> inboxes = new ArrayList<>();
@@ -26,6 +32,7 @@ public final class ReplicaThread implements AutoCloseable {
     private volatile @Nullable Thread thread;
     private volatile boolean isAsleep;
     private volatile boolean isStopping;
+    private boolean isBehind;
 
     public ReplicaThread(Statistics statistics, Thread.UncaughtExceptionHandler onFailure) {
         this.onFailure = onFailure;
@@ -45,11 +52,11 @@ public final class ReplicaThread implements AutoCloseable {
         return inbox;
     }
 
-    public void start(Replica replica, Runnable afterEachTurn) {
+    public void start(Turn turn) {
         Thread made = Thread.ofPlatform()
                 .name("replica")
                 .uncaughtExceptionHandler(onFailure)
-                .unstarted(() -> run(replica, afterEachTurn));
+                .unstarted(() -> run(turn));
         thread = made;
         made.start();
     }
@@ -61,26 +68,31 @@ public final class ReplicaThread implements AutoCloseable {
         Thread running = thread;
         if (running != null) {
             LockSupport.unpark(running);
-            Threads.join(running);
+            try {
+                running.join();
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+            }
         }
     }
 
-    private void run(Replica replica, Runnable afterEachTurn) {
+    private void run(Turn turn) {
         while (!isStopping) {
             long startMicros = nowMicros();
-            replica.setTime(startMicros, System.currentTimeMillis());
-            boolean isBehind = false;
-            for (ReplicaInbox inbox : inboxes) {
-                isBehind |= inbox.takeShare(replica);
-            }
-            long dueMicros = replica.finishTurn();
-            afterEachTurn.run();
+            long dueMicros = turn.take(this::takeShares);
             turns.increment();
             busyMicros.add(nowMicros() - startMicros);
             if (!isBehind) {
                 letInputGather(dueMicros);
                 sleepUntil(dueMicros);
             }
+        }
+    }
+
+    private void takeShares(Replica replica) {
+        isBehind = false;
+        for (ReplicaInbox inbox : inboxes) {
+            isBehind |= inbox.takeShare(replica);
         }
     }
 
@@ -121,7 +133,8 @@ public final class ReplicaThread implements AutoCloseable {
         }
     }
 
-    private long nowMicros() {
+    /** Since this was made. Any thread may ask. */
+    public long nowMicros() {
         return (System.nanoTime() - startNanos) / 1000;
     }
 }

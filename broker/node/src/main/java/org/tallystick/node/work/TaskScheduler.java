@@ -1,31 +1,44 @@
 package org.tallystick.node.work;
 
-import java.time.Duration;
-import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
-/** One thread for work that comes later or repeats. */
-public final class TaskScheduler implements AutoCloseable {
-    private final ScheduledExecutorService thread;
+/** A worker on plain threads. None is ever interrupted, because an interrupt closes the file that a thread is using. */
+public final class TaskScheduler implements Worker, AutoCloseable {
+    private final ScheduledThreadPoolExecutor threads;
     private final Thread.UncaughtExceptionHandler onFailure;
 
-    public TaskScheduler(String name, Thread.UncaughtExceptionHandler onFailure) {
-        thread = Threads.timer(name, 1);
+    public TaskScheduler(String name, int size, Thread.UncaughtExceptionHandler onFailure) {
         this.onFailure = onFailure;
+        threads = new ScheduledThreadPoolExecutor(
+                size,
+                Thread.ofPlatform().name(name + "-", 0).daemon().factory(),
+                new ThreadPoolExecutor.DiscardPolicy());
+        threads.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     }
 
-    public void after(Duration delay, Runnable task) {
-        thread.schedule(() -> run(task), delay.toNanos(), TimeUnit.NANOSECONDS);
+    /** For tasks that read the log. A read changes nothing, so one that fails is logged, and is no reason to stop the node. */
+    public static TaskScheduler forReads(String name, int size, String reader) {
+        var failures = new ThrottledWarning();
+        return new TaskScheduler(
+                name, size, (_, e) -> failures.warn("A read of the log for " + reader + " failed.", e));
     }
 
-    public void every(Duration gap, Runnable task) {
-        thread.scheduleWithFixedDelay(() -> run(task), gap.toNanos(), gap.toNanos(), TimeUnit.NANOSECONDS);
+    /** Once it is closed, it drops what it is given. */
+    @Override
+    public void after(long delayMicros, Runnable task) {
+        threads.schedule(() -> run(task), delayMicros, TimeUnit.MICROSECONDS);
     }
 
-    /** Waits for the task under way, and drops the rest. */
+    public boolean isClosed() {
+        return threads.isShutdown();
+    }
+
+    /** Waits for the tasks that are due, and drops the rest. */
     @Override
     public void close() {
-        thread.close();
+        threads.close();
     }
 
     /** The executor would keep a failure to itself. */

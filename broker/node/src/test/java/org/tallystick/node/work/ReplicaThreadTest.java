@@ -36,7 +36,12 @@ class ReplicaThreadTest {
             }
             honest.add(_ -> costlyDoneMeanwhile.complete(costlyDone.get()));
 
-            thread.start(idleReplica(Founding.onLoopback(folder, 4).roster()), () -> {});
+            Replica replica = idleReplica(Founding.onLoopback(folder, 4).roster());
+            thread.start(inputs -> {
+                replica.setTime(thread.nowMicros(), System.currentTimeMillis());
+                inputs.accept(replica);
+                return replica.finishTurn();
+            });
 
             // Taking one of each in turn would make it 1,000.
             assertThat(costlyDoneMeanwhile.get(1, TimeUnit.MINUTES)).isLessThan(100);

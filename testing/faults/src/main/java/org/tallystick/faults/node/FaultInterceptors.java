@@ -16,9 +16,9 @@ import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 import org.tallystick.node.Interceptors;
+import org.tallystick.node.assembly.PeerSender;
 import org.tallystick.node.peers.OutboundPeers;
 import org.tallystick.node.peers.PeerReceiver;
-import org.tallystick.node.peers.PeerSender;
 import org.tallystick.storage.device.Disk;
 
 /** Puts a filter at each of the node's seams. While every switch is off, they pass all on unchanged. */

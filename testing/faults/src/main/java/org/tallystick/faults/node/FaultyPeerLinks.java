@@ -14,7 +14,7 @@ import org.tallystick.faults.FaultSwitches;
 import org.tallystick.faults.lies.LyingMember;
 import org.tallystick.faults.lies.PeerLies;
 import org.tallystick.faults.machine.DelayLine;
-import org.tallystick.node.peers.PeerSender;
+import org.tallystick.node.assembly.PeerSender;
 
 /** The way out to the peers: first the lies, then the delays, then the split in the network. */
 final class FaultyPeerLinks implements PeerSender {

@@ -90,7 +90,7 @@ public final class SimulatedConnection implements Connection {
         }
         Roster known = rosters.get();
         up(() -> {
-            Objects.requireNonNull(node).learn(known);
+            Objects.requireNonNull(node).learnOfChanges(known);
             if (session != null && machine.behaviour().heeds(request)) {
                 session.onRequest(request);
             }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import org.tallystick.simulator.invariant.Invariant;
 import org.tallystick.simulator.world.Dice;
 import org.tallystick.storage.device.Disk;
@@ -19,6 +20,7 @@ import org.tallystick.storage.device.Disk;
 /** A folder in memory that keeps, across a power cut, no more than {@link Disk} promises. */
 final class SimulatedDisk implements Disk {
     private final PowerSupply power;
+    private final LongSupplier freeBytes;
     private final Map<String, SimulatedFile> files = new TreeMap<>();
     private final Map<String, SimulatedFile> syncedNames = new TreeMap<>();
     private final List<Runnable> unsyncedNameChanges = new ArrayList<>();
@@ -26,8 +28,14 @@ final class SimulatedDisk implements Disk {
     private boolean failsNextSync;
     private boolean hasSyncFailed;
 
-    SimulatedDisk(PowerSupply power) {
+    SimulatedDisk(PowerSupply power, LongSupplier freeBytes) {
+        this.freeBytes = freeBytes;
         this.power = power;
+    }
+
+    @Override
+    public long freeBytes() {
+        return freeBytes.getAsLong();
     }
 
     @Override
@@ -200,7 +208,7 @@ final class SimulatedDisk implements Disk {
     }
 
     SimulatedDisk copy() {
-        var copy = new SimulatedDisk(power);
+        var copy = new SimulatedDisk(power, freeBytes);
         var copies = new IdentityHashMap<SimulatedFile, SimulatedFile>();
         files.forEach((name, file) -> copy.files.put(name, copies.computeIfAbsent(file, SimulatedFile::copy)));
         copy.syncedNames.putAll(copy.files);

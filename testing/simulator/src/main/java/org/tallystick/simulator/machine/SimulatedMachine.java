@@ -39,7 +39,6 @@ public final class SimulatedMachine {
     private boolean isHiddenFromApps;
     private boolean hasRun;
     private AdmissionSizes admissionSizes;
-    private DiskSpace diskSpace = DiskSpace.ENOUGH;
 
     /** A second machine for one member is its twin. */
     public SimulatedMachine(GroupContext context, int member) {
@@ -123,9 +122,12 @@ public final class SimulatedMachine {
         }
     }
 
-    /** What its replica is told. The simulated disk itself has no limit. */
+    /** What its disk reports as free. The simulated disk itself has no limit. */
     public void setDiskSpace(DiskSpace space) {
-        diskSpace = space;
+        storage.setSpace(space);
+        if (process != null) {
+            process.onDiskSpaceChanged();
+        }
     }
 
     /** From its next start on. */
@@ -135,10 +137,6 @@ public final class SimulatedMachine {
 
     AdmissionSizes admissionSizes() {
         return admissionSizes;
-    }
-
-    DiskSpace diskSpace() {
-        return diskSpace;
     }
 
     /** Breaks its apps' connections and refuses new ones, or lets them in again. */
@@ -190,7 +188,7 @@ public final class SimulatedMachine {
         }
     }
 
-    /** True if it is up, knows of that epoch, and has sealed every partition. */
+    /** True if it is up, knows of that epoch, and has the checkpoint of that epoch in every partition. */
     public boolean hasRekeyed(int epoch) {
         return process != null
                 && process.replica().epoch() == epoch
@@ -222,7 +220,7 @@ public final class SimulatedMachine {
     }
 
     public boolean is(Standing standing) {
-        return process != null && process.standing() == standing;
+        return process != null && process.audit().standing() == standing;
     }
 
     /** True if it is current, and says that it votes in every partition. */
@@ -238,7 +236,7 @@ public final class SimulatedMachine {
     }
 
     public long scrubRounds() {
-        return process == null ? 0 : process.upkeep().scrubRounds();
+        return process == null ? 0 : process.audit().scrubRounds();
     }
 
     public boolean knowsOfDamage() {

@@ -1,84 +1,73 @@
 package org.tallystick.simulator.machine;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
-import org.tallystick.consensus.HistoryServer;
 import org.tallystick.consensus.Replica;
 import org.tallystick.consensus.Seat;
-import org.tallystick.consensus.durable.DamagedHistoryException;
-import org.tallystick.consensus.durable.EnvelopeSigner;
-import org.tallystick.consensus.durable.Flush;
-import org.tallystick.consensus.durable.RecoveredPartition;
-import org.tallystick.consensus.durable.RecoveredState;
-import org.tallystick.consensus.inspect.AuthenticSlice;
+import org.tallystick.consensus.durable.Journal;
+import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.inspect.InspectedMessage;
-import org.tallystick.consensus.inspect.Inspector;
 import org.tallystick.consensus.message.BadSignature;
-import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.PeerMessage;
-import org.tallystick.consensus.message.WaitNotice;
 import org.tallystick.ledger.crypto.PrivateKeys;
+import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.governance.Catalog;
-import org.tallystick.ledger.log.Batch;
-import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.InvalidProofException;
-import org.tallystick.ledger.proof.WaitReport;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.GroupTree;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.trust.LatestRoster;
-import org.tallystick.ledger.wire.Standing;
-import org.tallystick.serving.AdmissionSizes;
+import org.tallystick.node.assembly.NodeAssembly;
+import org.tallystick.node.assembly.PeerSender;
+import org.tallystick.node.assembly.Platform;
+import org.tallystick.node.assembly.Scrubber;
+import org.tallystick.node.work.ReplicaQueue;
+import org.tallystick.node.work.Statistics;
+import org.tallystick.node.work.Worker;
 import org.tallystick.serving.ClientLink;
+import org.tallystick.serving.DiskTask;
 import org.tallystick.serving.Serving;
-import org.tallystick.serving.ServingEffects;
-import org.tallystick.serving.ServingHost;
 import org.tallystick.serving.Session;
 import org.tallystick.serving.ShardThread;
 import org.tallystick.serving.ShutdownSequence;
-import org.tallystick.simulator.invariant.Invariant;
 import org.tallystick.simulator.world.Keyring;
-import org.tallystick.simulator.world.Milestone;
-import org.tallystick.simulator.world.TraceFormat;
 import org.tallystick.simulator.world.World;
 import org.tallystick.storage.Store;
 
 /**
- * One run of a node, from its start to its crash: the real parts, wired as the real node wires them. What would be its
- * threads are events with random delays.
+ * One run of a node, from its start to its crash. It is the platform of a real {@link NodeAssembly}: what would be threads are
+ * events with random delays.
  */
-final class SimulatedNode implements ServingEffects {
+final class SimulatedNode implements Platform, PeerSender {
+    private static final int SCRUB_STEP_BYTES = 32 * Limits.KIB;
+
+    /** At the usual step, a round through a few large messages would take longer than a run. */
+    private static final int MAX_SCRUB_STEPS_PER_ROUND = 50;
 
     private final GroupContext context;
     private final World world;
     private final SimulatedMachine machine;
     private final Seat seat;
-    private final PrivateKeys keys;
+
     private final LatestRoster rosters;
     private final Store store;
-    private final Inspector inspector;
-    private final EnvelopeSigner envelopeSigner;
-    private final HistoryServer historyServer;
-    private final SimulatedUpkeep simulatedUpkeep;
-    private final Serving serving;
-    private final Replica replica;
+    private final NodeAudit audit;
+    private final NodeAssembly assembly;
     private final LoopTimer loopTimer;
     private final List<Integer> peers;
     private final long boot;
-    private final long recoveredCounter;
-    private final Deque<Runnable> inbox = new ArrayDeque<>();
+
+    private final Deque<Consumer<Replica>> inbox = new ArrayDeque<>();
     private final List<Runnable> frozen = new ArrayList<>();
     private final List<SimulatedConnection> connections = new ArrayList<>();
-    private final Map<Integer, Long> heights = new HashMap<>();
-    private Standing standing = Standing.CATCHING_UP;
+
     private boolean isAlive = true;
     private boolean isPaused;
     /** A node takes no connection from a group that it does not know. */
@@ -94,37 +83,20 @@ final class SimulatedNode implements ServingEffects {
         seat = new Seat(machine.storage().roster(), machine.group(), machine.member());
         rosters = new LatestRoster(seat.roster(), this::keep);
         groupsKnown = seat.roster().groups().size();
-        keys = context.keyring().nodeKeys(seat.roster(), seat.groupId(), seat.member());
+        PrivateKeys keys = context.keyring().nodeKeys(seat.roster(), seat.groupId(), seat.member());
         peers = context.founders().members().stream()
                 .filter(peer -> peer != seat.member())
                 .toList();
         loopTimer = new LoopTimer(world, machine, () -> run(this::takeTurn));
-        store = machine.storage().openStore(task -> after(machine.storage().drawBackgroundMicros(), task), this::note);
-        RecoveredState recovered = store.recovered();
-        recoveredCounter = recovered.counter();
-        machine.storage().onRecovered(recovered);
-        for (RecoveredPartition partition : recovered.partitions()) {
-            heights.put(
-                    partition.partition(),
-                    partition.certified() == null ? 0 : partition.certified().height());
-        }
-        inspector = new Inspector(
-                seat,
-                rosters,
-                keys.agreement(),
-                context.signatures(),
-                () -> machine.clock().monotonicMicros());
-        envelopeSigner = new EnvelopeSigner(
-                seat, keys.signing(), records -> machine.storage().append(store, records));
-        historyServer =
-                new HistoryServer(store, rosters, damage -> machine.storage().onDamageFound(damage.toString()));
-        var host = new Host();
-        serving = new Serving(seat, recovered, inspector, store, host, List.of(host));
+        audit = new NodeAudit(context, machine);
+        store = machine.storage()
+                .openStore(task -> after(machine.storage().drawBackgroundMicros(), task), audit::onNote);
         boot = context.dice().nextLong();
-        replica = new Replica(seat, context.tuning(), boot, recovered, this);
-        simulatedUpkeep = new SimulatedUpkeep(context, machine, store);
+        var settings = new NodeAssembly.Settings(
+                seat, keys, context.tuning(), machine.admissionSizes(), context.signatures(), boot);
+        assembly = new NodeAssembly(settings, this, audit, new Statistics());
+        assembly.start();
         loopTimer.ringWithin(0);
-        after(SimulatedUpkeep.GAP_MICROS, this::doChores);
     }
 
     private void keep(Roster roster) {
@@ -141,7 +113,14 @@ final class SimulatedNode implements ServingEffects {
                 seat.groupId(), seat.member(), seat.roster().keyEpoch(seat.groupId(), seat.member()), rosters.get());
     }
 
-    void learn(Roster other) {
+    @Override
+    public void learn(Roster roster) {
+        groupsKnown = Math.max(groupsKnown, roster.groups().size());
+        learnOfChanges(roster);
+    }
+
+    /** A connection tells of changed seats, and not of new groups. */
+    void learnOfChanges(Roster other) {
         if (other.epoch() > rosters.get().epoch()) {
             rosters.learn(Keyring.amend(rosters.get(), other));
         }
@@ -149,21 +128,16 @@ final class SimulatedNode implements ServingEffects {
 
     /** What the transport does before it hands a message on. A node whose key is retired is shown that, and no more. */
     private boolean admits(SimulatedMachine from, PresentedIdentity identity) {
-        learn(identity.roster());
+        learnOfChanges(identity.roster());
         Roster known = rosters.get();
         if (known.epoch() > 0 && identity.isRetiredIn(known)) {
             SimulatedNode sender = from.process();
             if (sender != null) {
-                sender.after(context.network().drawLatencyMicros(), () -> sender.learn(known));
+                sender.after(context.network().drawLatencyMicros(), () -> sender.learnOfChanges(known));
             }
             return false;
         }
         return known.epoch() == 0 || !identity().isRetiredIn(identity.roster());
-    }
-
-    private void doChores() {
-        simulatedUpkeep.step().ifPresent(query -> send(context.dice().oneOf(peers), query));
-        after(SimulatedUpkeep.GAP_MICROS, this::doChores);
     }
 
     /** Runs a task of this process later, unless it has died by then. */
@@ -189,15 +163,8 @@ final class SimulatedNode implements ServingEffects {
     void leave(Runnable exit) {
         if (!isLeaving) {
             isLeaving = true;
-            after(0, () -> depart(new ShutdownSequence(serving), exit));
+            after(0, () -> assembly.leave(() -> after(ShutdownSequence.STEP_MICROS, exit)));
         }
-    }
-
-    private void depart(ShutdownSequence shutdownSequence, Runnable exit) {
-        give(() -> {
-            boolean isOver = shutdownSequence.isOver(replica, machine.clock().monotonicMicros());
-            after(ShutdownSequence.STEP_MICROS, isOver ? exit : () -> depart(shutdownSequence, exit));
-        });
     }
 
     boolean isLeaving() {
@@ -218,12 +185,13 @@ final class SimulatedNode implements ServingEffects {
 
     Session accept(AppId app, SimulatedConnection connection, ClientLink link) {
         connections.add(connection);
-        return serving.shard(0).open(app, link);
+        return assembly.serving().shard(0).open(app, link);
     }
 
     void receive(SimulatedMachine from, PresentedIdentity identity, PeerMessage sent) {
         run(() -> {
-            if (admits(from, identity) && machine.storage().admitsSurvey(from.member(), sent, boot, recoveredCounter)) {
+            if (admits(from, identity)
+                    && machine.storage().admitsSurvey(from.member(), sent, boot, audit.recoveredCounter())) {
                 machine.behaviour().hear(from.member(), sent).forEach(message -> inspect(from, message));
             }
         });
@@ -231,41 +199,37 @@ final class SimulatedNode implements ServingEffects {
 
     private void inspect(SimulatedMachine from, PeerMessage message) {
         try {
-            InspectedMessage inspected = inspector.inspect(from.member(), message);
+            InspectedMessage inspected = assembly.inspector().inspect(from.member(), message);
             if (message instanceof BadSignature badSignature && inspected.isProofOfMalice()) {
                 context.checker().onSuspicion(machine.member(), badSignature);
             }
-            if (!simulatedUpkeep.take(message)) {
-                give(() -> replica.onPeerMessage(inspected));
-            }
+            assembly.deliver(inspected, this::give);
         } catch (InvalidProofException e) {
             from.onRejected(e);
         }
     }
 
-    private void give(Runnable input) {
+    private void give(Consumer<Replica> input) {
         inbox.add(input);
         loopTimer.ringWithin(context.dice().around(100));
     }
 
     private void takeTurn() {
         SimulatedClock clock = machine.clock();
-        replica.setTime(clock.monotonicMicros(), clock.dateMillis());
-        replica.setDiskSpace(machine.diskSpace());
-        replica.setStoreFull(store.isFull());
+
         if (machine.isHonest()) {
             context.checker().onHonestClock(clock.dateMillis(), context.tuning().clockToleranceMillis());
         }
-        while (!inbox.isEmpty()) {
-            inbox.remove().run();
-        }
-        long next = replica.finishTurn();
-        serving.finishTurn();
+        long next = assembly.turn(replica -> {
+            while (!inbox.isEmpty()) {
+                inbox.remove().accept(replica);
+            }
+        });
         loopTimer.ringWithin(clock.trueMicrosUntil(next));
     }
 
     @Override
-    public void absent(long members) {
+    public void setAbsent(long members) {
         absent = members;
     }
 
@@ -292,7 +256,7 @@ final class SimulatedNode implements ServingEffects {
     }
 
     @Override
-    public void askParent(int member, long afterHeight) {
+    public void askParent(int member, long afterHeight, ParentAnswers answers) {
         SimulatedMachine parent = context.group(GroupTree.parentOf(machine.group()))
                 .network()
                 .machines()
@@ -301,12 +265,12 @@ final class SimulatedNode implements ServingEffects {
         context.network().sendAcrossGroups(machine, parent, question, () -> {
             SimulatedNode asked = parent.process();
             if (asked != null) {
-                asked.answerChild(this, afterHeight);
+                asked.answerChild(this, afterHeight, answers);
             }
         });
     }
 
-    private void answerChild(SimulatedNode child, long afterHeight) {
+    private void answerChild(SimulatedNode child, long afterHeight, ParentAnswers answers) {
         if (child.machine.group() >= groupsKnown) {
             return;
         }
@@ -316,7 +280,7 @@ final class SimulatedNode implements ServingEffects {
         machine.costs().onAskedBy(child.machine);
         after(
                 machine.storage().drawSyncMicros(),
-                () -> historyServer.governanceAfter(afterHeight).ifPresent(reply -> {
+                () -> assembly.answerChild(afterHeight).ifPresent(reply -> {
                     for (PeerMessage said : machine.behaviour().say(child.machine.member(), reply)) {
                         child.context
                                 .network()
@@ -324,19 +288,19 @@ final class SimulatedNode implements ServingEffects {
                                         machine,
                                         child.machine,
                                         said,
-                                        () -> child.hearParent(machine, identity(), said));
+                                        () -> child.hearParent(machine, identity(), said, answers));
                     }
                 }));
     }
 
-    private void hearParent(SimulatedMachine parent, PresentedIdentity identity, PeerMessage message) {
+    private void hearParent(
+            SimulatedMachine parent, PresentedIdentity identity, PeerMessage message, ParentAnswers answers) {
         run(() -> {
             if (!admits(parent, identity)) {
                 return;
             }
             try {
-                InspectedMessage answer = inspector.inspectFromParent(parent.member(), message);
-                give(() -> replica.onGovernance(answer));
+                answers.accept(parent.member(), message);
             } catch (InvalidProofException e) {
                 parent.onRejected(e);
             }
@@ -344,153 +308,126 @@ final class SimulatedNode implements ServingEffects {
     }
 
     @Override
-    public void flush(Flush flush) {
-        after(machine.storage().drawSyncMicros(), () -> {
-            List<Envelope> envelopes = envelopeSigner.syncAndSign(flush);
-            long writingMicros = machine.storage().writingMicros();
-            if (writingMicros > 0) {
-                after(writingMicros, () -> onSealed(envelopes));
-            } else {
-                onSealed(envelopes);
+    public PeerSender peers() {
+        return this;
+    }
+
+    @Override
+    public long nowMicros() {
+        return machine.clock().monotonicMicros();
+    }
+
+    @Override
+    public long dateMillis() {
+        return machine.clock().dateMillis();
+    }
+
+    @Override
+    public ReplicaQueue newInbox() {
+        return this::give;
+    }
+
+    @Override
+    public List<ShardThread> shardThreads() {
+        return List.of(new SimulatedShardThread());
+    }
+
+    /** A task that waits for the disk takes as long as a sync. */
+    @Override
+    public Worker worker(Job job) {
+        return switch (job) {
+            case FLUSHES, CLIENT_READS, PEER_READS ->
+                (delayMicros, task) -> after(delayMicros + machine.storage().drawSyncMicros(), task);
+            case MONITORING, SCRUBBING -> this::after;
+        };
+    }
+
+    @Override
+    public void readBacklog(DiskTask task) {
+        worker(Job.CLIENT_READS).execute(task::run);
+    }
+
+    @Override
+    public Store store() {
+        return store;
+    }
+
+    @Override
+    public Journal journal() {
+        return new Journal() {
+            @Override
+            public void appendAndSync(List<JournalRecord> records) {
+                machine.storage().append(store, records);
             }
-        });
-    }
 
-    private void onSealed(List<Envelope> envelopes) {
-        envelopes.forEach(this::broadcast);
-        give(() -> replica.onFlushed(envelopes));
-    }
-
-    @Override
-    public void serveHistory(int member, HistoryQuery query) {
-        after(machine.storage().drawSyncMicros(), () -> send(member, historyServer.answer(query)));
+            @Override
+            public void afterSync() {
+                store.afterSync();
+            }
+        };
     }
 
     @Override
-    public void certified(List<Batch> batches, Supplier<CertifiedRange> range) {
-        CertifiedRange certified = range.get();
-        world.trace(machine, () -> "certified " + TraceFormat.range(certified));
-        context.checker().onCertified(machine.member(), certified);
-        context.rosters().onCertified(machine, certified);
-        if (certified.certificate().anchor() != null) {
-            world.coverage().count(Milestone.ANCHOR_SERVED);
+    public void afterAppend(Runnable task) {
+        long writingMicros = machine.storage().writingMicros();
+        if (writingMicros > 0) {
+            after(writingMicros, task);
+        } else {
+            task.run();
         }
-        long before = heights.getOrDefault(certified.partition(), 0L);
-        long after = batches.getFirst().height() - 1;
-        heights.put(certified.partition(), certified.last().height());
-        if (after != before) {
-            Invariant.NOTHING_IS_DROPPED_EARLY.require(
-                    after > before && after <= context.messageRecord().trimmedHeights(certified.partition()),
-                    () -> machine + " announced " + TraceFormat.range(certified) + " after height " + before);
-            world.record(Milestone.JUMPED_TO_A_TRIM_POINT, machine);
-        }
-        serving.certified(batches, range);
+    }
+
+    /** Two steps a second, without a longer rest. */
+    @Override
+    public Scrubber.Rate scrubRate() {
+        int step = Math.max(SCRUB_STEP_BYTES, (int) (machine.storage().bytesOfHistory() / MAX_SCRUB_STEPS_PER_ROUND));
+        return new Scrubber.Rate(2L * step, step, Duration.ofMillis(500));
     }
 
     @Override
-    public Serving serving() {
-        return serving;
+    public LatestRoster rosters() {
+        return rosters;
     }
 
     @Override
-    public void standingChanged(Standing changed) {
-        standing = changed;
-        world.trace(machine, () -> "is " + changed);
-        if (changed == Standing.CURRENT) {
-            context.checker().onCurrent(machine.member(), heights);
-        } else if (changed == Standing.CUT_OFF) {
-            world.coverage().count(Milestone.CUT_OFF);
-        }
-        serving.standingChanged(changed);
+    public List<ProvenOffence> loadEvidence() {
+        return machine.storage().evidence();
     }
 
     @Override
-    public void rosterGrew(Roster roster) {
-        groupsKnown = Math.max(groupsKnown, roster.groups().size());
+    public void keepEvidence(ProvenOffence offence) {
+        machine.storage().keep(offence);
     }
 
-    @Override
-    public void rosterChanged(Roster roster) {
-        learn(roster);
-    }
-
-    @Override
-    public void note(String event) {
-        world.trace(machine, () -> "notes: " + event);
+    /** Stories change the free space at a moment of their choice, so the node does not wait for its next look. */
+    void onDiskSpaceChanged() {
+        run(assembly.diskSpace()::look);
     }
 
     boolean isAlive() {
         return isAlive;
     }
 
-    Standing standing() {
-        return standing;
+    NodeAudit audit() {
+        return audit;
     }
 
     Replica replica() {
-        return replica;
+        return assembly.replica();
     }
 
-    SimulatedUpkeep upkeep() {
-        return simulatedUpkeep;
+    Serving serving() {
+        return assembly.serving();
     }
 
-    Store store() {
-        return store;
-    }
-
-    private final class Host implements ServingHost, ShardThread {
-        private long shardFreeMicros;
-
-        @Override
-        public boolean submit(AuthenticSlice slice) {
-            give(() -> replica.onSubmission(slice));
-            return true;
-        }
-
-        @Override
-        public double storePressure() {
-            return store.pressure();
-        }
-
-        @Override
-        public WaitReport announceWait(int waitMillis) {
-            var waitNotice =
-                    WaitNotice.sign(seat, keys.signing(), machine.clock().dateMillis(), waitMillis);
-            broadcast(waitNotice);
-            return waitNotice.report();
-        }
-
-        @Override
-        public AdmissionSizes admissionSizes() {
-            return machine.admissionSizes();
-        }
-
-        @Override
-        public void read(Runnable task) {
-            after(machine.storage().drawSyncMicros(), task);
-        }
-
-        @Override
-        public void withReplica(Consumer<Replica> task) {
-            give(() -> task.accept(replica));
-        }
-
-        @Override
-        public Map<String, Long> counters() {
-            return Map.of();
-        }
-
-        @Override
-        public void onDamage(int partition, DamagedHistoryException damage) {
-            machine.storage().onDamageFound(damage.toString());
-        }
+    private final class SimulatedShardThread implements ShardThread {
+        private long freeAtMicros;
 
         @Override
         public void execute(Runnable task) {
-            shardFreeMicros =
-                    Math.max(shardFreeMicros, world.nowMicros() + context.dice().around(100));
-            after(shardFreeMicros - world.nowMicros(), task);
+            freeAtMicros =
+                    Math.max(freeAtMicros, world.nowMicros() + context.dice().around(100));
+            after(freeAtMicros - world.nowMicros(), task);
         }
 
         @Override

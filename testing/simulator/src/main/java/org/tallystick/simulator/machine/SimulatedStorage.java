@@ -1,16 +1,19 @@
 package org.tallystick.simulator.machine;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.DiskSpace;
 import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.simulator.invariant.Invariant;
 import org.tallystick.simulator.world.Accident;
@@ -32,9 +35,11 @@ public final class SimulatedStorage {
         private final SimulatedIndex index;
 
         private final Roster roster;
+        private final List<ProvenOffence> evidence;
 
-        private Backup(SimulatedDisk disk, SimulatedIndex index, Roster roster) {
+        private Backup(SimulatedDisk disk, SimulatedIndex index, Roster roster, List<ProvenOffence> evidence) {
             this.roster = roster;
+            this.evidence = List.copyOf(evidence);
             this.disk = disk.copy();
             this.index = index.copy();
         }
@@ -46,7 +51,7 @@ public final class SimulatedStorage {
     private final String name;
     private final PowerSupply power = new PowerSupply();
     private final Set<Integer> surveysHeard = new HashSet<>();
-    private SimulatedDisk disk = new SimulatedDisk(power);
+    private SimulatedDisk disk = new SimulatedDisk(power, this::freeBytes);
     private SimulatedIndex index = new SimulatedIndex(power);
     private long syncMicros = 500;
     private @Nullable SharedDevice sharedDevice;
@@ -56,6 +61,10 @@ public final class SimulatedStorage {
     /** The file beside the store, in which the node keeps the latest roster. */
     private Roster roster;
 
+    /** The other files beside the store. */
+    private List<ProvenOffence> evidence = new ArrayList<>();
+
+    private DiskSpace space = DiskSpace.ENOUGH;
     private boolean isRotten;
     private boolean isDamaged;
     private boolean hasLostVotes;
@@ -139,6 +148,28 @@ public final class SimulatedStorage {
         roster = Keyring.amend(roster, later);
     }
 
+    List<ProvenOffence> evidence() {
+        return List.copyOf(evidence);
+    }
+
+    void keep(ProvenOffence offence) {
+        if (evidence.stream().noneMatch(kept -> kept.fileName().equals(offence.fileName()))) {
+            evidence.add(offence);
+        }
+    }
+
+    void setSpace(DiskSpace space) {
+        this.space = space;
+    }
+
+    private long freeBytes() {
+        return switch (space) {
+            case ENOUGH -> Long.MAX_VALUE;
+            case LOW -> StoreOptions.TINY.reserveBytes();
+            case EXHAUSTED -> 0;
+        };
+    }
+
     public long bytesOnDisk() {
         return disk.sizeBytes("");
     }
@@ -212,13 +243,15 @@ public final class SimulatedStorage {
     }
 
     public Backup backUp() {
-        return new Backup(disk, index, roster);
+        return new Backup(disk, index, roster, evidence);
     }
 
     /** For a stopped machine. Like the other kinds of damage, it returns false if the fault model forbids it now. */
     public boolean wipe() {
         return replaceWith(
-                new Backup(new SimulatedDisk(power), new SimulatedIndex(power), seat.roster()), Accident.WIPED_DISK);
+                new Backup(
+                        new SimulatedDisk(power, this::freeBytes), new SimulatedIndex(power), seat.roster(), List.of()),
+                Accident.WIPED_DISK);
     }
 
     /** For a stopped machine. */
@@ -233,6 +266,7 @@ public final class SimulatedStorage {
         disk = backup.disk.copy();
         index = backup.index.copy();
         roster = backup.roster;
+        evidence = new ArrayList<>(backup.evidence);
         return true;
     }
 

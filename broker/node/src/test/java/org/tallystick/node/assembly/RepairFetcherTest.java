@@ -1,4 +1,4 @@
-package org.tallystick.node.upkeep;
+package org.tallystick.node.assembly;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,7 +20,6 @@ import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.node.local.Founding;
-import org.tallystick.node.peers.PeerSender;
 
 class RepairFetcherTest implements PeerSender, RepairFetcher.Damaged {
     private final List<Height> damage = new ArrayList<>();

@@ -1,4 +1,4 @@
-package org.tallystick.node.peers;
+package org.tallystick.node.assembly;
 
 import org.tallystick.consensus.message.PeerMessage;
 

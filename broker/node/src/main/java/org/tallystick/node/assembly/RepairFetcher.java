@@ -1,4 +1,4 @@
-package org.tallystick.node.upkeep;
+package org.tallystick.node.assembly;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -14,17 +14,16 @@ import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.LogStart;
-import org.tallystick.node.peers.PeerSender;
 
 /**
  * Fetches good copies of damaged batches. It asks one peer after another without waiting for the last, so one that is
  * dead, slow, lying or damaged too costs a single step. One thread drives it, except for {@link #takesReply}.
  */
-public final class RepairFetcher {
+final class RepairFetcher {
     private static final long GIVE_UP_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     /** The part of the store that it needs. */
-    public interface Damaged {
+    interface Damaged {
         /** The places that cannot be read, each as the height before it. */
         List<Height> places();
 
@@ -42,19 +41,19 @@ public final class RepairFetcher {
     private int lastAsked;
     private long queries;
 
-    public RepairFetcher(Seat seat, Damaged store, PeerSender peers) {
+    RepairFetcher(Seat seat, Damaged store, PeerSender peers) {
         this.seat = seat;
         this.store = store;
         this.peers = peers;
     }
 
     /** True once for each query, which bounds the replies that wait for {@link #apply}. Thread-safe. */
-    public boolean takesReply(int sender) {
+    boolean takesReply(int sender) {
         return askedNanos.remove(sender) != null;
     }
 
     /** Asks the next peer, if anything is damaged. The query's ID is negative, unlike the replica's. */
-    public void step(long nowNanos) {
+    void step(long nowNanos) {
         List<Height> places = store.places();
         askedNanos.values().removeIf(asked -> nowNanos - asked > GIVE_UP_NANOS);
         for (int tried = 0; tried < seat.size() && !places.isEmpty(); tried++) {
@@ -68,7 +67,7 @@ public final class RepairFetcher {
     }
 
     /** The reply must have passed the inspector, which checks its certificates. Returns how many ranges helped. */
-    public int apply(HistoryReply reply) {
+    int apply(HistoryReply reply) {
         var starts = reply.startsByPartition();
         int helped = 0;
         for (CertifiedRange range : reply.ranges()) {

@@ -11,14 +11,11 @@ import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Courier;
 import org.tallystick.ledger.log.Limits;
-import org.tallystick.node.clients.NodeServingHost;
+import org.tallystick.node.assembly.SubmissionQueue;
 import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.Founding;
-import org.tallystick.node.work.ReaderPool;
-import org.tallystick.node.work.ReplicaThread;
-import org.tallystick.node.work.Statistics;
 
-class ServingSupportTest {
+class SubmissionQueueTest {
     @Test
     void aVoteGetsThroughToAReplicaThatIsBehindWithOtherTraffic(@TempDir Path folder) {
         ExchangeFolder files = Founding.onLoopback(folder, 4);
@@ -27,15 +24,9 @@ class ServingSupportTest {
         var bulk = (AuthenticSlice) inspector.inspect(new TestApp(files).slice(1, 0, new byte[Limits.MIB]), false);
         var vote = (AuthenticSlice) inspector.inspect(
                 new TestApp(files, 0, Courier.NAME).slice(Catalog.GOVERNANCE_PARTITION, 0, "vote"), false);
-        var statistics = new Statistics();
-        try (var readerPool = new ReaderPool(1, 1, statistics)) {
-            var neverStarted = new ReplicaThread(statistics, (_, _) -> {});
-            var support = new NodeServingHost(neverStarted, readerPool, () -> 0, statistics, _ -> {
-                throw new AssertionError("nobody waits");
-            });
-            while (support.submit(bulk)) {}
+        var queue = new SubmissionQueue(neverTaken -> {});
+        while (queue.offer(bulk)) {}
 
-            assertThat(support.submit(vote)).isTrue();
-        }
+        assertThat(queue.offer(vote)).isTrue();
     }
 }

@@ -1,0 +1,175 @@
+package org.tallystick.node;
+
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.tallystick.consensus.Seat;
+import org.tallystick.ledger.evidence.ProvenOffence;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.trust.LatestRoster;
+import org.tallystick.node.assembly.PeerSender;
+import org.tallystick.node.assembly.Platform;
+import org.tallystick.node.assembly.Scrubber;
+import org.tallystick.node.clients.ClientPort;
+import org.tallystick.node.evidence.EvidenceStore;
+import org.tallystick.node.peers.OutboundPeers;
+import org.tallystick.node.peers.ParentLinks;
+import org.tallystick.node.peers.PeerLoops;
+import org.tallystick.node.work.BacklogReads;
+import org.tallystick.node.work.ReplicaInbox;
+import org.tallystick.node.work.ReplicaThread;
+import org.tallystick.node.work.Statistics;
+import org.tallystick.node.work.TaskScheduler;
+import org.tallystick.node.work.Worker;
+import org.tallystick.serving.DiskTask;
+import org.tallystick.serving.ShardThread;
+import org.tallystick.storage.DataFolder;
+import org.tallystick.storage.Store;
+import org.tallystick.storage.StoreOptions;
+import org.tallystick.storage.archive.KeepPolicy;
+import org.tallystick.transport.LocalIdentity;
+import org.tallystick.transport.Transport;
+
+/** This machine's clocks, threads, disk and network. */
+final class RealPlatform implements Platform {
+    private static final Logger LOG = LoggerFactory.getLogger(RealPlatform.class);
+    private static final int PEER_READ_THREADS = 2;
+
+    final LocalIdentity self;
+    final ReplicaThread replicaThread;
+    final PeerLoops peerLoops;
+    final Transport clientLoops;
+    final OutboundPeers outbound;
+    final EvidenceStore evidence;
+
+    private final NodeConfig config;
+    private final LatestRoster rosters;
+    private final Store store;
+    private final PeerSender peers;
+    private final ParentLinks parents;
+    private final BacklogReads backlogReads;
+    private final Map<Job, Worker> workers = new EnumMap<>(Job.class);
+
+    /** Opens the data folder. Whatever must be closed again goes to {@code parts}. */
+    RealPlatform(
+            NodeConfig config,
+            LatestRoster rosters,
+            Interceptors interceptors,
+            Statistics statistics,
+            OpenParts parts,
+            Thread.UncaughtExceptionHandler onFailure) {
+        this.config = config;
+        this.rosters = rosters;
+        Seat seat = config.seat();
+        NodeConfig.Threads threads = config.threads();
+        StoreOptions options = interceptors.storeSizes().with(KeepPolicy.onDisk(config.diskMibPerSecond()));
+        store = parts.add(
+                DataFolder.open(config.dataFolder(), seat, options, interceptors::disk, LOG::info), Store::close);
+
+        self = LocalIdentity.ofNode(
+                rosters, seat.groupId(), seat.member(), config.keys().signing());
+        peerLoops = parts.add(new PeerLoops(seat.member(), threads.peers()), PeerLoops::close);
+        clientLoops = parts.add(new Transport("clients", threads.clients()), Transport::close);
+        outbound = new OutboundPeers(seat, self, peerLoops, interceptors::peerAddress, statistics);
+        peers = interceptors.toPeers(outbound);
+        parents = new ParentLinks(seat, self, peerLoops, statistics);
+
+        replicaThread = new ReplicaThread(statistics, onFailure);
+        for (Job job : Job.values()) {
+            TaskScheduler worker = switch (job) {
+                case FLUSHES -> new TaskScheduler("disk", 1, onFailure);
+                case CLIENT_READS -> TaskScheduler.forReads("client-reads", threads.readers(), "a client");
+                case PEER_READS -> TaskScheduler.forReads("peer-reads", PEER_READ_THREADS, "a peer");
+                case MONITORING -> new TaskScheduler("watch", 1, onFailure);
+                case SCRUBBING -> new TaskScheduler("scrub", 1, onFailure);
+            };
+            workers.put(job, parts.add(worker, TaskScheduler::close));
+        }
+        backlogReads =
+                parts.add(new BacklogReads(threads.readers(), config.catchUpMibPerSecond()), BacklogReads::close);
+        evidence = new EvidenceStore(config.dataFolder(), rosters, worker(Job.MONITORING), statistics);
+    }
+
+    @Override
+    public long nowMicros() {
+        return replicaThread.nowMicros();
+    }
+
+    @Override
+    public long dateMillis() {
+        return System.currentTimeMillis();
+    }
+
+    @Override
+    public ReplicaInbox newInbox() {
+        return replicaThread.newInbox();
+    }
+
+    @Override
+    public List<ShardThread> shardThreads() {
+        return ClientPort.shardThreads(clientLoops);
+    }
+
+    @Override
+    public Worker worker(Job job) {
+        return Objects.requireNonNull(workers.get(job));
+    }
+
+    @Override
+    public void readBacklog(DiskTask task) {
+        backlogReads.read(task);
+    }
+
+    @Override
+    public void onLiveTraffic(int slices, long bytes) {
+        backlogReads.onLiveTraffic(slices, bytes);
+    }
+
+    @Override
+    public Store store() {
+        return store;
+    }
+
+    @Override
+    public Scrubber.Rate scrubRate() {
+        return config.scrub();
+    }
+
+    @Override
+    public LatestRoster rosters() {
+        return rosters;
+    }
+
+    @Override
+    public List<ProvenOffence> loadEvidence() {
+        return evidence.load(config.seat().groupId());
+    }
+
+    @Override
+    public void keepEvidence(ProvenOffence offence) {
+        evidence.keep(offence);
+    }
+
+    @Override
+    public PeerSender peers() {
+        return peers;
+    }
+
+    @Override
+    public void setAbsent(long members) {
+        outbound.setAbsent(members);
+    }
+
+    @Override
+    public void askParent(int member, long afterHeight, ParentAnswers answers) {
+        parents.ask(member, afterHeight, answers);
+    }
+
+    @Override
+    public void learn(Roster roster) {
+        rosters.learn(roster);
+    }
+}

@@ -1,0 +1,46 @@
+package org.tallystick.node.assembly;
+
+import java.time.Duration;
+import org.tallystick.consensus.DiskSpace;
+import org.tallystick.node.work.ReplicaQueue;
+import org.tallystick.node.work.Statistics;
+
+/** Tells the replica and the operator when the disk is nearly full, and when it has room again. */
+public final class DiskSpaceMonitor {
+    private static final Duration GAP = Duration.ofMillis(500);
+
+    private final Platform platform;
+    private final NodeObserver observer;
+    private final ReplicaQueue inbox;
+    private volatile DiskSpace space = DiskSpace.ENOUGH;
+    private long lookedAtMicros;
+    private volatile long freeBytes;
+
+    DiskSpaceMonitor(Platform platform, NodeObserver observer, Statistics statistics) {
+        this.platform = platform;
+        this.observer = observer;
+        inbox = platform.newInbox();
+        lookedAtMicros = platform.nowMicros();
+        statistics.gauge("disk.free-bytes", () -> freeBytes);
+        statistics.gauge("disk.unsaved-bytes", platform.store()::unsavedBytes);
+        statistics.gauge("disk.refusing", () -> space == DiskSpace.ENOUGH ? 0 : 1);
+    }
+
+    void start() {
+        look();
+        platform.worker(Platform.Job.MONITORING).every(GAP, this::look);
+    }
+
+    /** Only for the monitoring thread, once that has been started. */
+    public void look() {
+        long now = platform.nowMicros();
+        DiskSpace found = platform.store().diskSpace((now - lookedAtMicros) / 1000);
+        lookedAtMicros = now;
+        freeBytes = platform.store().freeBytes();
+        if (found != space) {
+            inbox.add(replica -> replica.setDiskSpace(found));
+            space = found;
+            observer.onDiskSpaceChanged(found, freeBytes);
+        }
+    }
+}

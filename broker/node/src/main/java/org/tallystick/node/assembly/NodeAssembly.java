@@ -1,0 +1,312 @@
+package org.tallystick.node.assembly;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.tallystick.consensus.HistoryServer;
+import org.tallystick.consensus.Replica;
+import org.tallystick.consensus.Seat;
+import org.tallystick.consensus.Tuning;
+import org.tallystick.consensus.durable.DamagedHistoryException;
+import org.tallystick.consensus.durable.EnvelopeSigner;
+import org.tallystick.consensus.durable.Flush;
+import org.tallystick.consensus.durable.RecoveredState;
+import org.tallystick.consensus.inspect.AuthenticSlice;
+import org.tallystick.consensus.inspect.InspectedMessage;
+import org.tallystick.consensus.inspect.Inspector;
+import org.tallystick.consensus.message.HistoryQuery;
+import org.tallystick.consensus.message.HistoryReply;
+import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.consensus.message.WaitNotice;
+import org.tallystick.ledger.crypto.PrivateKeys;
+import org.tallystick.ledger.crypto.SignatureCache;
+import org.tallystick.ledger.evidence.ProvenOffence;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.WaitReport;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.wire.Standing;
+import org.tallystick.node.work.ReplicaQueue;
+import org.tallystick.node.work.Statistics;
+import org.tallystick.serving.AdmissionSizes;
+import org.tallystick.serving.DiskTask;
+import org.tallystick.serving.Serving;
+import org.tallystick.serving.ServingEffects;
+import org.tallystick.serving.ServingHost;
+import org.tallystick.serving.ShutdownSequence;
+import org.tallystick.storage.Store;
+
+/**
+ * The parts of one node, wired together. The real node and the simulator both run this, each on its own {@link Platform}.
+ *
+ * <pre>
+ * peers: decode, inspect ---+                +--> flushes: sync, sign --> peers
+ *                           +--> replica ----+--> peers
+ * clients: decode, inspect -+                +--> serving: receipts, deliveries --> clients
+ * </pre>
+ */
+public final class NodeAssembly {
+    /** @param boot tells this run of the node from every other */
+    public record Settings(
+            Seat seat,
+            PrivateKeys keys,
+            Tuning tuning,
+            AdmissionSizes admissionSizes,
+            SignatureCache signatures,
+            long boot) {}
+
+    private final Settings settings;
+    private final Platform platform;
+    private final NodeObserver observer;
+    private final Statistics statistics;
+    private final Store store;
+    private final PeerSender peers;
+    private final Inspector inspector;
+    private final Flusher flusher;
+    private final HistoryServer history;
+    private final PeerReadPool peerReads;
+    private final DiskSpaceMonitor diskSpace;
+    private final Scrubber scrubber;
+    private final SubmissionQueue submissions;
+    private final ReplicaQueue fromParent;
+    private final ReplicaQueue queries;
+    private final Serving serving;
+    private final Replica replica;
+
+    /** Recovers from the platform's store. Nothing runs before {@link #start}, or the first {@link #turn}. */
+    public NodeAssembly(Settings settings, Platform platform, NodeObserver observer, Statistics statistics) {
+        this.settings = settings;
+        this.platform = platform;
+        this.observer = observer;
+        this.statistics = statistics;
+        Seat seat = settings.seat;
+        store = platform.store();
+        peers = platform.peers();
+        RecoveredState recovered = store.recovered();
+        observer.onRecovered(recovered);
+
+        inspector = new Inspector(
+                seat, platform.rosters(), settings.keys.agreement(), settings.signatures, platform::nowMicros);
+        statistics.total(
+                "signatures.checked",
+                () -> inspector.envelopeChecks() + inspector.publisherChecks() + inspector.credentialChecks());
+        statistics.total("signatures.envelopes-checked", inspector::envelopeChecks);
+        statistics.total("signatures.slices-checked", inspector::publisherChecks);
+        statistics.total("signatures.credentials-checked", inspector::credentialChecks);
+        statistics.gauge("signatures.members-suspected", inspector::suspectedMembers);
+        flusher = new Flusher(
+                new EnvelopeSigner(seat, settings.keys.signing(), platform.journal()), platform, statistics);
+        history = new HistoryServer(store, platform.rosters(), observer::onDamagedRead);
+        peerReads = new PeerReadPool(seat.size(), history, platform);
+        diskSpace = new DiskSpaceMonitor(platform, observer, statistics);
+        scrubber = new Scrubber(seat, platform, observer, statistics);
+        fromParent = platform.newInbox();
+        submissions = new SubmissionQueue(platform.newInbox());
+        queries = platform.newInbox();
+        serving = new Serving(seat, recovered, inspector, store, new ServingSupport(), platform.shardThreads());
+        replica = new Replica(seat, settings.tuning, settings.boot, recovered, new ReplicaEffects());
+        platform.loadEvidence().forEach(replica::onEvidence);
+    }
+
+    /** Starts the upkeep of the disk. Call it before the first turn, so that a node on a full disk never takes a batch. */
+    public void start() {
+        diskSpace.start();
+        scrubber.start();
+    }
+
+    /**
+     * One turn of the replica's thread. Returns the time by which the next is due.
+     *
+     * @param inputs gives the replica some of what waits in the inboxes
+     */
+    public long turn(Consumer<Replica> inputs) {
+        replica.setTime(platform.nowMicros(), platform.dateMillis());
+        replica.setStoreFull(store.isFull());
+        inputs.accept(replica);
+        long dueMicros = replica.finishTurn();
+        serving.finishTurn();
+        return dueMicros;
+    }
+
+    /** Passes on a peer's message that the {@link #inspector} has accepted. Any thread may call this. */
+    public void deliver(InspectedMessage inspected, ReplicaQueue sendersInbox) {
+        // The replica numbers its queries from 1 up, and repairs count down.
+        if (inspected.message() instanceof HistoryReply reply && reply.id() < 0) {
+            scrubber.onReply(inspected.sender(), reply);
+        } else {
+            sendersInbox.add(replica -> replica.onPeerMessage(inspected));
+        }
+    }
+
+    /** What a node of a child group gets when it asks for the governance log, if there is more. It reads the disk. */
+    public Optional<HistoryReply> answerChild(long afterHeight) {
+        return history.governanceAfter(afterHeight);
+    }
+
+    /** Hands its partitions over, and sends its clients away. Then it runs {@code whenOver}, on the replica's thread. */
+    public void leave(Runnable whenOver) {
+        stepTowardsLeaving(new ShutdownSequence(serving), whenOver);
+    }
+
+    private void stepTowardsLeaving(ShutdownSequence sequence, Runnable whenOver) {
+        queries.add(replica -> {
+            if (sequence.isOver(replica, platform.nowMicros())) {
+                whenOver.run();
+            } else {
+                platform.worker(Platform.Job.MONITORING)
+                        .after(ShutdownSequence.STEP_MICROS, () -> stepTowardsLeaving(sequence, whenOver));
+            }
+        });
+    }
+
+    public Inspector inspector() {
+        return inspector;
+    }
+
+    public Serving serving() {
+        return serving;
+    }
+
+    public Flusher flusher() {
+        return flusher;
+    }
+
+    public DiskSpaceMonitor diskSpace() {
+        return diskSpace;
+    }
+
+    /** Only the replica's thread may touch it. */
+    public Replica replica() {
+        return replica;
+    }
+
+    /** Sends each of the replica's effects to the part that carries it out. */
+    private final class ReplicaEffects implements ServingEffects {
+        @Override
+        public Serving serving() {
+            return serving;
+        }
+
+        @Override
+        public void send(int member, PeerMessage message) {
+            peers.send(member, message);
+        }
+
+        @Override
+        public void broadcast(PeerMessage message) {
+            peers.broadcast(message);
+        }
+
+        @Override
+        public void absent(long members) {
+            platform.setAbsent(members);
+        }
+
+        @Override
+        public void askParent(int member, long afterHeight) {
+            platform.askParent(member, afterHeight, (parent, answer) -> {
+                InspectedMessage inspected = inspector.inspectFromParent(parent, answer);
+                fromParent.add(replica -> replica.onGovernance(inspected));
+            });
+        }
+
+        @Override
+        public void flush(Flush flush) {
+            flusher.flush(flush);
+        }
+
+        @Override
+        public void serveHistory(int member, HistoryQuery query) {
+            peerReads.answer(member, query);
+        }
+
+        @Override
+        public void certified(List<Batch> batches, Supplier<CertifiedRange> range) {
+            observer.onCertified(batches, range);
+            serving.certified(batches, range);
+        }
+
+        @Override
+        public void standingChanged(Standing standing) {
+            observer.onStandingChanged(standing);
+            serving.standingChanged(standing);
+        }
+
+        @Override
+        public void rosterGrew(Roster roster) {
+            platform.learn(roster);
+        }
+
+        @Override
+        public void rosterChanged(Roster roster) {
+            platform.learn(roster);
+        }
+
+        @Override
+        public void evidenceFound(ProvenOffence offence) {
+            platform.keepEvidence(offence);
+        }
+
+        @Override
+        public void note(String event) {
+            observer.onNote(event);
+        }
+    }
+
+    /** Gives serving a way to the replica's thread, and threads that may wait for the disk. */
+    private final class ServingSupport implements ServingHost {
+        @Override
+        public boolean submit(AuthenticSlice slice) {
+            return submissions.offer(slice);
+        }
+
+        @Override
+        public double storePressure() {
+            return store.pressure();
+        }
+
+        @Override
+        public WaitReport announceWait(int waitMillis) {
+            var notice = WaitNotice.sign(settings.seat, settings.keys.signing(), platform.dateMillis(), waitMillis);
+            peers.broadcast(notice);
+            return notice.report();
+        }
+
+        @Override
+        public AdmissionSizes admissionSizes() {
+            return settings.admissionSizes;
+        }
+
+        @Override
+        public void read(Runnable task) {
+            platform.worker(Platform.Job.CLIENT_READS).execute(task);
+        }
+
+        @Override
+        public void readBacklog(DiskTask task) {
+            platform.readBacklog(task);
+        }
+
+        @Override
+        public void onLiveTraffic(int slices, long bytes) {
+            platform.onLiveTraffic(slices, bytes);
+        }
+
+        @Override
+        public void withReplica(Consumer<Replica> task) {
+            queries.add(task);
+        }
+
+        @Override
+        public Map<String, Long> counters() {
+            return statistics.snapshot();
+        }
+
+        @Override
+        public void onDamage(int partition, DamagedHistoryException damage) {
+            observer.onDamagedRead(damage);
+        }
+    }
+}

@@ -1,0 +1,92 @@
+package org.tallystick.node.assembly;
+
+import java.util.List;
+import org.tallystick.consensus.durable.Journal;
+import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.ledger.evidence.ProvenOffence;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.trust.LatestRoster;
+import org.tallystick.node.work.ReplicaQueue;
+import org.tallystick.node.work.Worker;
+import org.tallystick.serving.DiskTask;
+import org.tallystick.serving.ShardThread;
+import org.tallystick.storage.Store;
+
+/** The time, threads, disk and network that a {@link NodeAssembly} runs on. This is all that the simulator replaces. */
+public interface Platform {
+    /** The kinds of work that have threads of their own. Those of the two kinds of reads may run side by side. */
+    enum Job {
+        FLUSHES,
+        CLIENT_READS,
+        PEER_READS,
+        MONITORING,
+        SCRUBBING
+    }
+
+    /** Takes what a node of the parent group has answered. */
+    interface ParentAnswers {
+        void accept(int member, PeerMessage answer) throws InvalidProofException;
+    }
+
+    // Time
+
+    /** A clock that never goes back, and starts at 0 or above. */
+    long nowMicros();
+
+    long dateMillis();
+
+    // Threads
+
+    /** One source's way to the replica's thread. That thread calls {@link NodeAssembly#turn} when it has input, or is due. */
+    ReplicaQueue newInbox();
+
+    /** The threads on which clients are served. */
+    List<ShardThread> shardThreads();
+
+    Worker worker(Job job);
+
+    /** See {@link ServingHost#readBacklog}. */
+    void readBacklog(DiskTask task);
+
+    /** See {@link ServingHost#onLiveTraffic}. */
+    default void onLiveTraffic(int slices, long bytes) {}
+
+    // Disk
+
+    Store store();
+
+    /** The way into the store's journal. */
+    default Journal journal() {
+        return store();
+    }
+
+    /** Runs the task once the last append is over. A real one is over when it returns, and a simulated one may be later. */
+    default void afterAppend(Runnable task) {
+        task.run();
+    }
+
+    Scrubber.Rate scrubRate();
+
+    /** It stores each new roster before it hands that out. */
+    LatestRoster rosters();
+
+    /** The evidence that earlier runs have kept. */
+    List<ProvenOffence> loadEvidence();
+
+    /** Must not wait for the disk. */
+    void keepEvidence(ProvenOffence offence);
+
+    // Network
+
+    PeerSender peers();
+
+    /** See {@link Effects#absent}. */
+    void setAbsent(long members);
+
+    /** Asks this member's node in the parent group for the governance log. The question or its answer may be lost. */
+    void askParent(int member, long afterHeight, ParentAnswers answers);
+
+    /** From now on connections are judged by this roster's groups and keys too. */
+    void learn(Roster roster);
+}

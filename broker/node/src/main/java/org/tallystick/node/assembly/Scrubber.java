@@ -1,0 +1,118 @@
+package org.tallystick.node.assembly;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.Seat;
+import org.tallystick.consensus.message.Height;
+import org.tallystick.consensus.message.HistoryReply;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.LogStart;
+import org.tallystick.node.work.Statistics;
+import org.tallystick.node.work.Worker;
+import org.tallystick.storage.Store;
+import org.tallystick.storage.history.ScrubProgress;
+
+/** Reads the whole log again and again, slowly, and has what is damaged replaced from peers. It has one thread. */
+public final class Scrubber implements RepairFetcher.Damaged {
+    private static final Duration ASKING_GAP = Duration.ofMillis(500);
+
+    /**
+     * @param stepBytes how much is read at a time
+     * @param rest from the start, and from the end of each round, to the next round
+     */
+    public record Rate(long bytesPerSecond, int stepBytes, Duration rest) {
+        public static final Rate DEFAULT = new Rate(16L * Limits.MIB, Limits.MIB, Duration.ofMinutes(30));
+    }
+
+    private final Store store;
+    private final Platform platform;
+    private final Worker worker;
+    private final NodeObserver observer;
+    private final RepairFetcher repairs;
+    private final LongAdder repaired;
+    private volatile ScrubProgress progress = new ScrubProgress(0, 0, 0, 0);
+    private volatile int damageWaiting;
+    private long roundsBefore = -1;
+
+    Scrubber(Seat seat, Platform platform, NodeObserver observer, Statistics statistics) {
+        this.platform = platform;
+        this.observer = observer;
+        store = platform.store();
+        worker = platform.worker(Platform.Job.SCRUBBING);
+        repairs = new RepairFetcher(seat, this, platform.peers());
+        repaired = statistics.counter("scrub.repaired");
+        statistics.gauge("scrub.rounds", () -> progress.rounds());
+        statistics.gauge("scrub.partitions-done", () -> progress.partitionsDone());
+        statistics.gauge("scrub.partitions", () -> progress.partitions());
+        statistics.gauge("scrub.bytes-checked", () -> progress.bytesChecked());
+        statistics.gauge("scrub.damage-waiting", () -> damageWaiting);
+    }
+
+    void start() {
+        rest();
+        worker.every(ASKING_GAP, this::askForRepairs);
+    }
+
+    /** Takes an inspected reply to a query for repairs. Any thread may call this. */
+    void onReply(int sender, HistoryReply reply) {
+        if (repairs.takesReply(sender)) {
+            worker.execute(() -> {
+                int helped = repairs.apply(reply);
+                if (helped > 0) {
+                    repaired.add(helped);
+                    observer.onRepaired();
+                    askForRepairs();
+                }
+            });
+        }
+    }
+
+    @Override
+    public List<Height> places() {
+        return store.damage();
+    }
+
+    @Override
+    public boolean repair(CertifiedRange range, @Nullable LogStart start) {
+        return store.repair(range, start);
+    }
+
+    private void rest() {
+        worker.after(TimeUnit.MICROSECONDS.convert(platform.scrubRate().rest), this::scrub);
+    }
+
+    private void scrub() {
+        long startMicros = platform.nowMicros();
+        Rate rate = platform.scrubRate();
+        ScrubProgress before = progress;
+        progress = store.scrub(rate.stepBytes);
+        boolean isFirstStep = roundsBefore < 0;
+        if (!isFirstStep && progress.rounds() > roundsBefore) {
+            observer.onScrubRoundEnded(store.damage().size());
+            rest();
+        } else {
+            // A step counts for a sixteenth of its size at least, because it also ends after some number of empty
+            // partitions.
+            long bytes = Math.max(
+                    rate.stepBytes / 16,
+                    Math.min(progress.bytesChecked() - before.bytesChecked(), Limits.MAX_RANGE_BYTES));
+            long pacedMicros = bytes * 1_000_000 / rate.bytesPerSecond;
+            // The scrub takes a quarter of the time at most, because a disk that is slow is busy with live work.
+            worker.after(Math.max(pacedMicros, 3 * (platform.nowMicros() - startMicros)), this::scrub);
+        }
+        roundsBefore = progress.rounds();
+    }
+
+    private void askForRepairs() {
+        List<Height> waiting = store.damage();
+        if (!waiting.isEmpty() || damageWaiting > 0) {
+            observer.onDamageWaiting(waiting);
+        }
+        damageWaiting = waiting.size();
+        repairs.step(platform.nowMicros() * 1000);
+    }
+}

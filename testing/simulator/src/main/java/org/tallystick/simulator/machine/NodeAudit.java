@@ -1,0 +1,122 @@
+package org.tallystick.simulator.machine;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.tallystick.consensus.DiskSpace;
+import org.tallystick.consensus.durable.DamagedHistoryException;
+import org.tallystick.consensus.durable.RecoveredPartition;
+import org.tallystick.consensus.durable.RecoveredState;
+import org.tallystick.consensus.message.Height;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.wire.Standing;
+import org.tallystick.node.assembly.NodeObserver;
+import org.tallystick.simulator.invariant.Invariant;
+import org.tallystick.simulator.world.Milestone;
+import org.tallystick.simulator.world.TraceFormat;
+import org.tallystick.simulator.world.World;
+
+/** Observes one run of a node, for the trace and the invariants. */
+final class NodeAudit implements NodeObserver {
+    private final GroupContext context;
+    private final World world;
+    private final SimulatedMachine machine;
+    private final Map<Integer, Long> heights = new HashMap<>();
+    private Standing standing = Standing.CATCHING_UP;
+    private long recoveredCounter;
+    private long scrubRounds;
+
+    NodeAudit(GroupContext context, SimulatedMachine machine) {
+        this.context = context;
+        this.world = context.world();
+        this.machine = machine;
+    }
+
+    @Override
+    public void onRecovered(RecoveredState recovered) {
+        recoveredCounter = recovered.counter();
+        machine.storage().onRecovered(recovered);
+        for (RecoveredPartition partition : recovered.partitions()) {
+            heights.put(
+                    partition.partition(),
+                    partition.certified() == null ? 0 : partition.certified().height());
+        }
+    }
+
+    @Override
+    public void onCertified(List<Batch> batches, Supplier<CertifiedRange> range) {
+        CertifiedRange certified = range.get();
+        world.trace(machine, () -> "certified " + TraceFormat.range(certified));
+        context.checker().onCertified(machine.member(), certified);
+        context.rosters().onCertified(machine, certified);
+        if (certified.certificate().anchor() != null) {
+            world.coverage().count(Milestone.ANCHOR_SERVED);
+        }
+        long before = heights.getOrDefault(certified.partition(), 0L);
+        long after = batches.getFirst().height() - 1;
+        heights.put(certified.partition(), certified.last().height());
+        if (after != before) {
+            Invariant.NOTHING_IS_DROPPED_EARLY.require(
+                    after > before && after <= context.messageRecord().trimmedHeights(certified.partition()),
+                    () -> machine + " announced " + TraceFormat.range(certified) + " after height " + before);
+            world.record(Milestone.JUMPED_TO_A_TRIM_POINT, machine);
+        }
+    }
+
+    @Override
+    public void onStandingChanged(Standing changed) {
+        standing = changed;
+        world.trace(machine, () -> "is " + changed);
+        if (changed == Standing.CURRENT) {
+            context.checker().onCurrent(machine.member(), heights);
+        } else if (changed == Standing.CUT_OFF) {
+            world.coverage().count(Milestone.CUT_OFF);
+        }
+    }
+
+    @Override
+    public void onDiskSpaceChanged(DiskSpace space, long freeBytes) {
+        world.trace(machine, () -> "finds its disk space " + space);
+    }
+
+    @Override
+    public void onDamagedRead(DamagedHistoryException damage) {
+        machine.storage().onDamageFound(damage.toString());
+    }
+
+    @Override
+    public void onDamageWaiting(List<Height> places) {
+        if (!places.isEmpty()) {
+            machine.storage().onDamageFound(places.toString());
+        }
+    }
+
+    @Override
+    public void onRepaired() {
+        world.record(Milestone.DAMAGED_HISTORY_REPAIRED, machine);
+    }
+
+    @Override
+    public void onScrubRoundEnded(int damagedPlaces) {
+        scrubRounds++;
+    }
+
+    @Override
+    public void onNote(String event) {
+        world.trace(machine, () -> "notes: " + event);
+    }
+
+    Standing standing() {
+        return standing;
+    }
+
+    long recoveredCounter() {
+        return recoveredCounter;
+    }
+
+    long scrubRounds() {
+        return scrubRounds;
+    }
+}
