@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>org.tallystick</groupId>
-      <artifactId>tallystick-node</artifactId>
+      <artifactId>tallystick-faults</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import org.tallystick.faults.control.Fault;
 
 /**
  * What to start.

@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.faults.control.Fault;
 import org.tallystick.faults.node.FaultyNodeMain;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.roster.Roster;

@@ -10,6 +10,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.tallystick.faults.control.Fault;
+import org.tallystick.faults.control.FaultSwitches;
 import org.tallystick.faults.machine.MemberProcess;
 import org.tallystick.faults.machine.UnsyncedWrites;
 import org.tallystick.faults.node.FaultyNodeMain;
@@ -32,7 +34,7 @@ final class FaultyMember {
         this.folder = folder;
         this.node = node;
         this.process = new MemberProcess(new NodeControls(node));
-        this.switches = new FaultSwitches(FaultyNodeMain.switchboardFile(folder, node.member(), node.group()));
+        this.switches = new FaultSwitches(FaultyNodeMain.switchesFile(folder, node.member(), node.group()));
         // An earlier run in this folder may have been killed with a fault in force.
         Arrays.stream(Fault.values()).forEach(this::setSwitch);
     }

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.client.model.ClientOptions;
+import org.tallystick.faults.control.Fault;
 import org.tallystick.faults.machine.MemberProcess;
 import org.tallystick.ledger.wire.Standing;
 

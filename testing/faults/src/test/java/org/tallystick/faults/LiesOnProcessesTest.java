@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.MemberChange.Reason;
+import org.tallystick.faults.control.Fault;
 
 /** On real processes, two of seven members tell each lie. It must be felt, and must do no harm. */
 class LiesOnProcessesTest {

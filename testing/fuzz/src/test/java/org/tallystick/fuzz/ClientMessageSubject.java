@@ -71,7 +71,10 @@ final class ClientMessageSubject implements Subject {
             publish.submissions().stream()
                     .filter(submission -> inspector.inspect(submission, false) instanceof AuthenticSlice)
                     .forEach(submission -> Subject.require(
-                            truth.messageRecord.admissionOf(submission.slice()).isPresent(), "a forged slice passed"));
+                            truth.messageRecord
+                                    .authenticatorOf(submission.slice())
+                                    .isPresent(),
+                            "a forged slice passed"));
         }
     }
 

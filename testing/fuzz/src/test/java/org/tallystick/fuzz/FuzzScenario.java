@@ -6,13 +6,13 @@ import org.tallystick.consensus.Tuning;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.Statement;
+import org.tallystick.faults.lies.Behaviour;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.simulator.SimulatedExchange;
 import org.tallystick.simulator.app.Publication;
 import org.tallystick.simulator.app.PublisherApp;
 import org.tallystick.simulator.app.SubscriberApp;
-import org.tallystick.simulator.machine.Behaviour;
 import org.tallystick.simulator.world.SimulatedMembers;
 import org.tallystick.simulator.world.World;
 

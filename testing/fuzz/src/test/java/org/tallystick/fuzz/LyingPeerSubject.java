@@ -3,7 +3,7 @@ package org.tallystick.fuzz;
 import java.util.List;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.PeerMessage;
-import org.tallystick.simulator.machine.Behaviour;
+import org.tallystick.faults.lies.Behaviour;
 
 /** A member edits what it tells its peers, and signs the result. Real replicas must keep every promise, and finish. */
 final class LyingPeerSubject implements Subject {

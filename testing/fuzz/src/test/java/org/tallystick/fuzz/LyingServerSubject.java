@@ -1,8 +1,8 @@
 package org.tallystick.fuzz;
 
 import java.util.List;
+import org.tallystick.faults.lies.Behaviour;
 import org.tallystick.ledger.wire.ToClient;
-import org.tallystick.simulator.machine.Behaviour;
 
 /** A member edits what it tells its clients. The real client library must accept nothing false, and finish. */
 final class LyingServerSubject implements Subject {

@@ -78,6 +78,6 @@ final class PeerMessageSubject implements Subject {
     }
 
     private static void requireSent(Slice slice) {
-        Subject.require(Recording.HONEST.messageRecord.admissionOf(slice).isPresent(), "a forged slice passed");
+        Subject.require(Recording.HONEST.messageRecord.authenticatorOf(slice).isPresent(), "a forged slice passed");
     }
 }

@@ -7,13 +7,13 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.faults.lies.Behaviour;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 import org.tallystick.simulator.app.Publication;
-import org.tallystick.simulator.machine.Behaviour;
 import org.tallystick.simulator.world.MessageRecord;
 import org.tallystick.simulator.world.SimulatedMembers;
 
@@ -87,7 +87,8 @@ final class Recording implements Behaviour {
     }
 
     @Override
-    public boolean heeds(ToNode request) {
-        return requests.add(request);
+    public List<ToNode> heed(ToNode request) {
+        requests.add(request);
+        return List.of(request);
     }
 }

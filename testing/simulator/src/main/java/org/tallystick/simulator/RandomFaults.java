@@ -8,13 +8,13 @@ import java.util.Map;
 import org.tallystick.consensus.DiskSpace;
 import org.tallystick.consensus.message.Lane;
 import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.faults.lies.Dice;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.simulator.app.SimulatedApp;
 import org.tallystick.simulator.machine.SimulatedMachine;
 import org.tallystick.simulator.machine.SimulatedNetwork;
 import org.tallystick.simulator.machine.SimulatedStorage;
 import org.tallystick.simulator.world.Accident;
-import org.tallystick.simulator.world.Dice;
 import org.tallystick.simulator.world.Milestone;
 import org.tallystick.simulator.world.World;
 

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.faults.lies.Dice;
 import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.Change;
@@ -19,7 +20,6 @@ import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.simulator.app.GuestApp;
 import org.tallystick.simulator.app.PublisherApp;
-import org.tallystick.simulator.world.Dice;
 import org.tallystick.simulator.world.SimulatedMembers;
 import org.tallystick.simulator.world.World;
 

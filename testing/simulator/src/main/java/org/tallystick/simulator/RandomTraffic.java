@@ -6,14 +6,14 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.faults.lies.Dice;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.simulator.app.Publication;
 import org.tallystick.simulator.app.PublisherApp;
-import org.tallystick.simulator.lie.RogueApp;
-import org.tallystick.simulator.world.Dice;
+import org.tallystick.simulator.lie.SimulatedRogueApps;
 import org.tallystick.simulator.world.World;
 
 /** Random applications: their topics, their messages, and a publisher that cheats. */
@@ -206,9 +206,10 @@ final class RandomTraffic {
         anyPartition()
                 .map(partition -> topicOf(partition).partitionId(partition.partition()))
                 .ifPresent(partition -> {
-                    RogueApp rogue = exchange.group(exchange.context().checker().groupOf(partition))
+                    SimulatedRogueApps rogue = exchange.group(
+                                    exchange.context().checker().groupOf(partition))
                             .conspiracy()
-                            .rogueApp();
+                            .rogueApps();
                     if (dice.chance(0.4)) {
                         rogue.publishUnsigned(
                                 dice.nextInt(members),

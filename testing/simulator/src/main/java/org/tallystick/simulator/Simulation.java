@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Message;
 import org.tallystick.consensus.Tuning;
 import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.faults.lies.Dice;
+import org.tallystick.faults.lies.Lie;
+import org.tallystick.faults.lies.RetiredKeyLies;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.wire.Standing;
@@ -19,11 +22,8 @@ import org.tallystick.simulator.app.Publication;
 import org.tallystick.simulator.app.SubscriberApp;
 import org.tallystick.simulator.invariant.Invariant;
 import org.tallystick.simulator.invariant.InvariantViolation;
-import org.tallystick.simulator.lie.Lie;
-import org.tallystick.simulator.lie.RetiredKeyLies;
 import org.tallystick.simulator.machine.SimulatedMachine;
 import org.tallystick.simulator.world.Coverage;
-import org.tallystick.simulator.world.Dice;
 import org.tallystick.simulator.world.Milestone;
 import org.tallystick.simulator.world.SimulatedMembers;
 import org.tallystick.simulator.world.World;
@@ -43,6 +43,9 @@ public final class Simulation {
     private static final double LONG_STORMS = 0.1;
     private static final double BULK = 0.015;
     private static final double FLOODS = 0.02;
+
+    /** A liar that tells one of these has nothing left to tell many other lies with, so few seeds draw them. */
+    private static final List<Lie> WITHHOLDING = List.of(Lie.ENVELOPES_WITHHELD, Lie.NEWS_WITHHELD);
 
     private final World world;
     private final Dice dice;
@@ -228,13 +231,17 @@ public final class Simulation {
     private void recruitLiars() {
         int liars = dice.oneOf(List.of(0, 1, founders.maxFaulty(), founders.maxFaulty(), founders.maxFaulty()));
         List<Lie> usual = Stream.of(Lie.values())
-                .filter(lie -> lie != Lie.FORBIDDEN_SLICE && lie != Lie.FLOOD && !RetiredKeyLies.LIES.contains(lie))
+                .filter(lie -> lie != Lie.FORBIDDEN_SLICE
+                        && lie != Lie.FLOOD
+                        && !RetiredKeyLies.LIES.contains(lie)
+                        && !WITHHOLDING.contains(lie))
                 .toList();
         var lies = new ArrayList<>(dice.someOf(usual, dice.oneOf(List.of(0.08, 0.2, 0.5))));
         withPolitics(_ -> lies.add(Lie.FORBIDDEN_SLICE));
         // These have so many variants that they need more seeds than other lies do.
         lies.addAll(dice.someOf(List.of(Lie.EXTREME_FIELD), 0.25));
         lies.addAll(dice.someOf(List.of(Lie.FLOOD), FLOODS));
+        lies.addAll(dice.someOf(WITHHOLDING, 0.05));
         double eagerness = dice.oneOf(List.of(0.1, 0.4, 1.0));
         double twinChance = dice.chance(0.25) ? 0.8 : 0;
         // The first topic's first partition is the busiest, and member 1 leads it.

@@ -8,12 +8,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.tallystick.client.model.Message;
 import org.tallystick.consensus.message.HistoryReply;
+import org.tallystick.faults.lies.Lie;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.simulator.app.Publication;
 import org.tallystick.simulator.app.SubscriberApp;
-import org.tallystick.simulator.lie.Lie;
 import org.tallystick.simulator.machine.SimulatedMachine;
 import org.tallystick.simulator.world.Milestone;
 

@@ -9,10 +9,10 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Relay;
 import org.tallystick.consensus.message.Statement;
+import org.tallystick.faults.lies.Lie;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.simulator.app.Publication;
 import org.tallystick.simulator.app.PublisherApp;
-import org.tallystick.simulator.lie.Lie;
 import org.tallystick.simulator.machine.SimulatedMachine;
 import org.tallystick.simulator.world.Milestone;
 
@@ -163,7 +163,7 @@ class LyingLeaderTest extends SevenMemberStory {
 
     @Test
     void badTagsCostOnlyASignatureCheck() {
-        exchange.conspiracy().rogueApp().publishWithBadTags(RELEASES, EAST_BANK);
+        exchange.conspiracy().rogueApps().publishWithBadTags(RELEASES, EAST_BANK);
 
         exchange.runUntil(() -> member(WEST_BANK).height(RELEASES) == 1);
 

@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.tallystick.faults.lies.Dice;
+import org.tallystick.faults.lies.Lie;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.serving.AdmissionSizes;
 import org.tallystick.simulator.app.Publication;
 import org.tallystick.simulator.app.PublisherApp;
-import org.tallystick.simulator.lie.Lie;
 import org.tallystick.simulator.machine.SharedDevice;
-import org.tallystick.simulator.world.Dice;
 import org.tallystick.simulator.world.Milestone;
 
 /** Seven members on one disk that slows down. Traffic and doors are a few hundred times smaller than in life. */

@@ -16,6 +16,7 @@ import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.consensus.message.Proposal;
+import org.tallystick.faults.lies.Lie;
 import org.tallystick.ledger.governance.Change;
 import org.tallystick.ledger.governance.DeleteTopic;
 import org.tallystick.ledger.governance.RetirePublishers;
@@ -30,7 +31,6 @@ import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.simulator.invariant.SequenceModel;
-import org.tallystick.simulator.lie.Lie;
 import org.tallystick.simulator.machine.SimulatedMachine;
 import org.tallystick.simulator.world.SimulatedMembers;
 

@@ -9,12 +9,12 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.tallystick.consensus.Tuning;
+import org.tallystick.faults.lies.Dice;
+import org.tallystick.faults.lies.Lie;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.simulator.app.PublisherApp;
 import org.tallystick.simulator.app.SubscriberApp;
-import org.tallystick.simulator.lie.Lie;
 import org.tallystick.simulator.machine.SimulatedMachine;
-import org.tallystick.simulator.world.Dice;
 import org.tallystick.simulator.world.World;
 
 /** Two members lie at random, two others lose their disks in the middle of the traffic, and the honest five recover. */

@@ -12,10 +12,10 @@ import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.consensus.Tuning;
+import org.tallystick.faults.lies.Dice;
+import org.tallystick.faults.lies.Lie;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.wire.ToClient;
-import org.tallystick.simulator.lie.Lie;
-import org.tallystick.simulator.world.Dice;
 import org.tallystick.simulator.world.World;
 
 /**

@@ -7,13 +7,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.tallystick.client.model.Receipt;
+import org.tallystick.faults.lies.Lie;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.simulator.app.Publication;
 import org.tallystick.simulator.app.SubscriberApp;
-import org.tallystick.simulator.lie.Liar;
-import org.tallystick.simulator.lie.Lie;
+import org.tallystick.simulator.lie.SimulatedLiar;
 import org.tallystick.simulator.machine.SimulatedMachine;
 import org.tallystick.simulator.machine.SimulatedStorage;
 import org.tallystick.simulator.world.Milestone;
@@ -88,7 +88,7 @@ class RetentionStoriesTest extends SevenMemberStory {
 
     @Test
     void membersRebuiltFromATrimPointRefuseAReplayOfATrimmedMessage() {
-        Liar leader = liar(SOUTH_PORT, Lie.FALSE_LOG_START);
+        SimulatedLiar leader = liar(SOUTH_PORT, Lie.FALSE_LOG_START);
         publishBriefly("old");
         exchange.runUntilExpired(brief);
         for (SimulatedMachine machine : members(NORTH_PORT, SHIPPING_LINE, EAST_BANK, WEST_BANK, INSURER)) {

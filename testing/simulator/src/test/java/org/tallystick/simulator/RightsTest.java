@@ -10,6 +10,7 @@ import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Statement;
+import org.tallystick.faults.lies.Lie;
 import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.Change;
 import org.tallystick.ledger.governance.DeleteTopic;
@@ -23,7 +24,6 @@ import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.simulator.app.GuestApp;
-import org.tallystick.simulator.lie.Lie;
 import org.tallystick.simulator.world.Coverage;
 import org.tallystick.simulator.world.Milestone;
 

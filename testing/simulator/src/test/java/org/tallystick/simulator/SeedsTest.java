@@ -7,7 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.tallystick.simulator.lie.Lie;
+import org.tallystick.faults.lies.Lie;
 import org.tallystick.simulator.world.Accident;
 import org.tallystick.simulator.world.Coverage;
 import org.tallystick.simulator.world.Milestone;

@@ -13,14 +13,14 @@ import org.tallystick.consensus.Tuning;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Statement;
+import org.tallystick.faults.lies.Lie;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.simulator.app.Publication;
 import org.tallystick.simulator.app.PublisherApp;
 import org.tallystick.simulator.app.SubscriberApp;
-import org.tallystick.simulator.lie.Liar;
-import org.tallystick.simulator.lie.Lie;
+import org.tallystick.simulator.lie.SimulatedLiar;
 import org.tallystick.simulator.machine.SimulatedMachine;
 import org.tallystick.simulator.world.Coverage;
 import org.tallystick.simulator.world.World;
@@ -72,7 +72,7 @@ abstract class SevenMemberStory {
         return Arrays.stream(members).mapToObj(this::member).toList();
     }
 
-    final Liar liar(int member, Lie... lies) {
+    final SimulatedLiar liar(int member, Lie... lies) {
         return exchange.conspiracy().recruit(member(member), List.of(lies), 1);
     }
 

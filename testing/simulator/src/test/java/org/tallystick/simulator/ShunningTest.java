@@ -11,10 +11,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Relay;
+import org.tallystick.faults.lies.Lie;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.simulator.app.Publication;
 import org.tallystick.simulator.app.PublisherApp;
-import org.tallystick.simulator.lie.Lie;
 import org.tallystick.simulator.world.Milestone;
 
 /** Verdicts on a whole member. The times here are simulated, so they are the same on any machine. */

@@ -10,11 +10,11 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.tallystick.consensus.message.BadSignature;
 import org.tallystick.consensus.message.Relay;
 import org.tallystick.consensus.message.Statement;
+import org.tallystick.faults.lies.Lie;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.simulator.app.Publication;
-import org.tallystick.simulator.lie.Lie;
 import org.tallystick.simulator.machine.SimulatedMachine;
 import org.tallystick.simulator.world.Milestone;
 
@@ -115,7 +115,7 @@ class TagsTest extends SevenMemberStory {
         liar(NORTH_PORT, Lie.GOOD_TAGS_ON_A_BAD_SIGNATURE);
 
         for (int index = 0; index < payments.partitionCount(); index++) {
-            exchange.conspiracy().rogueApp().publishUnsigned(INSURER, payments.partitionId(index), index, EVERYONE);
+            exchange.conspiracy().rogueApps().publishUnsigned(INSURER, payments.partitionId(index), index, EVERYONE);
         }
         publishEverywhereAndWait(payments, "payment");
 
@@ -148,7 +148,7 @@ class TagsTest extends SevenMemberStory {
     }
 
     private void publishUnsigned(int issuer, int home, Integer... goodTagsFor) {
-        exchange.conspiracy().rogueApp().publishUnsigned(issuer, RELEASES, home, List.of(goodTagsFor));
+        exchange.conspiracy().rogueApps().publishUnsigned(issuer, RELEASES, home, List.of(goodTagsFor));
     }
 
     /** Publishes that many in a row, and returns the longest wait. */

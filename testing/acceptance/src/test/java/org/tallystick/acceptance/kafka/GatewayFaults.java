@@ -10,8 +10,8 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.tallystick.faults.ActiveFault;
-import org.tallystick.faults.Fault;
 import org.tallystick.faults.FaultyExchange;
+import org.tallystick.faults.control.Fault;
 
 /**
  * Seeded faults within the threat model. With an even seed two members lie. With an odd one, one lies and another keeps

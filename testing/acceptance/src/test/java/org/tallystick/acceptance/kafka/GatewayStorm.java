@@ -31,7 +31,7 @@ import org.tallystick.checker.receipt.ReceiptVerifier;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Start;
-import org.tallystick.faults.Fault;
+import org.tallystick.faults.control.Fault;
 
 /** Kafka clients in bad {@link GatewayFaults}, while their gateway is killed again and again. {@code tools/storm} runs it. */
 public final class GatewayStorm {

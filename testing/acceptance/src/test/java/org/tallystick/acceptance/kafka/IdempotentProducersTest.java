@@ -22,7 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.acceptance.cli.TallyProcess;
 import org.tallystick.client.model.Message;
 import org.tallystick.faults.ActiveFault;
-import org.tallystick.faults.Fault;
+import org.tallystick.faults.control.Fault;
 
 /** Producers that live longer than any publisher ID, and more of them than a partition has room for. */
 @SuppressWarnings("NullAway.Init")

@@ -47,7 +47,7 @@ import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.faults.ActiveFault;
-import org.tallystick.faults.Fault;
+import org.tallystick.faults.control.Fault;
 
 /** Each client on its default settings: with all members well, and then while the gateway's home tampers and another is frozen. */
 @ParameterizedClass(name = "with faults: {0}")

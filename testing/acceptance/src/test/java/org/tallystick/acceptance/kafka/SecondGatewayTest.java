@@ -29,7 +29,7 @@ import org.tallystick.client.Register;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Message;
 import org.tallystick.faults.ActiveFault;
-import org.tallystick.faults.Fault;
+import org.tallystick.faults.control.Fault;
 
 /** One gateway at a time serves an app: a second is refused while the first answers, and takes over when it does not. */
 @SuppressWarnings("NullAway.Init")

@@ -7,7 +7,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import org.tallystick.faults.Fault;
+import org.tallystick.faults.control.Fault;
 
 /** P1: a message is acknowledged only once a quorum has it on disk, and then survives any crash. */
 class DurabilityTest {

@@ -18,7 +18,7 @@ import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Position;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
-import org.tallystick.faults.Fault;
+import org.tallystick.faults.control.Fault;
 
 /** P4: a retried publish appears in the log exactly once. */
 class ExactlyOnceTest {

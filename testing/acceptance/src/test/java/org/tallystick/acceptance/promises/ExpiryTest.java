@@ -11,7 +11,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Failure;
-import org.tallystick.faults.Fault;
+import org.tallystick.faults.control.Fault;
 
 /** P3 and P4 once messages expire: a gap is reported and never early, and exactly-once outlives the records. */
 class ExpiryTest {

@@ -15,7 +15,7 @@ import org.tallystick.client.model.Message;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Start;
-import org.tallystick.faults.Fault;
+import org.tallystick.faults.control.Fault;
 
 /** Messages of 1 MiB keep every promise, and their keys and headers. */
 class LargeMessageTest {

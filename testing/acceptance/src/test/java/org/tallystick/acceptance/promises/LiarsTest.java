@@ -18,7 +18,7 @@ import org.tallystick.client.model.MemberChange;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
-import org.tallystick.faults.Fault;
+import org.tallystick.faults.control.Fault;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Credential;

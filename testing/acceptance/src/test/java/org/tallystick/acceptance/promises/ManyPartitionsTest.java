@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.checker.HistoryVerdict;
-import org.tallystick.faults.Fault;
+import org.tallystick.faults.control.Fault;
 
 /** The promises at the exchange's real width: 400 topics of 15 partitions. */
 class ManyPartitionsTest {

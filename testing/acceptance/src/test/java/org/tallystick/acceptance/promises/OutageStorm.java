@@ -14,7 +14,7 @@ import org.tallystick.checker.HistoryVerdict;
 import org.tallystick.client.model.MemberChange;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.faults.ActiveFault;
-import org.tallystick.faults.Fault;
+import org.tallystick.faults.control.Fault;
 
 /**
  * Two members lie throughout, while accidents strike anyone. After each, every publisher must get on in every partition

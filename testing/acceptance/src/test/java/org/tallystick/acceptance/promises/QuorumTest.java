@@ -13,7 +13,7 @@ import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.TopicPartition;
-import org.tallystick.faults.Fault;
+import org.tallystick.faults.control.Fault;
 
 /** P5: without a quorum nothing is acknowledged, and what was committed stays readable. */
 class QuorumTest {

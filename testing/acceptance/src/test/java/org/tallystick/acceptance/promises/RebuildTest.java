@@ -20,7 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.TopicPartition;
-import org.tallystick.faults.Fault;
+import org.tallystick.faults.control.Fault;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.wire.NodeStatus;
 import org.tallystick.ledger.wire.Standing;

@@ -13,7 +13,7 @@ import org.tallystick.acceptance.cli.TallyProcess;
 import org.tallystick.checker.HistoryVerdict;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.faults.ActiveFault;
-import org.tallystick.faults.Fault;
+import org.tallystick.faults.control.Fault;
 import org.tallystick.ledger.wire.NodeStatus;
 import org.tallystick.node.local.ExchangeFolder;
 

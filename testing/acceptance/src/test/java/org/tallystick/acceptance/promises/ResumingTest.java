@@ -7,7 +7,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import org.tallystick.faults.Fault;
+import org.tallystick.faults.control.Fault;
 
 /** P8 in brief, under named IDs and expiring ones. {@link OutageStorm} is long enough for renewals. */
 class ResumingTest {

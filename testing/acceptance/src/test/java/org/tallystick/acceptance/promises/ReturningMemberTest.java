@@ -11,7 +11,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.TopicPartition;
-import org.tallystick.faults.Fault;
+import org.tallystick.faults.control.Fault;
 import org.tallystick.ledger.wire.Standing;
 
 /** P7: a member that returns with an old or empty disk catches up before it answers, and in the end votes again. */

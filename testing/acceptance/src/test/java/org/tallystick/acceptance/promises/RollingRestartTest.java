@@ -8,7 +8,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.checker.HistoryVerdict;
 import org.tallystick.client.model.MemberChange;
-import org.tallystick.faults.Fault;
+import org.tallystick.faults.control.Fault;
 import org.tallystick.node.local.LocalNode;
 
 /** How long messages take meanwhile is the simulator's to check, whose times are the same on any machine. */

@@ -26,7 +26,7 @@ import org.tallystick.client.model.TopicPartition;
 import org.tallystick.config.ClientProfile;
 import org.tallystick.config.KeyFile;
 import org.tallystick.config.RosterFile;
-import org.tallystick.faults.Fault;
+import org.tallystick.faults.control.Fault;
 import org.tallystick.ledger.governance.Decision;
 import org.tallystick.ledger.governance.Enactment;
 import org.tallystick.ledger.roster.NodeEntry;

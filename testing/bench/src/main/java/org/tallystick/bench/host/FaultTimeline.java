@@ -13,7 +13,7 @@ import org.tallystick.bench.folder.HostResult;
 import org.tallystick.bench.folder.RunClock;
 import org.tallystick.bench.schedule.RunLayout;
 import org.tallystick.bench.workload.FaultSpec;
-import org.tallystick.faults.Fault;
+import org.tallystick.faults.control.Fault;
 
 /** Applies each fault at its time. Each has a thread of its own, so one that is slow to begin or end delays no other. */
 final class FaultTimeline {

@@ -1,7 +1,7 @@
 package org.tallystick.bench.workload;
 
 import java.util.List;
-import org.tallystick.faults.Fault;
+import org.tallystick.faults.control.Fault;
 
 /**
  * Something done to some members for a while.

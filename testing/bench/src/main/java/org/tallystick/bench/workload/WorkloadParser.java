@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.tallystick.faults.Fault;
+import org.tallystick.faults.control.Fault;
 
 /** Reads a workload file strictly: an unknown key or a senseless value is an error, never a guess. */
 public final class WorkloadParser {

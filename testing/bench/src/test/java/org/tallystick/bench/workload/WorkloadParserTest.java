@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.tallystick.faults.Fault;
+import org.tallystick.faults.control.Fault;
 
 class WorkloadParserTest {
     private static final Path WORKLOADS = Path.of("../../workloads");

@@ -3,7 +3,6 @@ package org.tallystick.faults.lies;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.Seat;
 import org.tallystick.ledger.codec.ByteReader;
@@ -25,21 +24,40 @@ import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.SequenceProof;
 
-/** Makes false checkpoints, and on them false claims that data is gone or that a message is logged. Thread-safe. */
+/** Makes false checkpoints, and on them false claims that data is gone or that a message is logged. It keeps no state. */
 final class TrimForger {
-    private final LyingMember lyingMember;
-    private final ProofForger proofForger;
+    private final LiarHost host;
+    private final Dice dice;
+    private final Forger forger;
 
-    TrimForger(LyingMember lyingMember) {
-        this.lyingMember = lyingMember;
-        this.proofForger = new ProofForger(lyingMember);
+    TrimForger(LiarHost host, Forger forger) {
+        this.host = host;
+        this.forger = forger;
+        dice = host.dice();
+    }
+
+    /** It trims all that there is, and one offset more. */
+    static Checkpoint movedOn(Checkpoint truth) {
+        Snapshot here = truth.here();
+        ChainHead head = here.head();
+        var beyond = new ChainHead(
+                head.partition(),
+                head.height(),
+                head.nextOffset() + 1,
+                head.timeMillis(),
+                head.governanceHeight(),
+                head.hash());
+        return new Checkpoint(
+                here,
+                new Snapshot(beyond, here.totalBytes(), here.historyRoot(), here.publishers(), here.sequencesRoot()),
+                Retention.DEFAULT);
     }
 
     /** Claims that everything up to the end of a true range is trimmed. */
     CertifiedCheckpoint trimThrough(CertifiedRange truth) {
         ChainHead head = truth.last().head();
         Snapshot state = snapshot(head, List.of());
-        if (ThreadLocalRandom.current().nextInt(4) == 0) {
+        if (dice.nextInt(4) == 0) {
             // A true header with its true certificate, which holds no such checkpoint.
             return new CertifiedCheckpoint(
                     new Checkpoint(state, state, Retention.DEFAULT), CertifiedHeader.of(truth, 0));
@@ -49,8 +67,8 @@ final class TrimForger {
 
     /** A true checkpoint with its trim point moved on. */
     CertifiedCheckpoint forge(CertifiedCheckpoint truth) {
-        Checkpoint moved = ChainEdits.falsified(truth.checkpoint());
-        return ThreadLocalRandom.current().nextBoolean()
+        Checkpoint moved = movedOn(truth.checkpoint());
+        return dice.nextBoolean()
                 ? new CertifiedCheckpoint(moved, truth.batch())
                 : certify(moved, truth.batch().certificate());
     }
@@ -67,20 +85,20 @@ final class TrimForger {
     }
 
     SequenceProof forge(SequenceProof truth) {
-        return new SequenceProof(shifted(truth.entry(), 1), truth.rows(), truth.trim());
+        return new SequenceProof(shifted(truth.entry(), dice.nextBoolean() ? 1 : 100), truth.rows(), truth.trim());
     }
 
     /** Asks a peer to jump to just before a true batch, and to forget every publisher, so that they can be replayed. */
     LogStart inventStartBefore(Batch next) {
-        ChainHead head = ChainEdits.before(next);
+        ChainHead head = Forger.parentOf(next);
         Snapshot state = snapshot(head, List.of());
         return new LogStart(certify(new Checkpoint(state, state, Retention.DEFAULT), null), history(head), List.of());
     }
 
-    /** A true trim point with a publisher forgotten or set back, or with a false proof. */
+    /** A true trim point with a publisher forgotten or set back, so that its messages could be replayed, or with a false proof. */
     LogStart forge(LogStart truth) {
         var sequences = new ArrayList<>(truth.sequences());
-        int choice = sequences.isEmpty() ? 0 : ThreadLocalRandom.current().nextInt(3);
+        int choice = sequences.isEmpty() ? 0 : dice.oneOf(List.of(0, 1, 1, 2));
         if (choice == 1) {
             sequences.removeFirst();
         } else if (choice == 2) {
@@ -94,17 +112,17 @@ final class TrimForger {
     }
 
     private CertifiedCheckpoint certify(Checkpoint checkpoint, @Nullable QuorumProof model) {
-        Seat seat = lyingMember.seat();
+        Seat seat = host.seat();
         BatchHeader header = Batch.checkpointAfter(
                         checkpoint.here().head(),
                         seat.groupId(),
                         seat.roster().epoch(),
-                        System.currentTimeMillis(),
+                        host.dateMillis(),
                         0,
                         checkpoint)
                 .header();
         return new CertifiedCheckpoint(
-                checkpoint, new CertifiedHeader(List.of(header), proofForger.certificate(header, model)));
+                checkpoint, new CertifiedHeader(List.of(header), forger.certificate(header, model)));
     }
 
     private static Snapshot snapshot(ChainHead head, List<SequenceEntry> entries) {

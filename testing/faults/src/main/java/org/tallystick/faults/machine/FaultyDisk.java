@@ -4,8 +4,8 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
-import org.tallystick.faults.Fault;
-import org.tallystick.faults.FaultSwitches;
+import org.tallystick.faults.control.Fault;
+import org.tallystick.faults.control.FaultSwitches;
 import org.tallystick.storage.device.Disk;
 
 /** A disk whose syncs can be made slow, and which lists its unsynced writes so that a crash can lose them. */

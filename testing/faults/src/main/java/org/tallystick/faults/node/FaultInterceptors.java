@@ -5,13 +5,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
-import org.tallystick.consensus.message.PeerMessage;
-import org.tallystick.faults.lies.LyingMember;
-import org.tallystick.faults.lies.PeerLies;
-import org.tallystick.faults.lies.Spammer;
+import org.tallystick.consensus.message.Proposal;
+import org.tallystick.faults.lies.Liar;
 import org.tallystick.faults.machine.FaultyDisk;
 import org.tallystick.faults.machine.UnsyncedWrites;
-import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
@@ -23,23 +20,20 @@ import org.tallystick.storage.device.Disk;
 
 /** Puts a filter at each of the node's seams. While every switch is off, they pass all on unchanged. */
 final class FaultInterceptors implements Interceptors {
-    private final LyingMember lyingMember;
+    private final SwitchedHost host;
+    private final Liar liar;
     private final UnsyncedWrites unsynced;
     private final Distances distances;
-    private final SigningKey authority;
-    private final Spammer spammer;
-    private final PeerLies lies;
+
     private final ScheduledExecutorService clientTimer = timer("client-delay");
     /** A connection's two directions are wired by two calls. The first leaves its filter here for the second. */
     private final Map<Consumer<ToClient>, FaultyClientLink> halfWired = new ConcurrentHashMap<>();
 
-    FaultInterceptors(LyingMember lyingMember, SigningKey authority, UnsyncedWrites unsynced, Distances distances) {
-        this.authority = authority;
-        this.lyingMember = lyingMember;
+    FaultInterceptors(SwitchedHost host, UnsyncedWrites unsynced, Distances distances) {
+        this.host = host;
+        liar = new Liar(host);
         this.unsynced = unsynced;
         this.distances = distances;
-        this.spammer = new Spammer(lyingMember);
-        this.lies = new PeerLies(lyingMember, spammer);
     }
 
     static ScheduledExecutorService timer(String name) {
@@ -49,26 +43,32 @@ final class FaultInterceptors implements Interceptors {
 
     @Override
     public Disk disk(Disk real) {
-        return new FaultyDisk(real, unsynced, lyingMember.switches());
+        return new FaultyDisk(real, unsynced, host.switches);
     }
 
     @Override
     public PeerSender toPeers(PeerSender network) {
-        var links = new FaultyPeerLinks(network, lyingMember, lies, distances);
-        Thread.ofPlatform()
-                .daemon()
-                .name("spam")
-                .start(new Flood(lyingMember.switches(), spammer, links, ((OutboundPeers) network)::hangUp));
-        Thread.ofPlatform().daemon().name("rogue-apps").start(new RogueApps(lyingMember, authority, spammer, links));
+        var links = new FaultyPeerLinks(network, host, liar, distances);
+        host.sendThrough(links);
+        Thread.ofPlatform().daemon().name("spam").start(new Flood(host.switches, liar.spam(), links, ((OutboundPeers)
+                network)::hangUp));
+        Thread.ofPlatform().daemon().name("rogue-apps").start(new RogueApps(host, liar.spam(), links));
         return links;
     }
 
     @Override
     public PeerReceiver fromPeers(PeerReceiver node) {
         return (sender, message) -> {
-            PeerMessage shown = lyingMember.switches().losesMessageWith(sender) ? null : lies.onReceive(message);
-            if (shown != null) {
-                node.receive(sender, shown);
+            if (host.switches.losesMessageWith(sender)) {
+                return;
+            }
+            if (message instanceof Proposal proposal) {
+                host.overheard.onProposal(proposal);
+            }
+            if (host.isLying() || (message instanceof Proposal && host.overheard.isFlooding())) {
+                liar.hear(sender, message).forEach(shown -> node.receive(sender, shown));
+            } else {
+                node.receive(sender, message);
             }
         };
     }
@@ -77,7 +77,7 @@ final class FaultInterceptors implements Interceptors {
     public Consumer<ToClient> toClient(AppId app, Consumer<ToClient> network) {
         FaultyClientLink link = linkOf(app, network);
         return answer -> {
-            lies.smuggler().overhear(answer);
+            host.overheard.onAnswer(answer);
             link.answer(answer);
         };
     }
@@ -86,7 +86,7 @@ final class FaultInterceptors implements Interceptors {
     public Consumer<ToNode> fromClient(AppId app, Consumer<ToNode> node, Consumer<ToClient> network) {
         FaultyClientLink link = linkOf(app, network);
         return request -> {
-            lies.smuggler().overhear(request);
+            host.overheard.onRequest(request);
             link.request(request, node);
         };
     }
@@ -94,7 +94,7 @@ final class FaultInterceptors implements Interceptors {
     private FaultyClientLink linkOf(AppId app, Consumer<ToClient> network) {
         FaultyClientLink link = halfWired.remove(network);
         if (link == null) {
-            link = new FaultyClientLink(network, lyingMember, clientTimer, distances.oneWayNanos(app.member()));
+            link = new FaultyClientLink(network, liar, host.switches, clientTimer, distances.oneWayNanos(app.member()));
             halfWired.put(network, link);
         }
         return link;

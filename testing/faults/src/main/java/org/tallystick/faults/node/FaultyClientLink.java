@@ -1,10 +1,12 @@
 package org.tallystick.faults.node;
 
+import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
-import org.tallystick.faults.lies.ConnectionLies;
-import org.tallystick.faults.lies.LyingMember;
-import org.tallystick.faults.lies.StatusLies;
+import org.tallystick.faults.control.Fault;
+import org.tallystick.faults.control.FaultSwitches;
+import org.tallystick.faults.lies.Behaviour;
+import org.tallystick.faults.lies.Liar;
 import org.tallystick.faults.machine.DelayLine;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.wire.ToClient;
@@ -16,17 +18,22 @@ final class FaultyClientLink {
     private static final int SETUP_TRIPS = 6;
 
     private final Consumer<ToClient> network;
-    private final LyingMember lyingMember;
-    private final ConnectionLies lies;
+    private final FaultSwitches switches;
+    private final Behaviour lies;
     private final long oneWayNanos;
     private final DelayLine inbound;
     private final DelayLine outbound;
+    private volatile boolean hasWithheld;
 
     FaultyClientLink(
-            Consumer<ToClient> network, LyingMember lyingMember, ScheduledExecutorService timer, long oneWayNanos) {
+            Consumer<ToClient> network,
+            Liar liar,
+            FaultSwitches switches,
+            ScheduledExecutorService timer,
+            long oneWayNanos) {
         this.network = network;
-        this.lyingMember = lyingMember;
-        this.lies = new ConnectionLies(lyingMember, this::send);
+        this.switches = switches;
+        this.lies = liar.towards(this::send);
         this.oneWayNanos = oneWayNanos;
         this.inbound = new DelayLine(timer, SETUP_TRIPS * oneWayNanos);
         this.outbound = new DelayLine(timer, (SETUP_TRIPS - 1) * oneWayNanos);
@@ -35,31 +42,34 @@ final class FaultyClientLink {
     /** Status is asked by whoever runs the test, who is at every site. */
     void request(ToNode request, Consumer<ToNode> node) {
         // The node closes a connection on which this is thrown.
-        MalformedException.require(!lies.needsFreshStart(), "this member has stopped lying, and starts afresh");
+        MalformedException.require(!needsFreshStart(), "this member has stopped lying, and starts afresh");
         if (request instanceof ToNode.StatusQuery) {
             node.accept(request);
             return;
         }
-        ToNode shown = lies.onRequest(request);
-        if (shown == null) {
-            return;
-        }
-        if (oneWayNanos == 0) {
-            node.accept(shown);
-        } else {
-            inbound.run(oneWayNanos, () -> node.accept(shown));
+        for (ToNode shown : lies.heed(request)) {
+            if (oneWayNanos == 0) {
+                node.accept(shown);
+            } else {
+                inbound.run(oneWayNanos, () -> node.accept(shown));
+            }
         }
     }
 
+    /**
+     * True once the lies are over, if they left a hole in what this connection was sent. The honest node inside knows nothing of
+     * the hole, so the connection must be closed for the member to be honest again.
+     */
+    private boolean needsFreshStart() {
+        return hasWithheld && !switches.isOn(Fault.TAMPER) && !switches.isOn(Fault.STALE);
+    }
+
     void answer(ToClient answer) {
-        if (answer instanceof ToClient.Status status) {
-            network.accept(new ToClient.Status(status.id(), StatusLies.told(lyingMember, status.status())));
-            return;
+        List<ToClient> told = lies.tell(answer);
+        if (answer instanceof ToClient.Deliver && !told.contains(answer)) {
+            hasWithheld = true;
         }
-        ToClient told = lies.onAnswer(answer);
-        if (told != null) {
-            send(told);
-        }
+        told.forEach(answer instanceof ToClient.Status ? network : this::send);
     }
 
     private void send(ToClient answer) {

@@ -7,8 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.tallystick.config.KeyFile;
-import org.tallystick.faults.FaultSwitches;
-import org.tallystick.faults.lies.LyingMember;
+import org.tallystick.faults.control.FaultSwitches;
 import org.tallystick.faults.machine.UnsyncedWrites;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.node.Interceptors;
@@ -25,10 +24,10 @@ public final class FaultyNodeMain {
         ExchangeFolder folder = ExchangeFolder.open(Path.of(args[1]));
         List<Double> rttMillis =
                 Arrays.stream(args).skip(2).map(Double::valueOf).toList();
-        NodeMain.run(Path.of(args[0]), config -> wiring(config, folder, rttMillis));
+        NodeMain.run(Path.of(args[0]), config -> interceptors(config, folder, rttMillis));
     }
 
-    public static Path switchboardFile(ExchangeFolder folder, int member, int group) {
+    public static Path switchesFile(ExchangeFolder folder, int member, int group) {
         return folder.nodeFolder(member, group).resolve("faults.map");
     }
 
@@ -36,7 +35,7 @@ public final class FaultyNodeMain {
         return folder.nodeFolder(member, group).resolve("unsynced.map");
     }
 
-    private static Interceptors wiring(NodeConfig config, ExchangeFolder folder, List<Double> rttMillis) {
+    private static Interceptors interceptors(NodeConfig config, ExchangeFolder folder, List<Double> rttMillis) {
         int member = config.seat().member();
         int group = config.seat().groupId();
         List<SigningKey> keys = IntStream.range(0, folder.size())
@@ -44,8 +43,11 @@ public final class FaultyNodeMain {
                 .toList();
         try {
             return new FaultInterceptors(
-                    new LyingMember(config.seat(), keys, new FaultSwitches(switchboardFile(folder, member, group))),
-                    folder.authority(member),
+                    new SwitchedHost(
+                            config.seat(),
+                            keys,
+                            folder.authority(member),
+                            new FaultSwitches(switchesFile(folder, member, group))),
                     new UnsyncedWrites(unsyncedWritesFile(folder, member, group)),
                     new Distances(member, rttMillis));
         } catch (IOException e) {

@@ -9,10 +9,9 @@ import java.util.stream.IntStream;
 import org.tallystick.consensus.message.Lane;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Proposal;
-import org.tallystick.faults.Fault;
-import org.tallystick.faults.FaultSwitches;
-import org.tallystick.faults.lies.LyingMember;
-import org.tallystick.faults.lies.PeerLies;
+import org.tallystick.faults.control.Fault;
+import org.tallystick.faults.control.FaultSwitches;
+import org.tallystick.faults.lies.Liar;
 import org.tallystick.faults.machine.DelayLine;
 import org.tallystick.node.assembly.PeerSender;
 
@@ -20,22 +19,24 @@ import org.tallystick.node.assembly.PeerSender;
 final class FaultyPeerLinks implements PeerSender {
     private final PeerSender network;
     private final FaultSwitches switches;
-    private final PeerLies lies;
+    private final SwitchedHost host;
+    private final Liar liar;
     private final Distances distances;
     private final List<Integer> peers;
     /** By member, then by lane: a proposal that is held back must not hold back a heartbeat. */
     private final DelayLine[][] lines;
 
-    FaultyPeerLinks(PeerSender network, LyingMember lyingMember, PeerLies lies, Distances distances) {
+    FaultyPeerLinks(PeerSender network, SwitchedHost host, Liar liar, Distances distances) {
         this.network = network;
-        this.switches = lyingMember.switches();
-        this.lies = lies;
+        this.switches = host.switches;
+        this.host = host;
+        this.liar = liar;
         this.distances = distances;
-        peers = IntStream.range(0, lyingMember.seat().size())
-                .filter(member -> member != lyingMember.member())
+        peers = IntStream.range(0, host.seat().size())
+                .filter(member -> member != host.seat().member())
                 .boxed()
                 .toList();
-        lines = new DelayLine[lyingMember.seat().size()][Lane.values().length];
+        lines = new DelayLine[host.seat().size()][Lane.values().length];
         ScheduledExecutorService timer = FaultInterceptors.timer("peer-delay");
         for (int peer : peers) {
             Arrays.setAll(lines[peer], _ -> new DelayLine(timer, 0));
@@ -44,20 +45,31 @@ final class FaultyPeerLinks implements PeerSender {
 
     @Override
     public void send(int peer, PeerMessage message) {
-        PeerMessage told = lies.onSend(peer, message);
-        if (told != null) {
-            carry(peer, told);
-        }
+        overhear(message);
+        sendAsTold(peer, message);
     }
 
     @Override
     public void broadcast(PeerMessage message) {
-        if (isUndisturbed(message.lane())) {
+        overhear(message);
+        if (!host.isLying() && isUndisturbed(message.lane())) {
             // The message is then encoded once for all, as in the shipped node.
-            lies.overhear(message);
             network.broadcast(message);
         } else {
-            peers.forEach(peer -> send(peer, message));
+            peers.forEach(peer -> sendAsTold(peer, message));
+        }
+    }
+
+    private void overhear(PeerMessage message) {
+        liar.overhearSaid(message);
+        if (message instanceof Proposal proposal) {
+            host.overheard.onOwnProposal(proposal);
+        }
+    }
+
+    private void sendAsTold(int peer, PeerMessage message) {
+        for (PeerMessage told : host.isLying() ? liar.say(peer, message) : List.of(message)) {
+            carry(peer, told, 0);
         }
     }
 
@@ -66,12 +78,6 @@ final class FaultyPeerLinks implements PeerSender {
                 && !switches.isOn(Fault.ISOLATE)
                 && !switches.isOn(Fault.MUTE)
                 && !switches.isOn(Fault.LOSE_PROPOSALS)
-                && !switches.isOn(Fault.DRAG)
-                && !switches.isOn(Fault.EQUIVOCATE)
-                && !switches.isOn(Fault.TAMPER)
-                && !switches.isOn(Fault.STRIP_TAGS)
-                && !switches.isOn(Fault.SMUGGLE)
-                && !switches.isOn(Fault.WITHHOLD_VOTES)
                 && areEmpty(lane);
     }
 
@@ -86,7 +92,7 @@ final class FaultyPeerLinks implements PeerSender {
 
     /** Sends to every peer, past the lies. Returns how many messages that made. */
     int inject(PeerMessage message) {
-        peers.forEach(peer -> carry(peer, message));
+        peers.forEach(peer -> carry(peer, message, 0));
         return peers.size();
     }
 
@@ -97,17 +103,12 @@ final class FaultyPeerLinks implements PeerSender {
         action.run();
     }
 
-    void carry(int peer, PeerMessage message) {
+    void carry(int peer, PeerMessage message, long dragMillis) {
         if (message instanceof Proposal && switches.isOn(Fault.LOSE_PROPOSALS)) {
             switches.fire(Fault.LOSE_PROPOSALS, 1);
             return;
         }
-        long delayNanos = distances.oneWayNanos(peer);
-        long dragMillis = message instanceof Proposal ? switches.millis(Fault.DRAG) : 0;
-        if (dragMillis > 0) {
-            switches.fire(Fault.DRAG, 1);
-            delayNanos += TimeUnit.MILLISECONDS.toNanos(dragMillis);
-        }
+        long delayNanos = distances.oneWayNanos(peer) + TimeUnit.MILLISECONDS.toNanos(dragMillis);
         lines[peer][message.lane().ordinal()].run(delayNanos, () -> {
             if (!switches.losesMessageTo(peer)) {
                 network.send(peer, message);

@@ -3,9 +3,9 @@ package org.tallystick.faults.node;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.concurrent.locks.LockSupport;
-import org.tallystick.faults.Fault;
-import org.tallystick.faults.FaultSwitches;
-import org.tallystick.faults.lies.Spammer;
+import org.tallystick.faults.control.Fault;
+import org.tallystick.faults.control.FaultSwitches;
+import org.tallystick.faults.lies.SpamLies;
 
 /**
  * Spams the peers whenever the switch is on: well-signed messages all the time, and badly signed ones in waves.
@@ -14,7 +14,7 @@ import org.tallystick.faults.lies.Spammer;
  * drain, with the spammer's heartbeats and its well-signed flood stuck behind it. So after each wave it hangs up. Under {@link Fault#FORGE} it gives up
  * its own traffic instead, and sends bad signatures without a pause.
  */
-record Flood(FaultSwitches switches, Spammer spammer, FaultyPeerLinks links, Runnable hangUp) implements Runnable {
+record Flood(FaultSwitches switches, SpamLies spam, FaultyPeerLinks links, Runnable hangUp) implements Runnable {
     private static final Duration WAVE = Duration.ofMillis(300);
     private static final Duration LULL = Duration.ofMillis(1_700);
     private static final Duration BETWEEN_VOLLEYS = Duration.ofMillis(5);
@@ -41,8 +41,8 @@ record Flood(FaultSwitches switches, Spammer spammer, FaultyPeerLinks links, Run
 
     private void forge() {
         while (switches.isOn(Fault.FORGE)) {
-            var volley = new ArrayList<>(spammer.forgedSlices());
-            volley.addAll(spammer.badlySigned());
+            var volley = new ArrayList<>(spam.forgedSlices());
+            volley.addAll(spam.badlySigned());
             volley.forEach(message -> switches.fire(Fault.FORGE, links.inject(message)));
             LockSupport.parkNanos(BETWEEN_FORGERIES.toNanos());
         }
@@ -53,9 +53,9 @@ record Flood(FaultSwitches switches, Spammer spammer, FaultyPeerLinks links, Run
         long end = System.nanoTime() + length.toNanos();
         boolean hasSent = false;
         while (System.nanoTime() - end < 0 && switches.isOn(Fault.SPAM)) {
-            var volley = new ArrayList<>(spammer.wellSigned());
+            var volley = new ArrayList<>(spam.wellSigned());
             for (int i = 0; i < badPerLane; i++) {
-                volley.addAll(spammer.badlySigned());
+                volley.addAll(spam.badlySigned());
             }
             volley.forEach(message -> switches.fire(Fault.SPAM, links.inject(message)));
             hasSent = true;

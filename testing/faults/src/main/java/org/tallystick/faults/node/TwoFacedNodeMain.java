@@ -4,8 +4,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
-import org.tallystick.faults.Fault;
-import org.tallystick.faults.FaultSwitches;
+import org.tallystick.faults.control.Fault;
+import org.tallystick.faults.control.FaultSwitches;
 import org.tallystick.node.local.ExchangeFolder;
 
 /** For the demo: a node that, whenever it leads, tells half the members one story and half another. */
@@ -17,7 +17,7 @@ public final class TwoFacedNodeMain {
         int member = Integer.parseInt(args[2]);
         var alone = new BitSet();
         alone.set(member);
-        new FaultSwitches(FaultyNodeMain.switchboardFile(ExchangeFolder.open(Path.of(args[1])), member, 0))
+        new FaultSwitches(FaultyNodeMain.switchesFile(ExchangeFolder.open(Path.of(args[1])), member, 0))
                 .set(Fault.EQUIVOCATE, alone, 0);
         FaultyNodeMain.main(Arrays.copyOf(args, 2));
     }

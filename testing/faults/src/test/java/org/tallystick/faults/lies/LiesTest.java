@@ -20,7 +20,7 @@ import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Rejoin;
 import org.tallystick.consensus.message.Statement;
-import org.tallystick.faults.Fault;
+import org.tallystick.faults.control.Fault;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.Digest;
@@ -50,19 +50,19 @@ class LiesTest {
 
     @Test
     void everyForgedRangeDecodesAndFailsVerification() throws Exception {
-        var testMembers = new TestMembers(folder);
-        var proofForger = new ProofForger(testMembers.liar(1, Fault.TAMPER));
-        Batch first = testMembers.firstBatch(3);
-        ChainHead genesis = ChainHead.genesis(testMembers.roster.exchange(), 3);
+        var members = new TestMembers(folder);
+        Forger forger = members.liar(1, Fault.TAMPER).forger;
+        Batch first = members.firstBatch(3);
+        ChainHead genesis = ChainHead.genesis(members.roster.exchange(), 3);
 
-        for (List<Batch> batches : List.of(List.of(first), List.of(first, testMembers.batchAfter(first.head())))) {
-            CertifiedRange truth = testMembers.certified(batches);
-            testMembers.verifier().verifyAfter(genesis, truth);
-            for (ProofForger.Edit edit : ProofForger.Edit.values()) {
-                for (ProofForger.Cover cover : ProofForger.Cover.values()) {
-                    CertifiedRange forged = ByteReader.decode(
-                            proofForger.forge(truth, edit, cover).encode(), CertifiedRange::read);
-                    assertThatThrownBy(() -> testMembers.verifier().verifyAfter(genesis, forged), "%s, %s", edit, cover)
+        for (List<Batch> batches : List.of(List.of(first), List.of(first, members.batchAfter(first.head())))) {
+            CertifiedRange truth = members.certified(batches);
+            members.verifier().verifyAfter(genesis, truth);
+            for (Forger.Edit edit : Forger.Edit.values()) {
+                for (Forger.Cover cover : Forger.Cover.values()) {
+                    CertifiedRange forged =
+                            ByteReader.decode(forger.forge(truth, edit, cover).encode(), CertifiedRange::read);
+                    assertThatThrownBy(() -> members.verifier().verifyAfter(genesis, forged), "%s, %s", edit, cover)
                             .isInstanceOf(InvalidProofException.class);
                 }
             }
@@ -71,44 +71,45 @@ class LiesTest {
 
     @Test
     void aLiarsOnlyCertificateHasNoFlawButTheNumberOfItsSigners() throws Exception {
-        var testMembers = new TestMembers(folder);
-        CertifiedRange truth = testMembers.certified(List.of(testMembers.firstBatch(3)));
+        var members = new TestMembers(folder);
+        CertifiedRange truth = members.certified(List.of(members.firstBatch(3)));
 
-        CertifiedRange forged = new ProofForger(testMembers.liar(1, Fault.TAMPER))
-                .forge(truth, ProofForger.Edit.ALTER_RECORD, ProofForger.Cover.LIARS_ONLY);
+        CertifiedRange forged =
+                members.liar(1, Fault.TAMPER).forger.forge(truth, Forger.Edit.ALTER_RECORD, Forger.Cover.LIARS_ONLY);
 
-        assertThatThrownBy(() -> testMembers.verifier().verify(forged)).hasMessageContaining("too few");
+        assertThatThrownBy(() -> members.verifier().verify(forged)).hasMessageContaining("too few");
         assertThat(forged.certificate().votes()).extracting(SignedVote::signer).containsExactly(1, 6);
         var bundle = new Bundle(List.of(Leaf.of(0, forged.last())));
         for (SignedVote vote : forged.certificate().votes()) {
-            testMembers
-                    .verifier()
+            members.verifier()
                     .verifyStatement(0, Phase.ATTEST.statement(bundle.id(), LeafSet.ALL), vote.statementProof());
         }
     }
 
     @RepeatedTest(20)
     void everyFalseTrimDecodesAndFailsVerification() throws Exception {
-        var testMembers = new TestMembers(folder);
-        LyingMember lyingMember = testMembers.liar(1, Fault.TAMPER);
-        var trims = new TrimForger(lyingMember);
-        Verifier verifier = testMembers.verifier();
-        Batch records = testMembers.firstBatch(3);
-        LogStart start = testMembers.trimmedThrough(records);
+        var members = new TestMembers(folder);
+        Liar liar = members.liar(1, Fault.TAMPER);
+        TrimForger trims = liar.trims;
+        Verifier verifier = members.verifier();
+        Batch records = members.firstBatch(3);
+        LogStart start = members.trimmedThrough(records);
         verifier.verify(start);
-        CertifiedRange sealed = testMembers.certified(
+        CertifiedRange checkpointed = members.certified(
                 List.of(new Batch(start.trim().batch().header(), start.trim().checkpoint())));
 
         assertRejected(
-                trims.trimThrough(testMembers.certified(List.of(records))),
-                CertifiedCheckpoint::read,
-                verifier::verify);
+                trims.trimThrough(members.certified(List.of(records))), CertifiedCheckpoint::read, verifier::verify);
         assertRejected(trims.forge(start.trim()), CertifiedCheckpoint::read, verifier::verify);
         assertRejected(trims.forge(start), LogStart::read, verifier::verify);
-        assertRejected(
-                trims.inventStartBefore(testMembers.batchAfter(records.head())), LogStart::read, verifier::verify);
+        assertRejected(trims.inventStartBefore(members.batchAfter(records.head())), LogStart::read, verifier::verify);
         assertRejected(trims.inventExpiry(records.slices().getFirst().header()), SequenceProof::read, verifier::verify);
-        assertRejected(new ProofForger(lyingMember).forge(sealed), CertifiedRange::read, verifier::verify);
+        assertRejected(liar.forger.forge(checkpointed), CertifiedRange::read, verifier::verify);
+    }
+
+    private static <T> T only(List<T> told) {
+        assertThat(told).hasSize(1);
+        return told.getFirst();
     }
 
     private interface Check<T> {
@@ -122,27 +123,26 @@ class LiesTest {
 
     @Test
     void twoLiarsBackTheSameValidRivalBeforeTheSameMembers() throws Exception {
-        var testMembers = new TestMembers(folder);
-        var leader = new Equivocator(testMembers.liar(1, Fault.EQUIVOCATE));
-        var accomplice = new Equivocator(testMembers.liar(6, Fault.EQUIVOCATE));
-        Proposal truth = testMembers.proposal(testMembers.firstBatch(LED_BY_MEMBER_1));
+        var members = new TestMembers(folder);
+        Liar leader = members.liar(1, Fault.EQUIVOCATE);
+        Liar accomplice = members.liar(6, Fault.EQUIVOCATE);
+        Proposal truth = members.proposal(members.firstBatch(LED_BY_MEMBER_1));
         var prepare = new Statement.Vote(Phase.PREPARE, truth.bundle().id(), LeafSet.ALL);
-        accomplice.overhear(truth);
+        accomplice.hear(1, truth);
 
         var heard = new HashSet<Digest>();
         for (int peer : HONEST) {
-            Proposal told = leader.retell(peer, truth);
+            Proposal told = (Proposal) only(leader.say(peer, truth));
             Batch batch = told.entries().getFirst().batch();
             heard.add(batch.hash());
-            assertThat(testMembers.inspector(peer).inspect(1, told).admitted().get(0))
+            assertThat(members.inspector(peer).inspect(1, told).admitted().get(0))
                     .isTrue();
-            assertThat(ChainHead.genesis(testMembers.roster.exchange(), LED_BY_MEMBER_1)
+            assertThat(ChainHead.genesis(members.roster.exchange(), LED_BY_MEMBER_1)
                             .isFollowedBy(batch.header()))
                     .isTrue();
-            for (Envelope votes : List.of(
-                    leader.retell(peer, testMembers.envelope(1, prepare)),
-                    accomplice.retell(peer, testMembers.envelope(6, prepare)))) {
-                testMembers.inspector(peer).inspect(votes.signer(), votes);
+            for (Envelope votes : List.of((Envelope) only(leader.say(peer, members.envelope(1, prepare))), (Envelope)
+                    only(accomplice.say(peer, members.envelope(6, prepare))))) {
+                members.inspector(peer).inspect(votes.signer(), votes);
                 assertThat(votes.statements())
                         .contains(
                                 new Statement.Vote(Phase.PREPARE, told.bundle().id(), LeafSet.ALL));
@@ -153,18 +153,18 @@ class LiesTest {
 
     @Test
     void spamHasWellSignedDemandsAndABadSignatureForEveryLane() throws Exception {
-        var testMembers = new TestMembers(folder);
-        var spammer = new Spammer(testMembers.liar(1, Fault.SPAM));
-        spammer.overhear(testMembers.proposal(testMembers.firstBatch(3)));
+        var members = new TestMembers(folder);
+        Liar liar = members.liar(1, Fault.SPAM);
+        liar.hear(3, members.proposal(members.firstBatch(3)));
 
         var accepted = new ArrayList<PeerMessage>();
         var rejectedOn = EnumSet.noneOf(Lane.class);
-        var flood = new ArrayList<>(spammer.wellSigned());
-        flood.addAll(spammer.badlySigned());
+        var flood = new ArrayList<>(liar.spam().wellSigned());
+        flood.addAll(liar.spam().badlySigned());
         for (PeerMessage message : flood) {
             try {
                 InspectedMessage inspected =
-                        testMembers.inspector(0).inspect(1, ByteReader.decode(message.encode(), PeerMessage::read));
+                        members.inspector(0).inspect(1, ByteReader.decode(message.encode(), PeerMessage::read));
                 // An honest peer too can pass on a bad slice, so only the slice is rejected.
                 if (!inspected.doubts().isEmpty()
                         && inspected.slices().isEmpty()
@@ -187,16 +187,16 @@ class LiesTest {
 
     @Test
     void aStaleMemberRepeatsWhatItLastShowed() throws Exception {
-        LyingMember lyingMember = new TestMembers(folder).liar(1, Fault.SPAM);
-        var lies = new ConnectionLies(lyingMember, _ -> {});
+        var members = new TestMembers(folder);
+        Behaviour lies = members.liar(1, Fault.SPAM).towards(_ -> {});
         var before = new ToClient.Heads(1, List.of(new PartitionHeight(3, 10)));
-        assertThat(lies.onAnswer(before)).isEqualTo(before);
+        assertThat(lies.tell(before)).containsExactly(before);
 
-        lyingMember.switches().set(Fault.STALE, BitSet.valueOf(new long[] {1 << 1}), 0);
+        members.switchesOf(1).set(Fault.STALE, BitSet.valueOf(new long[] {1 << 1}), 0);
 
-        assertThat(lies.onAnswer(new ToClient.Heads(1, List.of(new PartitionHeight(3, 25)))))
-                .isEqualTo(before);
-        assertThat(lies.onAnswer(new ToClient.Pong(2))).isEqualTo(new ToClient.Pong(2));
-        assertThat(lyingMember.switches().fired(Fault.STALE)).isEqualTo(1);
+        assertThat(lies.tell(new ToClient.Heads(1, List.of(new PartitionHeight(3, 25)))))
+                .containsExactly(before);
+        assertThat(lies.tell(new ToClient.Pong(2))).containsExactly(new ToClient.Pong(2));
+        assertThat(members.switchesOf(1).fired(Fault.STALE)).isEqualTo(1);
     }
 }

@@ -12,8 +12,9 @@ import org.tallystick.consensus.inspect.Inspector;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Statement;
-import org.tallystick.faults.Fault;
-import org.tallystick.faults.FaultSwitches;
+import org.tallystick.faults.control.Fault;
+import org.tallystick.faults.control.FaultSwitches;
+import org.tallystick.faults.node.SwitchedHost;
 import org.tallystick.ledger.crypto.Accumulator;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.SignatureCache;
@@ -42,18 +43,20 @@ import org.tallystick.ledger.proof.SignedVote;
 import org.tallystick.ledger.proof.Verifier;
 import org.tallystick.ledger.roster.Credential;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.Founding;
 
 /** Seven members and one app, with no processes: enough to make true messages and to judge false ones. */
 final class TestMembers {
     final Roster roster;
     private final Path folder;
+    private final ExchangeFolder files;
     private final List<PrivateKeys> nodeKeys;
     private final PrivateKeys appKeys;
     private final Credential credential;
 
     TestMembers(Path folder) {
-        var files = Founding.onLoopback(folder, 7);
+        files = Founding.onLoopback(folder, 7);
         var app = files.issue(0, "desk");
         this.folder = folder;
         roster = files.roster();
@@ -65,13 +68,18 @@ final class TestMembers {
     }
 
     /** {@code member}, telling this lie together with members 1 and 6. */
-    LyingMember liar(int member, Fault fault) throws IOException {
-        var switches = new FaultSwitches(folder.resolve("switches-" + member));
+    Liar liar(int member, Fault fault) throws IOException {
+        FaultSwitches switches = switchesOf(member);
         switches.set(fault, BitSet.valueOf(new long[] {1 << 1 | 1 << 6}), 0);
-        return new LyingMember(
+        return new Liar(new SwitchedHost(
                 new Seat(roster, 0, member),
                 nodeKeys.stream().map(PrivateKeys::signing).toList(),
-                switches);
+                files.authority(member),
+                switches));
+    }
+
+    FaultSwitches switchesOf(int member) throws IOException {
+        return new FaultSwitches(folder.resolve("switches-" + member));
     }
 
     Inspector inspector(int member) {

@@ -117,7 +117,8 @@ final class LogAudit {
                     !mustBeSigned || !messageRecord.isUnsigned(slice.digest()),
                     () -> TraceFormat.slice(header) + " has a bad signature");
             Invariant.P6_NO_FORGERY.require(
-                    messageRecord.admissionOf(slice).isPresent(), () -> TraceFormat.slice(header) + " was never sent");
+                    messageRecord.authenticatorOf(slice).isPresent(),
+                    () -> TraceFormat.slice(header) + " was never sent");
             SliceHeader before = latest.put(new Lane(header.publisher(), header.partition()), header);
             long expected = before == null ? 0 : before.firstSequence() + before.count();
             Invariant.P4_EXACTLY_ONCE.require(

@@ -1,2 +1,2 @@
-/** Members that hold real keys and run the real code, but change, add to and withhold what it says. */
+/** Runs the lies of {@link org.tallystick.faults.lies} on simulated machines. */
 package org.tallystick.simulator.lie;

@@ -5,6 +5,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.Network.Connection;
 import org.tallystick.client.engine.Network.Receiver;
+import org.tallystick.faults.lies.Behaviour;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.CertifiedRange;
@@ -37,6 +38,8 @@ public final class SimulatedConnection implements Connection {
     private final Receiver receiver;
     private final @Nullable SimulatedNode node;
     private @Nullable Session session;
+    private Behaviour machinesBehaviour = Behaviour.HONEST;
+    private Behaviour behaviour = Behaviour.HONEST;
     private long upMicros;
     private long downMicros;
     private int bytesInFlight;
@@ -91,10 +94,42 @@ public final class SimulatedConnection implements Connection {
         Roster known = rosters.get();
         up(() -> {
             Objects.requireNonNull(node).learnOfChanges(known);
-            if (session != null && machine.behaviour().heeds(request)) {
-                session.onRequest(request);
+            if (session != null) {
+                behaviour().heed(request).forEach(session::onRequest);
             }
         });
+    }
+
+    /** A machine may turn liar while the connection is open. */
+    private Behaviour behaviour() {
+        if (!machine.behaviour().equals(machinesBehaviour)) {
+            machinesBehaviour = machine.behaviour();
+            behaviour = machinesBehaviour.towards(answer -> carry(List.of(answer), 0));
+        }
+        return behaviour;
+    }
+
+    private void carry(List<ToClient> told, int size) {
+        told.forEach(answer -> world.trace(machine, () -> "=> " + name + " " + TraceFormat.answer(answer)));
+
+        bytesInFlight += size;
+        PresentedIdentity identity = Objects.requireNonNull(node).identity();
+        down(() -> {
+            rosters.learn(Keyring.amend(rosters.get(), identity.roster()));
+            if (identity.isRetiredIn(rosters.get())) {
+                breakWith("its key is retired");
+            }
+            told.stream().takeWhile(_ -> !isClosed).forEach(receiver::onMessage);
+            boolean wasFull = !hasRoom();
+            bytesInFlight -= size;
+            if (wasFull && hasRoom()) {
+                up(() -> Objects.requireNonNull(session).onWritable());
+            }
+        });
+    }
+
+    private boolean hasRoom() {
+        return bytesInFlight < WINDOW_BYTES;
     }
 
     @Override
@@ -159,27 +194,12 @@ public final class SimulatedConnection implements Connection {
                     standing != Standing.CATCHING_UP || !speaksOfTheLog(honest),
                     () -> machine + " sent " + TraceFormat.answer(honest) + " while catching up");
             world.witness(reply.bytes());
-            List<ToClient> told = machine.behaviour().tell(honest);
+            List<ToClient> told = behaviour().tell(honest);
             if (honest instanceof ToClient.Deliver(CertifiedRange range)
                     && range.certificate().anchor() != null) {
                 world.coverage().count(Milestone.ANCHOR_SERVED);
             }
-            told.forEach(answer -> world.trace(machine, () -> "=> " + name + " " + TraceFormat.answer(answer)));
-            int size = reply.bytes().length;
-            bytesInFlight += size;
-            PresentedIdentity identity = Objects.requireNonNull(node).identity();
-            down(() -> {
-                rosters.learn(Keyring.amend(rosters.get(), identity.roster()));
-                if (identity.isRetiredIn(rosters.get())) {
-                    breakWith("its key is retired");
-                }
-                told.stream().takeWhile(_ -> !isClosed).forEach(receiver::onMessage);
-                boolean wasFull = !isWritable();
-                bytesInFlight -= size;
-                if (wasFull && isWritable()) {
-                    up(() -> Objects.requireNonNull(session).onWritable());
-                }
-            });
+            carry(told, reply.bytes().length);
         }
 
         private static boolean speaksOfTheLog(ToClient answer) {
@@ -201,7 +221,7 @@ public final class SimulatedConnection implements Connection {
 
         @Override
         public boolean isWritable() {
-            return bytesInFlight < WINDOW_BYTES;
+            return hasRoom();
         }
 
         /** Requests go on arriving, as they may from a real socket for a while. */

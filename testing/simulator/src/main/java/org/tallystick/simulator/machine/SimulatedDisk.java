@@ -13,8 +13,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import org.tallystick.faults.lies.Dice;
 import org.tallystick.simulator.invariant.Invariant;
-import org.tallystick.simulator.world.Dice;
 import org.tallystick.storage.device.Disk;
 
 /** A folder in memory that keeps, across a power cut, no more than {@link Disk} promises. */

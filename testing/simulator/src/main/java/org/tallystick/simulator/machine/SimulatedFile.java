@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.tallystick.simulator.world.Dice;
+import org.tallystick.faults.lies.Dice;
 import org.tallystick.storage.device.Disk;
 
 /**

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
-import org.tallystick.simulator.world.Dice;
+import org.tallystick.faults.lies.Dice;
 import org.tallystick.storage.device.KeyValueStore;
 
 /** A sorted map in memory that keeps, across a crash, no more than {@link KeyValueStore} promises. */

@@ -10,6 +10,7 @@ import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.recovery.StoppedReplica;
+import org.tallystick.faults.lies.Behaviour;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.serving.AdmissionSizes;

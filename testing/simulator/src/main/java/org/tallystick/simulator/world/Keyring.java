@@ -3,6 +3,7 @@ package org.tallystick.simulator.world;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import org.tallystick.faults.lies.Dice;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.PublicKeys;
 import org.tallystick.ledger.crypto.SigningKey;

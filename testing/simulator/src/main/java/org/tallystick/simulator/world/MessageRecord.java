@@ -118,7 +118,7 @@ public final class MessageRecord {
     }
 
     /** Empty unless the slice's publisher really sent it. */
-    public Optional<Authenticator> admissionOf(Slice slice) {
+    public Optional<Authenticator> authenticatorOf(Slice slice) {
         return Optional.ofNullable(authenticators.get(slice.digest()));
     }
 

@@ -7,6 +7,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.faults.lies.Dice;
 
 /** One thread, one queue of events and one source of chance, so that a seed decides everything that happens. */
 public final class World {

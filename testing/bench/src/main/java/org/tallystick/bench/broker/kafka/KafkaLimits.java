@@ -7,7 +7,7 @@ import org.tallystick.bench.workload.FaultSpec;
 import org.tallystick.bench.workload.StreamSpec;
 import org.tallystick.bench.workload.SubscriberGroup;
 import org.tallystick.bench.workload.Workload;
-import org.tallystick.faults.Fault;
+import org.tallystick.faults.control.Fault;
 
 /**
  * Refuses, before anything starts, a workload that Kafka could only fail for reasons of our making.

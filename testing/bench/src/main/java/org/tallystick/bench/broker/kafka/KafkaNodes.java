@@ -24,7 +24,7 @@ import org.tallystick.bench.broker.BenchNodes;
 import org.tallystick.bench.broker.TopicSpec;
 import org.tallystick.bench.machine.MachineSize;
 import org.tallystick.bench.workload.FaultSpec;
-import org.tallystick.faults.Fault;
+import org.tallystick.faults.control.Fault;
 import org.tallystick.faults.machine.MemberProcess;
 
 /** The brokers on this machine. A crash is SIGKILL alone, so Kafka keeps what it had not synced: that favours Kafka. */

@@ -11,7 +11,7 @@ import org.tallystick.bench.workload.Interval;
 import org.tallystick.bench.workload.StreamSpec;
 import org.tallystick.bench.workload.SubscriberGroup;
 import org.tallystick.bench.workload.Workload;
-import org.tallystick.faults.Fault;
+import org.tallystick.faults.control.Fault;
 
 class KafkaLimitsTest {
     private static final StreamSpec PEAK = new StreamSpec(

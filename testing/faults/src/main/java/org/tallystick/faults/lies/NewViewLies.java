@@ -1,0 +1,177 @@
+package org.tallystick.faults.lies;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.NewView;
+import org.tallystick.consensus.message.NewViews;
+import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.consensus.message.Proposal;
+import org.tallystick.consensus.message.Signed;
+import org.tallystick.consensus.message.Statement;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.QuorumProof;
+
+/** A new leader's lies about what its view inherits. */
+final class NewViewLies extends LieFamily {
+    private record Term(int partition, long view) {}
+
+    /** What is said instead of a view's start, and the proposal that follows it in place of the honest ones. */
+    private record Plot(NewView start, @Nullable Proposal proposal, boolean isForVictimsOnly) {
+        Plot(NewView start, @Nullable Proposal proposal) {
+            this(start, proposal, false);
+        }
+    }
+
+    private final Map<Term, Plot> plots = recent(8192);
+    private final Map<Term, Map<Integer, Signed<Statement.ViewChange>>> honestReports = recent(8192);
+
+    NewViewLies(Liar liar) {
+        super(liar);
+    }
+
+    @Override
+    public List<PeerMessage> hear(int peer, PeerMessage message) {
+        if (message instanceof Envelope envelope && !host.accomplices().contains(peer)) {
+            for (int i = 0; i < envelope.statements().size(); i++) {
+                if (envelope.statements().get(i) instanceof Statement.ViewChange viewChange) {
+                    honestReports
+                            .computeIfAbsent(new Term(viewChange.partition(), viewChange.view()), _ -> new TreeMap<>())
+                            .put(peer, new Signed<>(viewChange, envelope.endorsementOf(i)));
+                }
+            }
+        }
+        return List.of(message);
+    }
+
+    @Override
+    public List<PeerMessage> say(int peer, PeerMessage message) {
+        if (!host.isLying()) {
+            return List.of(message);
+        }
+        return switch (message) {
+            case NewViews _ when host.isVictim(peer) && liar.tells(Lie.NEW_VIEW_WITHHELD) -> List.of();
+            case NewViews starts ->
+                List.of(new NewViews(starts.views().stream()
+                        .map(start -> carryOutPlot(peer, start))
+                        .toList()));
+            case Proposal proposal
+            when proposal.entries().stream().anyMatch(entry -> isReplaced(peer, entry)) -> List.of();
+            default -> List.of(message);
+        };
+    }
+
+    private boolean isReplaced(int peer, Proposal.Entry entry) {
+        Plot plot = plots.get(new Term(entry.batch().partition(), entry.view()));
+        return plot != null && plot.proposal != null && (!plot.isForVictimsOnly || host.isVictim(peer));
+    }
+
+    private NewView carryOutPlot(int peer, NewView honest) {
+        Plot plot = plots.computeIfAbsent(new Term(honest.partition(), honest.view()), _ -> plotFor(honest));
+        if (plot.isForVictimsOnly && !host.isVictim(peer)) {
+            return honest;
+        }
+        Proposal proposal = plot.proposal;
+        if (proposal != null) {
+            // Late enough to find the view begun.
+            host.after(30_000, () -> {
+                liar.send(peer, proposal);
+                liar.back(proposal.bundle());
+            });
+        }
+        return plot.start;
+    }
+
+    private Plot plotFor(NewView start) {
+        Batch base = known.batch(start.base().batchHash()).orElse(null);
+        if (base == null) {
+            return new Plot(start, null);
+        }
+        Plot lowest = liar.always(Lie.TWO_STARTS_FOR_ONE_VIEW) ? lowestValidStart(start, base) : null;
+        if (lowest != null && liar.told(Lie.TWO_STARTS_FOR_ONE_VIEW)) {
+            return lowest;
+        }
+        QuorumProof lower = proofOfParent(base, start.view());
+        if (lower != null && liar.tells(Lie.NEW_VIEW_IGNORES_A_LOCK)) {
+            return new Plot(new NewView(start.view(), lower.leaf(), lower, start.reports()), rivalOf(base, start));
+        }
+        if (lower != null && liar.tells(Lie.NEW_VIEW_WITH_TOO_FEW_REPORTS)) {
+            List<Signed<Statement.ViewChange>> reports = reportsUpTo(lower.leaf(), start);
+            // At times one is repeated, to look like a quorum.
+            for (int size = dice.nextBoolean() ? host.seat().quorum() : 0; reports.size() < size; ) {
+                reports.add(reports.getFirst());
+            }
+            return new Plot(new NewView(start.view(), lower.leaf(), lower, reports), rivalOf(base, start));
+        }
+        if (liar.tells(Lie.INHERITED_CHAIN_REPLACED)) {
+            return new Plot(start, rivalOf(base, start));
+        }
+        Batch parent = known.batch(base.header().parent()).orElse(null);
+        if (parent != null && liar.tells(Lie.INHERITED_CHAIN_CUT_SHORT)) {
+            Proposal.Entry entry = dice.nextBoolean()
+                    ? new Proposal.Entry(start.view(), parent, List.of())
+                    : forger.entry(start.view(), parent, null);
+            return new Plot(start, new Proposal(List.of(entry)));
+        }
+        return new Plot(start, null);
+    }
+
+    /** A second start that breaks no rule: it picks the honest reports with the lowest locks, and the liars vouch. */
+    private @Nullable Plot lowestValidStart(NewView start, Batch base) {
+        List<Leaf> locks = reportsFor(start).stream()
+                .map(signed -> signed.statement().lock())
+                .sorted(Comparator.comparingLong(Leaf::view).thenComparingLong(Leaf::height))
+                .toList();
+        int needed = host.seat().quorum() - host.accomplices().size();
+        if (locks.size() < needed || !start.base().outranks(locks.get(needed - 1))) {
+            return null;
+        }
+        Leaf lowest = locks.get(needed - 1);
+        Batch dropped = base;
+        while (dropped.height() > lowest.height() + 1) {
+            dropped = known.batch(dropped.header().parent()).orElseThrow();
+        }
+        var second = new NewView(start.view(), lowest, null, reportsUpTo(lowest, start));
+        return new Plot(second, rivalOf(dropped, start), true);
+    }
+
+    private Proposal rivalOf(Batch batch, NewView start) {
+        return new Proposal(List.of(forger.entry(start.view(), Forger.rival(batch, Forger.parentOf(batch)), null)));
+    }
+
+    private @Nullable QuorumProof proofOfParent(Batch base, long view) {
+        return known.ranges(base.partition()).stream()
+                .map(CertifiedRange::certificate)
+                .filter(proof -> proof.leaf().batchHash().equals(base.header().parent()))
+                .filter(proof -> proof.leaf().view() < view)
+                .findFirst()
+                .orElse(null);
+    }
+
+    private Collection<Signed<Statement.ViewChange>> reportsFor(NewView start) {
+        return honestReports
+                .getOrDefault(new Term(start.partition(), start.view()), Map.of())
+                .values();
+    }
+
+    /** The liars' own reports, and the honest ones that do not give the game away. */
+    private List<Signed<Statement.ViewChange>> reportsUpTo(Leaf base, NewView start) {
+        var reports = new ArrayList<Signed<Statement.ViewChange>>();
+        for (int member : host.accomplices()) {
+            var viewChange = new Statement.ViewChange(start.view(), base, List.of());
+            reports.add(new Signed<>(
+                    viewChange, forger.envelope(member, List.of(viewChange)).endorsementOf(0)));
+        }
+        reportsFor(start).stream()
+                .filter(signed -> !signed.statement().lock().outranks(base))
+                .forEach(reports::add);
+        return reports;
+    }
+}
