@@ -13,6 +13,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
+import org.tallystick.fuzz.subject.Subject;
 
 /** One Jazzer process. Its folder keeps the corpus from run to run, the log, and any input that failed. */
 record Campaign(List<FuzzTarget> targets, Path folder) {

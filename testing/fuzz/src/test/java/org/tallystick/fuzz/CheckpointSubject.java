@@ -5,6 +5,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.fuzz.subject.Subject;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.SignatureCache;

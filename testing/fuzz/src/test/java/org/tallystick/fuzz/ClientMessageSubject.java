@@ -8,6 +8,7 @@ import org.tallystick.client.model.Receipt;
 import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.inspect.AuthenticSlice;
 import org.tallystick.consensus.inspect.Inspector;
+import org.tallystick.fuzz.subject.Subject;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;

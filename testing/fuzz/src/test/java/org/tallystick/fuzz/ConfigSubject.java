@@ -12,6 +12,7 @@ import org.tallystick.config.KeyFile;
 import org.tallystick.config.MemberFile;
 import org.tallystick.config.RosterFile;
 import org.tallystick.config.RosterSignature;
+import org.tallystick.fuzz.subject.Subject;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.node.NodeConfig;
 import org.tallystick.simulator.world.SimulatedMembers;

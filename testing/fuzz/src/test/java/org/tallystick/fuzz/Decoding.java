@@ -3,6 +3,7 @@ package org.tallystick.fuzz;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.Function;
+import org.tallystick.fuzz.subject.Subject;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;

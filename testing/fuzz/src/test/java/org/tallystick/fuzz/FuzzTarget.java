@@ -3,6 +3,7 @@ package org.tallystick.fuzz;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import org.tallystick.fuzz.subject.Subject;
 import org.tallystick.transport.CertificateSubject;
 import org.tallystick.transport.FramingSubject;
 

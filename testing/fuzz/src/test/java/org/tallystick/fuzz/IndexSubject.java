@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
+import org.tallystick.fuzz.subject.Subject;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.storage.Store;

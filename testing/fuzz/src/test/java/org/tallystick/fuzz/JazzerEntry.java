@@ -2,6 +2,7 @@ package org.tallystick.fuzz;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.tallystick.fuzz.subject.Subject;
 
 /** What Jazzer calls, in a process of its own. With several targets, an input's first byte chooses among them. */
 public final class JazzerEntry {

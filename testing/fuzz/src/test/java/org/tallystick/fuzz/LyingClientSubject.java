@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.tallystick.client.engine.Network.Receiver;
 import org.tallystick.faults.lies.Behaviour;
+import org.tallystick.fuzz.subject.Subject;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.wire.PartitionHeight;
 import org.tallystick.ledger.wire.ToClient;

@@ -4,6 +4,7 @@ import java.util.List;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.faults.lies.Behaviour;
+import org.tallystick.fuzz.subject.Subject;
 
 /** A member edits what it tells its peers, and signs the result. Real replicas must keep every promise, and finish. */
 final class LyingPeerSubject implements Subject {

@@ -2,6 +2,7 @@ package org.tallystick.fuzz;
 
 import java.util.List;
 import org.tallystick.faults.lies.Behaviour;
+import org.tallystick.fuzz.subject.Subject;
 import org.tallystick.ledger.wire.ToClient;
 
 /** A member edits what it tells its clients. The real client library must accept nothing false, and finish. */

@@ -18,6 +18,7 @@ import org.tallystick.consensus.durable.RecoveredPartition;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.message.Signed;
 import org.tallystick.consensus.message.Statement;
+import org.tallystick.fuzz.subject.Subject;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.proof.Bundle;

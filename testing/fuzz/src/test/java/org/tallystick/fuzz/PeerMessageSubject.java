@@ -12,6 +12,7 @@ import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Relay;
 import org.tallystick.consensus.message.WaitNotice;
+import org.tallystick.fuzz.subject.Subject;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.proof.CertifiedRange;

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import org.tallystick.fuzz.subject.Subject;
 
 /** Random edits for a lying target. Jazzer's instrumentation slows a whole simulation far more than it slows a decoder. */
 final class UnguidedRun {

@@ -6,7 +6,7 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
-import org.tallystick.fuzz.Subject;
+import org.tallystick.fuzz.subject.Subject;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.simulator.world.SimulatedMembers;
 

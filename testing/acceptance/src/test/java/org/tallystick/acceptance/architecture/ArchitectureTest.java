@@ -50,7 +50,7 @@ class ArchitectureTest {
             Map.entry("cli", List.of("ledger", "config", "transport", "client", "node", "gateway")),
             // Test code. The checker judges the rest, so it shares no code with it.
             Map.entry("checker", List.of()),
-            Map.entry("simulator", List.of("ledger", "consensus", "storage", "serving", "client")),
+            Map.entry("simulator", List.of("ledger", "consensus", "storage", "serving", "client", "node", "faults")),
             Map.entry("faults", List.of("ledger", "config", "transport", "consensus", "storage", "serving", "node")),
             Map.entry(
                     "bench",
@@ -128,7 +128,7 @@ class ArchitectureTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"consensus", "serving", "client.engine"})
+    @ValueSource(strings = {"consensus", "serving", "client.engine", "node.assembly", "faults.lies"})
     void theProtocolHasNoIoClockThreadOrUnseededRandomness(String part) {
         IS_DETERMINISTIC.check(CODE.that(resideInAnyPackage(packagesOf(List.of(part)))));
     }

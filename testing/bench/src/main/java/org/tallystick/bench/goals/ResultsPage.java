@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.tallystick.bench.report.Plot;
 
 /** The part of {@code docs/performance.md} that follows from the data file: for each goal a table of every run, and plots. */
 final class ResultsPage {
@@ -93,11 +94,13 @@ final class ResultsPage {
                                 ours.size(),
                                 scales.isEmpty() ? "" : ", at scale " + scales)));
 
-        var plot = new Plot(goal.name() + ": delivery p99 of every 5 s, in ms", "seconds", false);
+        var plot =
+                new Plot(goal.name() + ": delivery p99 of every 5 s, in ms", Plot.Axis.SECONDS, Plot.Axis.LOGARITHMIC);
         for (RunLine run : runs) {
             double[] p99 = run.series("p99_by_5s");
-            plot.add(
-                    run.side(),
+            plot.line(
+                    run.side().label,
+                    run.side().ordinal(),
                     IntStream.range(0, p99.length)
                             .mapToDouble(window -> 5 * window + 2.5)
                             .toArray(),
@@ -115,8 +118,12 @@ final class ResultsPage {
     }
 
     private void rateSection(List<RunLine> runs) {
-        var latency = new Plot("Delivery p99 in ms, by rate", "messages acknowledged a second", true);
-        var cost = new Plot("Messages per CPU-second of all brokers, by rate", "messages acknowledged a second", true);
+        var latency = new Plot(
+                "Delivery p99 in ms, by messages acknowledged a second", Plot.Axis.LOGARITHMIC, Plot.Axis.LOGARITHMIC);
+        var cost = new Plot(
+                "Messages per CPU-second of all brokers, by messages acknowledged a second",
+                Plot.Axis.LOGARITHMIC,
+                Plot.Axis.LOGARITHMIC);
         header(List.of(
                 "Side",
                 "`scale`",
@@ -134,8 +141,8 @@ final class ResultsPage {
                     .forEach(figure -> cells.add(RunLine.format(run.get(figure), 3)));
             cells.add(new RateSearch(run.side(), runs).held(run) ? "yes" : "no");
             row(cells);
-            latency.add(run.side(), run.series("rate"), run.series("p99_ms"));
-            cost.add(run.side(), run.series("rate"), run.series("per_cpu_s"));
+            latency.line(run.side().label, run.side().ordinal(), run.series("rate"), run.series("p99_ms"));
+            cost.line(run.side().label, run.side().ordinal(), run.series("rate"), run.series("per_cpu_s"));
         }
         double highest = new RateSearch(Side.OURS, runs).highestRate();
         text.addAll(List.of(
@@ -178,7 +185,7 @@ final class ResultsPage {
         Path folder = Files.createDirectories(page.resolveSibling("performance"));
         for (Map.Entry<String, Plot> plot : plots.entrySet()) {
             Files.writeString(
-                    folder.resolve(plot.getKey() + ".svg"), plot.getValue().svg());
+                    folder.resolve(plot.getKey() + ".svg"), plot.getValue().file());
         }
         Files.writeString(
                 page, old.substring(0, from) + BEGIN + "\n" + String.join("\n", text) + "\n\n" + old.substring(to));

@@ -30,8 +30,8 @@ public final class HtmlReport {
         var html = new HtmlReport(report);
         html.head();
         html.tables();
-        report.streams().forEach(html::streamCharts);
-        html.resourceCharts();
+        report.streams().forEach(html::streamPlots);
+        html.resourcePlots();
         return html.page.append("</html>\n").toString();
     }
 
@@ -124,10 +124,10 @@ public final class HtmlReport {
         return tag("tr", cells.stream().map(cell -> tag(kind, escape(cell))).collect(Collectors.joining()));
     }
 
-    private void streamCharts(String name, RunReport.StreamReport stream) {
+    private void streamPlots(String name, RunReport.StreamReport stream) {
         List<RunReport.Period> seconds = stream.seconds();
         page.append(tag("h2", escape("Stream " + name)));
-        page.append(Chart.latency(report, "Latency, by intended time")
+        page.append(plot("Latency, by intended time", Plot.Axis.MILLIS)
                 .line(
                         "delivery p99",
                         seconds.stream().mapToDouble(second -> second.delivery().p99Ms()))
@@ -140,41 +140,59 @@ public final class HtmlReport {
                 .line(
                         "acknowledgement p99",
                         seconds.stream().mapToDouble(second -> second.ack().p99Ms()))
-                .html());
-        page.append(Chart.linear(report, "Messages a second")
+                .svg());
+        page.append(plot("Messages a second", Plot.Axis.LINEAR)
                 .line("offered", seconds.stream().mapToDouble(RunReport.Period::offered))
                 .line("failed", seconds.stream().mapToDouble(RunReport.Period::failed))
                 .line(
                         "acknowledged",
                         Arrays.stream(stream.acknowledgedByClock()).asDoubleStream())
                 .line("delivered", Arrays.stream(stream.deliveredByClock()).asDoubleStream())
-                .html());
+                .svg());
         if (!stream.returning().isEmpty()) {
-            Chart lag = Chart.linear(report, "Lag of returning subscribers, in messages");
+            Plot lag = plot("Lag of returning subscribers, in messages", Plot.Axis.LINEAR);
             for (RunReport.ReturningGroup group : stream.returning()) {
                 lag.line(
                         "group %d (catch-up: %s)".formatted(group.group(), millis(1000 * group.catchUpSeconds())),
                         Arrays.stream(group.lagMessages()).asDoubleStream());
             }
-            page.append(lag.html());
+            page.append(lag.svg());
         }
     }
 
-    private void resourceCharts() {
+    private void resourcePlots() {
         List<RunReport.GeneratorSecond> generator = report.generator().seconds();
         page.append(tag("h2", "Machines"));
-        page.append(Chart.linear(report, "CPU, in cores")
+        page.append(plot("CPU, in cores", Plot.Axis.LINEAR)
                 .line("all brokers", IntStream.range(0, generator.size()).mapToDouble(this::brokerCpu))
                 .line("all clients", generator.stream().mapToDouble(RunReport.GeneratorSecond::cpuSeconds))
-                .html());
-        memberChart("CPU of each member, in cores", HostResult.Second::cpuSeconds);
-        memberChart("Memory, in MB", HostResult.Second::rssMb);
-        memberChart("Disk space, in MB", HostResult.Second::diskMb);
-        memberChart("Sent, in MB a second", second -> second.bytesSent() / (double) (1 << 20));
-        memberChart("Leader changes a second", HostResult.Second::leaderChanges);
-        page.append(Chart.latency(report, "How late the generator ran")
+                .svg());
+        memberPlot("CPU of each member, in cores", HostResult.Second::cpuSeconds);
+        memberPlot("Memory, in MB", HostResult.Second::rssMb);
+        memberPlot("Disk space, in MB", HostResult.Second::diskMb);
+        memberPlot("Sent, in MB a second", second -> second.bytesSent() / (double) (1 << 20));
+        memberPlot("Leader changes a second", HostResult.Second::leaderChanges);
+        page.append(plot("How late the generator ran", Plot.Axis.MILLIS)
                 .line("p99", generator.stream().mapToDouble(RunReport.GeneratorSecond::lateP99Ms))
-                .html());
+                .svg());
+    }
+
+    /** Of values by second, with the warm-up and the faults marked. */
+    private Plot plot(String title, Plot.Axis axis) {
+        var plot = new Plot(title, Plot.Axis.SECONDS, axis);
+        if (report.run().warmup() > 0) {
+            plot.band("warm-up", 0, report.run().warmup(), false);
+        }
+        for (RunReport.FaultReport fault : report.faults()) {
+            if (fault.at() < report.run().endedAt()) {
+                plot.band(
+                        fault.action() + " " + Formats.members(fault.members()),
+                        fault.at(),
+                        fault.at() + fault.duration(),
+                        true);
+            }
+        }
+        return plot;
     }
 
     private double brokerCpu(int second) {
@@ -184,12 +202,12 @@ public final class HtmlReport {
                 .sum();
     }
 
-    private void memberChart(String title, ToDoubleFunction<HostResult.Second> value) {
-        Chart chart = Chart.linear(report, title);
+    private void memberPlot(String title, ToDoubleFunction<HostResult.Second> value) {
+        Plot plot = plot(title, Plot.Axis.LINEAR);
         report.members()
-                .forEach(member -> chart.line(
+                .forEach(member -> plot.line(
                         nameOf(member.member()), member.seconds().stream().mapToDouble(value)));
-        page.append(chart.html());
+        page.append(plot.svg());
     }
 
     private static String nameOf(int node) {

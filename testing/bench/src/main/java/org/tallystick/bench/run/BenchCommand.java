@@ -43,6 +43,10 @@ public final class BenchCommand extends RunSteps implements Callable<Integer> {
             description = "Shows this help.")
     boolean help;
 
+    public static void main(String[] arguments) {
+        System.exit(execute(arguments));
+    }
+
     /** Returns the exit code. */
     public static int execute(String... arguments) {
         return new CommandLine(new BenchCommand())

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.bench.Main;
 import org.tallystick.bench.folder.RunFolder;
 import org.tallystick.node.local.ChildProcess;
 
@@ -101,7 +100,7 @@ final class RunWorkspace implements AutoCloseable {
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(JAVA_OPTIONS);
         command.addAll(javaOptions);
-        command.addAll(List.of("-cp", classpath.toString(), Main.class.getName()));
+        command.addAll(List.of("-cp", classpath.toString(), BenchCommand.class.getName()));
         command.addAll(List.of(arguments));
         command.addAll(List.of("--dir", folder.root().toString()));
         Path log = logs.resolve(name + ".log");

@@ -1,4 +1,4 @@
-package org.tallystick.fuzz;
+package org.tallystick.fuzz.subject;
 
 import java.util.Arrays;
 import java.util.List;
