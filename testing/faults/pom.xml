@@ -8,7 +8,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>tallystick-faults</artifactId>
-  <description>Test code: nodes that lie, and disks and networks that fail, as real processes.</description>
+  <description>Test code: every lie that a member can tell, and real node processes that lie or whose disks and networks fail.</description>
 
   <dependencies>
     <dependency>

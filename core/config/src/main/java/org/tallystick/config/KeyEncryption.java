@@ -33,14 +33,14 @@ final class KeyEncryption {
         RANDOM.nextBytes(salt);
         RANDOM.nextBytes(nonce);
         try {
-            byte[] sealed =
+            byte[] encrypted =
                     cipher(Cipher.ENCRYPT_MODE, kind, passphrase, salt, nonce).doFinal(secret);
             HexFormat hex = HexFormat.of();
             return JsonFile.newObject()
                     .put("encryption", SCHEME)
                     .put("salt", hex.formatHex(salt))
                     .put("nonce", hex.formatHex(nonce))
-                    .put(kind, hex.formatHex(sealed));
+                    .put(kind, hex.formatHex(encrypted));
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("Every Java runtime has AES-GCM", e);
         }
@@ -54,12 +54,12 @@ final class KeyEncryption {
         if (!in.text("encryption").equals(SCHEME)) {
             throw in.wrong("encryption", "must be \"" + SCHEME + "\". Use the release that wrote it");
         }
-        byte[] sealed = in.hex(kind, secretBytes + TAG_BYTES);
+        byte[] encrypted = in.hex(kind, secretBytes + TAG_BYTES);
         byte[] salt = in.hex("salt", SALT_BYTES);
         byte[] nonce = in.hex("nonce", NONCE_BYTES);
         try {
             return cipher(Cipher.DECRYPT_MODE, kind, passphrase.get(), salt, nonce)
-                    .doFinal(sealed);
+                    .doFinal(encrypted);
         } catch (AEADBadTagException e) {
             throw in.wrong(kind, "does not open with this passphrase. The passphrase is wrong, or the file is damaged");
         } catch (GeneralSecurityException e) {

@@ -22,7 +22,7 @@ public final class Loop implements Executor {
         this.index = index;
     }
 
-    /** Only on the loop. More work is on its way, so the loop should not nap first. */
+    /** Only on the loop. More work is on its way, so the loop should not sleep first. */
     void stayAwake() {
         coalescer.stayAwake();
     }
@@ -41,7 +41,7 @@ public final class Loop implements Executor {
         return eventLoop.inEventLoop();
     }
 
-    /** Runs the task later, never within this call; on a busy loop, after its nap. Once the transport is closed, tasks are dropped. */
+    /** Runs the task later, never within this call; on a busy loop, at its next poll. Once the transport is closed, tasks are dropped. */
     @Override
     public void execute(Runnable task) {
         try {

@@ -10,14 +10,14 @@ import java.util.function.LongSupplier;
 
 /**
  * Makes a much-woken loop look at its sockets and tasks at intervals, as a network card moderates its interrupts. Waking a
- * thread costs more than a small frame does, and the sender pays most of it. While the loop naps nobody has to wake it.
- * A loop that is seldom woken, or is moving bulk, takes no naps.
+ * thread costs more than a small frame does, and the sender pays most of it. While the loop sleeps out an interval, nobody has to wake it.
+ * A loop that is seldom woken, or is moving bulk, does not sleep so.
  */
 final class PollCoalescer implements IoHandler {
     /** The number of intervals over which events are counted. */
     private static final int WINDOW_INTERVALS = 16;
 
-    /** With fewer events than this in each interval, naps would save no wake-ups. */
+    /** With fewer events than this in each interval, sleeping would save no wake-ups. */
     private static final int MIN_EVENTS_PER_INTERVAL = 2;
 
     private final IoHandler sockets;
@@ -42,7 +42,7 @@ final class PollCoalescer implements IoHandler {
         windowStartNanos = clockNanos.getAsLong();
     }
 
-    /** Skips the next nap, because more work is known to be on its way. */
+    /** Skips the next sleep, because more work is known to be on its way. */
     void stayAwake() {
         staysAwake = true;
     }

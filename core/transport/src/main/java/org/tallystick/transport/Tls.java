@@ -64,7 +64,7 @@ final class Tls {
                     .protocols("TLSv1.3")
                     .trustManager(new TrustDeferredToGreeting())
                     .option(OpenSslContextOption.USE_TASKS, false)
-                    // Our certificates are small, and a stranger should not get to feed a decompressor.
+                    // Our certificates are small, and an unauthenticated caller should not get to feed a decompressor.
                     .option(
                             OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS,
                             OpenSslCertificateCompressionConfig.newBuilder().build())

@@ -47,8 +47,8 @@ public final class Console {
             History history,
             Supplier<List<ProvenOffence>> evidence,
             ReplicaInbox replica,
-            HealthSampler vitals,
-            TrafficHistory pulse,
+            HealthSampler health,
+            TrafficHistory traffic,
             Statistics statistics,
             Serving serving) {}
 
@@ -90,10 +90,10 @@ public final class Console {
         var counters = new TreeMap<>(sources.statistics.snapshot());
         counters.putAll(sources.serving.counters());
         List<TrafficHistory.Second> seconds =
-                sources.pulse.since(number(uri, "since").orElse(0L));
+                sources.traffic.since(number(uri, "since").orElse(0L));
         int cases = sources.evidence.get().size();
         return json(
-                Overview.of(seat, sources.roster.get(), sources.vitals, cases, leaders.latest(), seconds, counters));
+                Overview.of(seat, sources.roster.get(), sources.health, cases, leaders.latest(), seconds, counters));
     }
 
     private Response chain(URI uri) {
@@ -102,7 +102,7 @@ public final class Console {
         if (partition.isEmpty()) {
             return Response.text(400, "Give a partition's ID: /console/chain?partition=1");
         }
-        if (sources.vitals.status().standing() == Standing.CATCHING_UP) {
+        if (sources.health.status().standing() == Standing.CATCHING_UP) {
             return Response.text(503, "This node is catching up, and may not know the latest access rules yet.");
         }
         if (!governanceView.mayRead(partition.get())) {

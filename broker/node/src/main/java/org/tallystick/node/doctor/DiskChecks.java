@@ -22,7 +22,7 @@ final class DiskChecks {
     private static final Set<String> IN_MEMORY = Set.of("tmpfs", "ramfs");
     private static final int SYNCS = 9;
 
-    /** A message waits for several syncs in a row. */
+    /** A slower sync gets a warning, because a message waits for several in a row. */
     private static final long SLOW_SYNC_MICROS = 10_000;
 
     private DiskChecks() {}

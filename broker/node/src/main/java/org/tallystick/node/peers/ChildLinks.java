@@ -15,7 +15,7 @@ import org.tallystick.transport.TransportException;
 
 /** Serves the governance log to the nodes of this group's children. It is the other end of {@link ParentLinks}. */
 public final class ChildLinks implements AutoCloseable {
-    /** Half the time between an honest child's questions. */
+    /** A child is not read for this long after each question, so it cannot flood the node. An honest one waits twice as long. */
     private static final long REST_MICROS = 50_000;
 
     private final NodeAssembly node;

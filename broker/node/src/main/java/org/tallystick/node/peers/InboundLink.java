@@ -10,12 +10,12 @@ import org.tallystick.transport.Loop;
 
 /**
  * One lane from one peer: its connection, and its own inbox. It stops reading while the replica is behind with that
- * inbox, or while the peer serves a penalty. Both outlast the connection, so connecting again gains nothing.
+ * inbox, or while the peer serves a penalty. Both outlast the connection, so connecting again gains nothing (P9).
  */
 final class InboundLink {
     private static final long MAX_WAITING_BYTES = 4L * Limits.MIB;
 
-    /** A small message takes more memory than its bytes. */
+    /** Each message is charged this on top of its bytes, because a small one takes more memory than that. */
     private static final int MESSAGE_OVERHEAD_BYTES = 256;
 
     private static final long PENALTY_MICROS = 200_000;
@@ -68,7 +68,7 @@ final class InboundLink {
         regulate();
     }
 
-    /** An honest peer never earns this. A liar gets to waste the checks of five messages a second. */
+    /** Stops reading for a while after a bad message, so a liar can waste the checks of only five a second. An honest peer sends none. */
     synchronized void penalize() {
         if (!isPenalized) {
             isPenalized = true;

@@ -50,8 +50,11 @@ public final class InboundPeers implements Acceptor {
     private static final List<Lane> LANES_IN_TURN =
             List.of(Lane.PROPOSALS, Lane.VOTES, Lane.REQUESTS, Lane.VIEWS, Lane.HISTORY);
 
-    /** Twenty times what finding a bad signature costs. An honest peer passes on a few, until the doubt reaches it. */
-    private static final long PAUSE_PER_DOUBT_NANOS = 1_000_000;
+    /**
+     * A lane pauses this long for each bad signature on a slice, which is twenty times what finding one costs. It is not a
+     * rejection, because an honest peer passes on a few before it has been told of them.
+     */
+    private static final long PAUSE_PER_BAD_SIGNATURE_NANOS = 1_000_000;
 
     private record Sender(Map<Lane, InboundLink> links, LongAdder rejected, ThrottledWarning warnings) {
         InboundLink link(Lane lane) {
@@ -220,7 +223,7 @@ public final class InboundPeers implements Acceptor {
         try {
             InspectedMessage inspected = inspector.inspect(member, message);
             deliver(inspected);
-            LockSupport.parkNanos(inspected.doubts().size() * PAUSE_PER_DOUBT_NANOS);
+            LockSupport.parkNanos(inspected.doubts().size() * PAUSE_PER_BAD_SIGNATURE_NANOS);
         } catch (InvalidProofException e) {
             onInvalid(member, message, e);
         } catch (RuntimeException e) {

@@ -36,7 +36,7 @@ import org.tallystick.transport.TransportException.Reason;
 public final class ParentLinks {
     private static final LinkLimits LIMITS = new LinkLimits(Limits.MAX_FRAME_BYTES, 0, 0, Duration.ofSeconds(5));
     private static final long REDIAL_NANOS = TimeUnit.SECONDS.toNanos(1);
-    /** An honest node never earns this. */
+    /** A node whose answer was invalid is not asked for this long, so a liar wastes few checks. */
     private static final long PENALTY_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final Seat seat;

@@ -1,2 +1,2 @@
-/** Looking after the node's copy of the log: room on the disk, the scrub, repairs, and the progress of a rebuild. */
+/** Shows the operator the members' shares, and the progress of a rebuild. */
 package org.tallystick.node.upkeep;

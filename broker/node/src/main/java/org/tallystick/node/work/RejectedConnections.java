@@ -20,7 +20,7 @@ public final class RejectedConnections {
     }
 
     public void record(String what, TransportException cause) {
-        // Hanging up is not an offence.
+        // A connection that merely ended is not counted, since honest callers hang up too.
         if (cause.reason() != Reason.UNREACHABLE && cause.reason() != Reason.CLOSED) {
             count.increment();
             Objects.requireNonNull(warnings.get(cause.reason())).warn(what + ": " + cause.getMessage());

@@ -13,7 +13,7 @@ public final class ReplicaInbox implements ReplicaQueue {
     /** What each inbox may use of one turn, on average. */
     static final long SHARE_NANOS = 250_000;
 
-    /** A collector's pause is charged to whoever was running, so a debt has a limit. */
+    /** An inbox owes at most this, because a collector's pause is charged to whichever input was running. */
     private static final long MAX_DEBT_NANOS = 8 * SHARE_NANOS;
 
     private final Queue<Consumer<Replica>> inputs = new ConcurrentLinkedQueue<>();

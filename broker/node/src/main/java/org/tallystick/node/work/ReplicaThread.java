@@ -12,10 +12,10 @@ import org.tallystick.ledger.rate.TokenBucket;
 
 /** The one thread that touches the replica. It takes a fair share from each inbox in turn, and sleeps when all are empty. */
 public final class ReplicaThread implements AutoCloseable {
-    /** Waking costs both threads more than most inputs do, and what a turn sends is paced anyway. */
+    /** Under load a turn begins at most this often, because waking costs more than most inputs do, and sending is paced anyway. */
     private static final long TURN_MICROS = 1_000;
 
-    /** A lone message takes about this many turns, and waits for none of them. */
+    /** So many turns in a row may begin at once, which is about what a lone message takes from publish to delivery. */
     private static final int BURST_TURNS = 24;
 
     /** See {@code NodeAssembly.turn}. */

@@ -1,2 +1,2 @@
-/** The threads that drive the replica and the disk, the queues that feed them, and what they report. */
+/** The real node's threads, the queues that feed the replica's, and what they report. */
 package org.tallystick.node.work;

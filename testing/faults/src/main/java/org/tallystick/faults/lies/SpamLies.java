@@ -90,7 +90,7 @@ public final class SpamLies extends LieFamily {
         return messages;
     }
 
-    /** Forged slices in bulk, which cannot be told from what a misled honest peer relays, and a doubt about a good one. */
+    /** Forged slices in bulk, which cannot be told from what a misled honest peer relays, and a complaint about a good one. */
     public List<PeerMessage> forgedSlices() {
         Submission real = liar.sample();
         if (real == null) {

@@ -73,7 +73,7 @@ public enum Invariant {
     ROT_IS_REPAIRED,
     /** Every roster that anybody acts on is proven from the one before, there is one for each epoch, and batches name theirs. */
     ONE_CHAIN_OF_ROSTERS,
-    /** No honest member takes a retired key's word for a batch of a later epoch, or for a view in a sealed partition. */
+    /** No honest member takes a retired key's word for a batch of a later epoch, or for a view in a partition that has the checkpoint of a later epoch. */
     RETIRED_KEYS_DECIDE_NOTHING,
     /** Whatever others say, an honest member asks for views at a bounded rate. */
     NO_STORM_OF_ASKS,

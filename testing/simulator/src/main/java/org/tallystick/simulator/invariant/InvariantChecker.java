@@ -194,7 +194,7 @@ public final class InvariantChecker {
         });
     }
 
-    /** The member has taken this doubt for proof against an app. */
+    /** The member has taken this bad signature for proof against an app. */
     public void onSuspicion(int member, BadSignature badSignature) {
         Invariant.NO_APP_IS_FRAMED.require(
                 messageRecord.isUnsigned(Slice.digestOf(badSignature.header(), badSignature.authorship())),

@@ -25,7 +25,7 @@ import org.tallystick.storage.device.StorageException;
 
 /** One member's computer. It outlives the node processes that run on it. */
 public final class SimulatedMachine {
-    /** The few simulated apps would never wait at a door of the usual size. */
+    /** The few simulated apps would never wait at an admission controller of the usual size. */
     private static final AdmissionSizes NARROW_ADMISSION = new AdmissionSizes(6_000, 8_000, 4_000);
 
     private final GroupContext context;

@@ -29,7 +29,7 @@ import org.tallystick.storage.archive.KeepPolicy;
  * that votes were lost, an honest peer must have seen one of them, and the node must hear from that peer.
  */
 public final class SimulatedStorage {
-    /** A copy of the drives, to roll back to. */
+    /** A copy of the disk, the index and the files beside them, to roll back to. */
     public static final class Backup {
         private final SimulatedDisk disk;
         private final SimulatedIndex index;
@@ -190,7 +190,7 @@ public final class SimulatedStorage {
         syncMicros = micros;
     }
 
-    /** From now on that device is its only limit: the store's chores are prompt. */
+    /** From now on that device is its only limit: the store's background work is prompt. */
     public void putOn(SharedDevice device) {
         longestChoreMicros = World.MILLISECOND;
         sharedDevice = device;

@@ -33,7 +33,7 @@ public final class TraceFormat {
         return switch (message) {
             case Proposal proposal -> "PROPOSE " + all(proposal.entries(), TraceFormat::entry);
             case Envelope envelope -> all(envelope.statements(), statement -> statement(statement, messageRecord));
-            case BadSignature badSignature -> "doubt about " + slice(badSignature.header());
+            case BadSignature badSignature -> "bad signature on " + slice(badSignature.header());
             case Relay relay ->
                 (relay.isLate() ? "late " : "relay ")
                         + all(relay.submissions(), submission -> slice(submission.header()));
