@@ -4,7 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.client.engine.Network.Receiver;
+import org.tallystick.client.engine.route.Network.Receiver;
 import org.tallystick.faults.lies.Knowledge;
 import org.tallystick.faults.lies.Lie;
 import org.tallystick.faults.lies.RogueApp;
