@@ -15,12 +15,6 @@ class SourceRulesTest {
     /** Modules that still have cycles, by their package under org.tallystick. Remove a line as soon as its module has none. */
     private static final List<String> STILL_CYCLIC = List.of("""
             consensus
-
-            node
-
-            faults
-
-            bench
             """.strip().split("\\s+"));
 
     private static Sources repository;

@@ -1,7 +1,7 @@
 package org.tallystick.node.assembly;
 
 import java.time.Duration;
-import org.tallystick.consensus.DiskSpace;
+import org.tallystick.consensus.env.DiskSpace;
 import org.tallystick.node.work.ReplicaQueue;
 import org.tallystick.node.work.Statistics;
 

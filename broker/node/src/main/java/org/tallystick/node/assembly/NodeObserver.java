@@ -2,9 +2,9 @@ package org.tallystick.node.assembly;
 
 import java.util.List;
 import java.util.function.Supplier;
-import org.tallystick.consensus.DiskSpace;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.durable.RecoveredState;
+import org.tallystick.consensus.env.DiskSpace;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.proof.CertifiedRange;

@@ -4,7 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import org.tallystick.consensus.HistoryServer;
+import org.tallystick.consensus.catchup.HistoryServer;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.node.work.Worker;
 

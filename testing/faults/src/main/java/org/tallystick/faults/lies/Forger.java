@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Statement;
@@ -30,6 +29,7 @@ import org.tallystick.ledger.proof.SignedVote;
 import org.tallystick.ledger.proof.SliceProof;
 import org.tallystick.ledger.proof.StatementProof;
 import org.tallystick.ledger.proof.WaitReport;
+import org.tallystick.ledger.roster.Seat;
 
 /** Makes well-formed things that are not true. All of them decode, so that only verification can tell. It keeps no state. */
 final class Forger {

@@ -2,10 +2,10 @@ package org.tallystick.faults.lies;
 
 import java.util.List;
 import java.util.NavigableMap;
-import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.roster.Seat;
 
 /** Where one {@link Liar} runs. It chooses the lies and their victims, and carries what the liar sends of its own accord. */
 public interface LiarHost {

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.message.BadSignature;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Height;
@@ -26,6 +25,7 @@ import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.StatementProof;
+import org.tallystick.ledger.roster.Seat;
 
 /**
  * Well-signed demands for new leaders, and badly signed messages for every lane. They name real partitions, and the views that

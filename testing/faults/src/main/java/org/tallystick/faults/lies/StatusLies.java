@@ -3,7 +3,7 @@ package org.tallystick.faults.lies;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.tallystick.consensus.Seat;
+import org.tallystick.ledger.roster.Seat;
 import org.tallystick.ledger.wire.NodeStatus;
 import org.tallystick.ledger.wire.Standing;
 

@@ -15,7 +15,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.config.ClientProfile;
-import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.faults.control.Fault;
@@ -26,6 +25,7 @@ import org.tallystick.faults.lies.LiarHost;
 import org.tallystick.faults.lies.Lie;
 import org.tallystick.faults.lies.RogueApp;
 import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.roster.Seat;
 
 /** Runs a {@link Liar} in a real node. The {@link FaultSwitches} choose its lies, and count them. Thread-safe. */
 public final class SwitchedHost implements LiarHost {

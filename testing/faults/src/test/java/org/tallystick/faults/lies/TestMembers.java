@@ -7,7 +7,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.tallystick.config.KeyFile;
-import org.tallystick.consensus.Seat;
 import org.tallystick.consensus.inspect.Inspector;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Proposal;
@@ -43,6 +42,7 @@ import org.tallystick.ledger.proof.SignedVote;
 import org.tallystick.ledger.proof.Verifier;
 import org.tallystick.ledger.roster.Credential;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.roster.Seat;
 import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.Founding;
 
