@@ -20,7 +20,7 @@ public final class Chromium {
                 "run",
                 "--silent",
                 "--prefix",
-                "console",
+                "clients/console",
                 "look");
     }
 }
