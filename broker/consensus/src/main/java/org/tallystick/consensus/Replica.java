@@ -356,6 +356,7 @@ public final class Replica {
         pacemaker.tick(partitions.all());
         requestTimers.tick();
         locks.tick();
+        uncertifiedBytes.tick(clock.now);
         if (isHeartbeatDue) {
             nextHeartbeatAt = clock.now + env.tuning().heartbeatMicros();
             heartbeats.send();
@@ -503,10 +504,10 @@ public final class Replica {
 
     private final class HeuristicVetoes implements Vetoes {
         @Override
-        public boolean hasRoomFor(int leader, Batch batch) {
+        public boolean hasRoomFor(Partition partition, int leader, Batch batch) {
             return disk.space().mayPrepare(batch)
                     && diskShares.mayPrepare(batch)
-                    && (leader == env.self() || uncertifiedBytes.hasRoomFor(leader, clock.now));
+                    && (leader == env.self() || uncertifiedBytes.admitsBatch(partition, leader, clock.now));
         }
 
         @Override

@@ -91,6 +91,7 @@ final class MemoryGroup {
             new PriorityQueue<>(Comparator.comparingLong(Event::at).thenComparingLong(Event::order));
     private final SignatureCache signatures = new SignatureCache(1 << 16);
     private final List<PrivateKeys> keys;
+    private final Tuning tuning;
 
     private final PrivateKeys appKeys = PrivateKeys.generate(random);
     private final Credential credential;
@@ -98,6 +99,11 @@ final class MemoryGroup {
     private long order;
 
     MemoryGroup(int size) {
+        this(size, Tuning.DEFAULT);
+    }
+
+    MemoryGroup(int size, Tuning tuning) {
+        this.tuning = tuning;
         keys = IntStream.range(0, size)
                 .mapToObj(_ -> PrivateKeys.generate(random))
                 .toList();
@@ -379,7 +385,7 @@ final class MemoryGroup {
             super(new Seat(roster, 0, member), newInspector(member));
             this.member = member;
             envelopeSigner = new EnvelopeSigner(seat, keys.get(member).signing(), this::sync);
-            replica = new Replica(seat, Tuning.DEFAULT, random.nextLong(), disk, this);
+            replica = new Replica(seat, tuning, random.nextLong(), disk, this);
             later(0, () -> {});
         }
 

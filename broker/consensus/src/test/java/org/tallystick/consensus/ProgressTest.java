@@ -11,6 +11,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallystick.consensus.env.Tuning;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.Height;
@@ -83,6 +84,37 @@ class ProgressTest {
 
         assertThat(follower.uncertifiedBytes()).isZero();
         assertThatTheLeaderGetsTheFollowersVote();
+    }
+
+    @Test
+    void aBatchThatFoundNoRoomIsPreparedOnceThereIsSomeAndCostsNoViewChange() {
+        Tuning usual = Tuning.DEFAULT;
+        var oneBatchAtATime = new MemoryGroup(
+                MEMBERS,
+                new Tuning(
+                        usual.paceMicros(),
+                        usual.heartbeatMicros(),
+                        usual.silenceMicros(),
+                        usual.minPatienceMicros(),
+                        usual.probationMicros(),
+                        usual.clockToleranceMillis(),
+                        1));
+        oneBatchAtATime.createPartitions(3 * MEMBERS);
+        List<Integer> partitions = IntStream.rangeClosed(1, 3 * MEMBERS)
+                .filter(id -> LeaderSchedule.leader(id, 0, MEMBERS) == LEADER)
+                .boxed()
+                .toList();
+
+        // Each goes into a bundle of its own, so that no vote for one has the next looked at.
+        for (int partition : partitions) {
+            oneBatchAtATime.submit(LEADER, 0, 0, List.of(partition), new byte[1]);
+            oneBatchAtATime.runFor(200);
+        }
+        oneBatchAtATime.runFor(5 * SECOND);
+
+        MemoryGroup.Host host = oneBatchAtATime.hosts.getFirst();
+        assertThat(partitions).hasSize(3).allMatch(id -> host.height(id) > 0);
+        assertThat(host.replica.views().values()).containsOnly(0L);
     }
 
     @Test

@@ -1,5 +1,10 @@
 package org.tallystick.consensus.catchup;
 
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.tallystick.consensus.core.Partition;
 import org.tallystick.consensus.rules.Holdings;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.rate.TokenBucket;
@@ -19,17 +24,39 @@ public final class UncertifiedBytes {
     private final long maxBytesEach;
     private final TokenBucket[] locksWhenFull;
     private final TokenBucket[] abandoned;
+    /** By leader, the partitions in which a batch has found no room. */
+    private final List<Set<Partition>> waiting;
 
     public UncertifiedBytes(Holdings holdings, int members, long maxBytesEach) {
         this.holdings = holdings;
         this.maxBytesEach = maxBytesEach;
-
+        waiting = Stream.<Set<Partition>>generate(LinkedHashSet::new)
+                .limit(members)
+                .toList();
         locksWhenFull = TokenBucket.several(members, MICROS_PER_BYTE_WHEN_FULL, 1);
         abandoned = TokenBucket.several(members, 1, 1);
     }
 
     /** Whether to prepare a new batch of this leader's. */
-    public boolean hasRoomFor(int member, long now) {
+    public boolean admitsBatch(Partition partition, int leader, long now) {
+        boolean hasRoom = hasRoomFor(leader, now);
+        if (!hasRoom) {
+            waiting.get(leader).add(partition);
+        }
+        return hasRoom;
+    }
+
+    /** Has the refused batches looked at again once there is room. Nothing else may happen in their partitions until a timeout. */
+    public void tick(long now) {
+        for (int leader = 0; leader < waiting.size(); leader++) {
+            if (hasRoomFor(leader, now)) {
+                waiting.get(leader).forEach(Partition::markChanged);
+                waiting.get(leader).clear();
+            }
+        }
+    }
+
+    private boolean hasRoomFor(int member, long now) {
         long abandonedBytes = Math.max(0, abandoned[member].nextAt() - now) * ABANDONED_BYTES_PER_MICRO;
         return holdings.uncertifiedBytes(member) + abandonedBytes < maxBytesEach;
     }

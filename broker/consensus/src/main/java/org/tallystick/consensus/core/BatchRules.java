@@ -23,12 +23,13 @@ final class BatchRules {
     }
 
     /** What fails here may pass later. A batch must follow the tip, so offsets have no gaps (P2). */
-    boolean isNext(Chain chain, Slot slot) {
+    boolean isNext(Partition partition, Slot slot) {
+        Chain chain = partition.chain;
         return chain.tip().isFollowedBy(slot.batch.header())
                 && slot.batch.header().governanceHeight() <= partitions.governanceHeight()
                 && !chain.awaitsGovernanceCertificate()
                 && chain.backsLessThan(Limits.MAX_RANGE_BATCHES, Limits.MAX_RANGE_BYTES - Limits.MAX_BATCH_BYTES)
-                && vetoes.hasRoomFor(slot.proposer(), slot.batch);
+                && vetoes.hasRoomFor(partition, slot.proposer(), slot.batch);
     }
 
     /** What fails here is rejected for good. */

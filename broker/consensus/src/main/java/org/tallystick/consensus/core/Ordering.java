@@ -255,7 +255,7 @@ final class Ordering {
         Chain chain = partition.chain;
         // The view's inherited batch was judged when it was first prepared. Judging it again could wedge the partition.
         if (!slot.leaf.batchHash().equals(chain.tip().hash())) {
-            if (!rules.isNext(chain, slot)) {
+            if (!rules.isNext(partition, slot)) {
                 return;
             }
             if (!rules.isValid(partition, slot)) {

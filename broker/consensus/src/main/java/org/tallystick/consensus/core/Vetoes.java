@@ -11,7 +11,7 @@ import org.tallystick.ledger.log.Batch;
  */
 public interface Vetoes {
     /** Whether there is room for a new batch of this leader's. The core asks again when the partition next changes. */
-    boolean hasRoomFor(int leader, Batch batch);
+    boolean hasRoomFor(Partition partition, int leader, Batch batch);
 
     /** Whether the batch's publishers are within their rates. The core asks once. */
     boolean isWithinRates(int leader, Batch batch);
