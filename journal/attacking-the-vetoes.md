@@ -23,3 +23,19 @@ pushed faster than a disk took them.
 - **A random choice of the peer to ask first.** The replica has no secret source of chance, and its boot number is in every heartbeat.
 
 Our first test of the queue passed without the change. The liars joined too early, so some changes ended at once and left a gap.
+
+## Two liars kept a partition between them
+
+A later review checked the proof of progress against the code, and found step 4 false. A renewal is an ask for view v + n, and a complaint
+never asks for less than its replica has asked for before. So a lying leader asked one honest replica for a renewal. That replica's next complaint
+supported every view up to v + n + 1, and with the liars' two asks it made f + 1 for the other liar's view. On a perfect network the governance log
+certified nothing in 600 s and 126 views (`SkippedLeadersTest`).
+
+| Option | Outcome |
+|---|---|
+| Start a complaint from the present view, whatever was planned. | Not built. The liars can still have the renewal itself joined just after an honest leader's view is entered. |
+| Number renewals apart from leaders' turns. | Not built. It would end the whole class, but changes every use of a view. |
+| Plan nothing while work waits from before a leader was replaced. | Stopped the first attack. The liars then ended each view before the home showed its slice, and went through 1,403 views. |
+| Also show a slice after f + 1 timeouts in all, and count the replica's own blame like a replacement. | Chosen. The second part is for a replica that is led from one view of a liar straight to its next. |
+
+The price is that a leader that takes over waiting work cannot renew its view. If an app abuses its tags just then, that leader is replaced.

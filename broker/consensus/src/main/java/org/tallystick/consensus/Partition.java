@@ -319,12 +319,12 @@ final class Partition {
         return leader == context.self() && !mayPropose && (isStarted || partitionTimes.viewEnteredAt == Context.NEVER);
     }
 
-    /** True if something that the last leader was replaced for is still waiting. */
-    boolean hasInheritedWork() {
-        return partitionTimes.isFromBeforeThisLeader(partitionTimes.unfinishedSince)
-                || partitionTimes.isFromBeforeThisLeader(partitionTimes.checkpointDueSince)
+    /** True if something still waits that was waiting when this replica last blamed a leader, or saw one replaced. */
+    boolean hasBlamedWork() {
+        return partitionTimes.isFromBeforeLastBlame(partitionTimes.unfinishedSince)
+                || partitionTimes.isFromBeforeLastBlame(partitionTimes.checkpointDueSince)
                 || backlogs.values().stream()
-                        .anyMatch(publisherQueue -> partitionTimes.isFromBeforeThisLeader(publisherQueue.since));
+                        .anyMatch(publisherQueue -> partitionTimes.isFromBeforeLastBlame(publisherQueue.since));
     }
 
     /** What it proposed while cut off never reached a quorum. Renewing the view now is quicker than being timed out. */

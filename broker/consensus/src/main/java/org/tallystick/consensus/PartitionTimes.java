@@ -8,6 +8,9 @@ final class PartitionTimes {
     long viewEnteredAt = Context.NEVER;
     /** When the present leader took over from one that failed. Nothing is held against it from before then. */
     long leaderSince = Context.NEVER;
+    /** When this replica last asked for a view with blame. */
+    long blamedAt = Context.NEVER;
+
     /** Since when batches have been waiting for a certificate with none coming, or NEVER. */
     long unfinishedSince = Context.NEVER;
 
@@ -58,6 +61,10 @@ final class PartitionTimes {
 
     boolean isFromBeforeThisLeader(long since) {
         return since != Context.NEVER && since <= leaderSince;
+    }
+
+    boolean isFromBeforeLastBlame(long since) {
+        return since != Context.NEVER && since <= Math.max(leaderSince, blamedAt);
     }
 
     void onCertificate(long now) {

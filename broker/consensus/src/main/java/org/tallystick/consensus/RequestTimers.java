@@ -150,7 +150,8 @@ final class RequestTimers {
             if (Math.max(publisherQueue.since, publisherQueue.resentAt) < backInTouchAt) {
                 requests.resendToLeader(partition, publisherQueue);
             }
-            if ((waited < allowed && !isLeaderDown) || catchUp.isBehind(partition)) {
+            boolean isLongOverdue = isLongOverdue(publisherQueue, allowed);
+            if ((waited < allowed && !isLeaderDown && !isLongOverdue) || catchUp.isBehind(partition)) {
                 continue;
             }
             if (!context.diskSpace.takesSlicesFor(partition.id) || context.isStoreFull) {
@@ -174,7 +175,7 @@ final class RequestTimers {
                 // have it.
                 publisherQueue.restartTimer(context.now);
             } else {
-                chase(partition, publisherQueue, waited, allowed);
+                chase(partition, publisherQueue, isLongOverdue ? 2 * allowed : waited, allowed);
                 // A tag convinces nobody else: an honest leader may have had to drop a slice whose signature is bad.
                 isOverdue = isOverdue
                         || isLeaderDown
@@ -198,6 +199,15 @@ final class RequestTimers {
         } else if (partition.needsRenewal()) {
             viewChanges.renew(partition);
         }
+    }
+
+    /**
+     * True after f + 1 timeouts, under however many leaders. The slice is then shown to all without waiting for the present leader.
+     * Liars could otherwise end each view just before it is late there, and nobody but its home would ever know of it.
+     */
+    private boolean isLongOverdue(PublisherQueue publisherQueue, long allowed) {
+        return context.since(Math.max(publisherQueue.since, context.currentSince))
+                >= (context.seat.maxFaulty() + 1) * 2 * allowed;
     }
 
     /** Showing a slice to all is costly, and needless where all are about to give up on the leader anyway. */

@@ -100,7 +100,7 @@ final class ViewChanges {
     }
 
     private boolean mayHurry(Partition partition) {
-        return !isComplaining(partition) && partition.partitionTimes.tryHurry(context.now, partition.view());
+        return !isInTrouble(partition) && partition.partitionTimes.tryHurry(context.now, partition.view());
     }
 
     /** Asks for a view without blaming anyone, unless the partition has only just changed view or is in trouble. */
@@ -111,7 +111,15 @@ final class ViewChanges {
     }
 
     private boolean mayPlan(Partition partition) {
-        return !isViewNew(partition) && !isComplaining(partition);
+        return !isViewNew(partition) && !isInTrouble(partition);
+    }
+
+    /**
+     * No change is planned while work waits that a leader has been blamed for. A planned view lies up to n views ahead, so two
+     * liars could use each such ask to pass over the honest leaders before it, and keep the partition between them for ever.
+     */
+    private boolean isInTrouble(Partition partition) {
+        return isComplaining(partition) || partition.hasBlamedWork();
     }
 
     private boolean isViewNew(Partition partition) {
@@ -143,13 +151,11 @@ final class ViewChanges {
             // The asker has work here. This replica need not see that work to agree about the leader.
             complain(partition);
         }
-        // A leader's own word is enough to give up its view, but not to pass on work that it was brought in to do. Two
-        // liars who follow each other in the succession would pass it back and forth for ever.
+        // A leader's own word is enough to give up its view.
         if (!blames
                 && member == partition.leader()
                 && view <= partition.view() + context.seat.size()
-                && peers.isFit(partition.leaderOf(view))
-                && (partition.leaderOf(view) == member || !partition.hasInheritedWork())) {
+                && peers.isFit(partition.leaderOf(view))) {
             boolean isHurried = view == partition.view() + context.seat.size() && mayHurry(partition);
             if (isHurried || mayPlan(partition)) {
                 ask(partition, view, false);
@@ -216,6 +222,7 @@ final class ViewChanges {
             partition.noteAsked(view);
             context.groupCommit.say(new Statement.AskView(partition.id, view, blames));
             if (blames) {
+                partition.partitionTimes.blamedAt = context.now;
                 evidenceFinder.onBlamingLeader(partition);
             }
         }
