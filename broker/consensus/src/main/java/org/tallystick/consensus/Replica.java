@@ -170,8 +170,8 @@ public final class Replica {
         requests = new Requests(
                 env, partitions, core.epochs(), backlogs, times, timeout, disk, diskShares, quotas, relays);
 
-        pacemaker = new Pacemaker(
-                env, core, peers, timeout, times, requests::hasInheritedSlices, evidence::onBlamingLeader);
+        pacemaker =
+                new Pacemaker(env, core, peers, timeout, times, requests::hasBlamedSlices, evidence::onBlamingLeader);
         checkpointTimers =
                 new CheckpointTimers(env, partitions, core.checkpoints(), peers, timeout, times, lag, pacemaker);
         preferredLeaders = new PreferredLeaders(env, partitions, peers, pacemaker);
