@@ -3,10 +3,12 @@ package org.tallystick.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -14,6 +16,9 @@ import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.LogSummary;
 import org.tallystick.consensus.durable.RecoveredPartition;
 import org.tallystick.consensus.durable.RecoveredState;
+import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.LockChain;
+import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.RecoveryBases;
 import org.tallystick.consensus.message.Statement;
@@ -26,6 +31,10 @@ import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.LeafSet;
+import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.proof.QuorumProof;
+import org.tallystick.ledger.proof.SignedVote;
 import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.trust.Provenance;
 
@@ -132,6 +141,61 @@ class LostTopicTest {
                 .filteredOn(batch -> batch.height() == 3)
                 .isNotEmpty()
                 .allMatch(batch -> batch.checkpoint() != null);
+    }
+
+    /** The recovery keeps no batch that names more of the governance log than is kept, but a liar still has its PREPAREs. */
+    @Test
+    void aLockThatRestsOnLostDecisionsCannotWedgeAPartition() throws InvalidProofException {
+        int partition = create("kept").placement().firstPartition();
+        List<CertifiedRange> kept = List.copyOf(logOf(LOG));
+        group.govern(new CreateTopic("lost", 1));
+        group.runFor(SECOND);
+        List<PeerMessage> overheard = overhear(true);
+        group.submit(0, 0, 0, List.of(partition), new byte[1]);
+        group.runUntil(() -> witness().height(partition) == 1);
+        LockChain lock = firstLockIn(overheard);
+        recover(1, kept);
+        group.runFor(5 * SECOND);
+
+        group.hosts.getFirst().broadcast(lock);
+        group.runFor(10 * SECOND);
+        long before = witness().height(partition);
+        witness().submit(group.firstSlices(6, partition, IntStream.of(0), new byte[1]));
+        group.runFor(50 * SECOND);
+
+        assertThat(witness().height(partition)).isGreaterThan(before);
+    }
+
+    /** All that is sent to member 0 from now on. If the others do not hear each other's votes, only it can make a lock of them. */
+    private List<PeerMessage> overhear(boolean doOthersHearVotes) {
+        var overheard = new ArrayList<PeerMessage>();
+        group.hosts.forEach(host -> host.reaches = (to, message) -> {
+            if (to == 0) {
+                overheard.add(message);
+            }
+            return doOthersHearVotes || !(message instanceof Envelope);
+        });
+        return overheard;
+    }
+
+    private static LockChain firstLockIn(List<PeerMessage> overheard) {
+        var proposal = (Proposal) overheard.stream()
+                .filter(Proposal.class::isInstance)
+                .findFirst()
+                .orElseThrow();
+        var prepare = new Statement.Vote(Phase.PREPARE, proposal.bundle().id(), LeafSet.ALL);
+        List<SignedVote> votes = overheard.stream()
+                .flatMap(message -> message instanceof Envelope envelope ? Stream.of(envelope) : Stream.empty())
+                .filter(envelope -> envelope.statements().contains(prepare))
+                .map(envelope -> new SignedVote(
+                        LeafSet.ALL,
+                        envelope.endorsementOf(envelope.statements().indexOf(prepare))))
+                .sorted(Comparator.comparingInt(SignedVote::signer))
+                .limit(5)
+                .toList();
+        var proof = new QuorumProof(
+                Phase.PREPARE, proposal.bundle().leaf(0), proposal.bundle().pathOf(0), votes);
+        return new LockChain(proof, List.of(proposal.entries().getFirst().batch()));
     }
 
     private Proposal creationAtHeightOne(long view) {
