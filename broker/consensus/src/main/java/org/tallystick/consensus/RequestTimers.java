@@ -207,7 +207,7 @@ final class RequestTimers {
      */
     private boolean isLongOverdue(PublisherQueue publisherQueue, long allowed) {
         return context.since(Math.max(publisherQueue.since, context.currentSince))
-                >= (context.seat.maxFaulty() + 1) * 2 * allowed;
+                >= 2 * allowed * (context.seat.maxFaulty() + 1);
     }
 
     /** Showing a slice to all is costly, and needless where all are about to give up on the leader anyway. */
