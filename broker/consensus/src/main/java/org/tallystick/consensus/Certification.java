@@ -103,7 +103,10 @@ final class Certification {
         noticeContradiction(partition, proof, batches);
         boolean needsBatches = leaf.height() > partition.certifiedHeight() && !batches.isEmpty();
         List<Batch> path = needsBatches ? partition.chain.pathThrough(batches) : partition.chain.pathTo(leaf);
-        if (path == null || (!path.isEmpty() && path.getLast().header().epoch() > keysThrough)) {
+        if (path == null
+                || (!path.isEmpty()
+                        && (path.getLast().header().epoch() > keysThrough
+                                || restsOnLostDecisions(leaf, path.getLast())))) {
             return false;
         }
         if (proof.phase() == Phase.ATTEST && !path.isEmpty() && !partition.agreesWithItsCommit(path)) {
@@ -132,6 +135,15 @@ final class Certification {
         return recovery.endsBefore(proof.leaf().view())
                 || partition.holdsLostBatches()
                 || (proof.phase() == Phase.ATTEST && recovery.givesUp(proof.leaf()));
+    }
+
+    /**
+     * A lock from before a recovery may name a governance height that was lost. Every later batch would have to name that height
+     * too, and nobody could prepare one until the governance log had grown back.
+     */
+    private boolean restsOnLostDecisions(Leaf leaf, Batch last) {
+        return last.header().governanceHeight() > partitions.governanceHeight()
+                && context.recovery.enacted().givesUp(leaf);
     }
 
     /** Liars can keep a certificate from this replica, but not an honest leader's proposal. So what it prepared counts as live. */
