@@ -2,6 +2,7 @@ package org.tallystick.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -153,6 +154,41 @@ class RosterChangeTest extends SevenMemberStory {
         wide.addGroup(1, CUSTOMS, answers::incrementAndGet);
 
         assertThat(wide.reaches(() -> answers.get() == 2, 10 * SECOND)).isTrue();
+    }
+
+    /**
+     * Found by a random seed. An honest leader handed the partition back to its first choice before it had made the checkpoint, and
+     * with two liars asking for every view that one ask moved all the others.
+     */
+    @Test
+    void liarsThatWithholdTheCheckpointOfANewEpochAreNotHandedThePartitionBack() {
+        Tuning usual = Tuning.DEFAULT;
+        var shortProbation = new Tuning(
+                usual.paceMicros(),
+                usual.heartbeatMicros(),
+                usual.silenceMicros(),
+                usual.minPatienceMicros(),
+                2 * SECOND,
+                usual.clockToleranceMillis(),
+                usual.uncertifiedBytes());
+        var eager = new SimulatedExchange(new World(1, null), 7, shortProbation);
+        eager.startAll();
+        var created = new ArrayList<Topic>();
+        eager.createTopic("idle", 14, CUSTOMS, created::add);
+        eager.runUntil(() -> !created.isEmpty());
+        for (int liar : List.of(SOUTH_PORT, SHIPPING_LINE)) {
+            eager.conspiracy()
+                    .recruit(
+                            eager.member(liar),
+                            List.of(Lie.CHECKPOINT_WITHHELD, Lie.ASKS_FOR_VIEWS, Lie.LEADERSHIP_PASSED_AMONG_LIARS),
+                            1);
+        }
+        var changes = new RandomRosterChanges(eager, true);
+
+        changes.change(NORTH_PORT, false, _ -> {});
+        eager.runUntil(changes::isDoneEverywhere);
+
+        assertThat(eager.count(Lie.CHECKPOINT_WITHHELD)).isPositive();
     }
 
     @Test
