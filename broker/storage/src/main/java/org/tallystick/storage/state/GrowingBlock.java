@@ -36,7 +36,7 @@ final class GrowingBlock {
     boolean hasRoomFor(HeldBatch[] chain) {
         long bytes = batchBytes;
         for (HeldBatch link : chain) {
-            bytes += link.batch.sizeBytes();
+            bytes += link.batch().sizeBytes();
         }
         return count + chain.length <= Limits.MAX_RANGE_BATCHES && bytes <= targetBytes;
     }
@@ -48,12 +48,12 @@ final class GrowingBlock {
             if (at == places.length) {
                 places = Arrays.copyOf(places, 2 * at);
             }
-            Batch batch = chain[i].batch;
-            if (chain[i].position == HeldBatch.NOWHERE) {
+            Batch batch = chain[i].batch();
+            if (chain[i].position() == HeldBatch.NOWHERE) {
                 carried = carried.isEmpty() ? new HashMap<>() : carried;
                 carried.put(batch.height(), batch);
             }
-            places[at + JournalBlock.BATCH_POSITION] = chain[i].position;
+            places[at + JournalBlock.BATCH_POSITION] = chain[i].position();
             places[at + JournalBlock.CERTIFICATE_POSITION] = record.position();
             places[at + JournalBlock.LENGTHS] =
                     (long) batch.sizeBytes() << 32 | (i == chain.length - 1 ? record.length() : 0);

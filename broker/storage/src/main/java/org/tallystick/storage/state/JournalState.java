@@ -131,7 +131,7 @@ final class JournalState {
         if (chain != null) {
             partition.log.beginChain(chain, proof, record, blockBytes);
             for (HeldBatch link : chain) {
-                certify(partition, link.batch);
+                certify(partition, link.batch());
             }
             partition.dropSettled();
         }

@@ -1,8 +1,6 @@
 package org.tallystick.storage.state;
 
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -29,9 +27,9 @@ final class PartitionState {
     // The lock's rank is here as well, so that comparing with it touches no other object.
     private long lockView = Long.MIN_VALUE;
     private long lockHeight;
-    private @Nullable HeldBatch newest;
-    /** No held batch is higher. */
-    private long highestHeld;
+
+    /** By rising height, and all above the log's head. Mostly there is one, and a new one goes at the end. */
+    private final List<HeldBatch> held = new ArrayList<>(2);
 
     PartitionState(PartitionImage image) {
         id = image.partition();
@@ -47,29 +45,21 @@ final class PartitionState {
     }
 
     void hold(Batch batch, long position) {
-        long height = batch.height();
-        HeldBatch known = height > highestHeld ? null : HeldBatch.find(newest, height, batch.hash());
-        if (known != null) {
-            known.position = position;
-        } else if (height > log.height()) {
-            newest = new HeldBatch(batch, position, newest);
-            highestHeld = Math.max(highestHeld, height);
+        if (batch.height() <= log.height()) {
+            return;
         }
+        int at = held.size();
+        for (; at > 0 && held.get(at - 1).height() >= batch.height(); at--) {
+            if (held.get(at - 1).batch().hash().equals(batch.hash())) {
+                held.set(at - 1, new HeldBatch(batch, position));
+                return;
+            }
+        }
+        held.add(at, new HeldBatch(batch, position));
     }
 
     void release(Digest hash) {
-        HeldBatch newer = null;
-        highestHeld = 0;
-        for (HeldBatch link = newest; link != null; link = link.older) {
-            if (!link.batch.hash().equals(hash)) {
-                newer = link;
-                highestHeld = Math.max(highestHeld, link.batch.height());
-            } else if (newer == null) {
-                newest = link.older;
-            } else {
-                newer.older = link.older;
-            }
-        }
+        held.removeIf(other -> other.batch().hash().equals(hash));
     }
 
     void offerLock(Leaf leaf, LockProof proof) {
@@ -89,86 +79,48 @@ final class PartitionState {
         }
         var chain = new HeldBatch[(int) length];
         Digest hash = leaf.batchHash();
-        HeldBatch link = null;
-        for (int i = chain.length - 1; i >= 0; i--) {
-            // A parent is nearly always held just before its child.
-            link = link == null ? null : HeldBatch.find(link.older, log.height() + 1 + i, hash);
-            link = link != null ? link : HeldBatch.find(newest, log.height() + 1 + i, hash);
-            if (link == null) {
-                return null;
+        int missing = chain.length;
+        for (int i = held.size() - 1; i >= 0 && missing > 0; i--) {
+            Batch batch = held.get(i).batch();
+            if (batch.height() == log.height() + missing && batch.hash().equals(hash)) {
+                chain[--missing] = held.get(i);
+                hash = batch.header().parent();
             }
-            chain[i] = link;
-            hash = link.batch.header().parent();
+        }
+        if (missing > 0) {
+            return null;
         }
         ChainHead head = log.head();
         for (HeldBatch next : chain) {
-            if (!head.isFollowedBy(next.batch.header())) {
+            if (!head.isFollowedBy(next.batch().header())) {
                 return null;
             }
-            head = next.batch.head();
+            head = next.batch().head();
         }
         return chain;
     }
 
     /** Drops what is certified or never can be, so that a lying leader cannot park junk above the head. */
     void dropSettled() {
-        if (highestHeld <= log.height()) {
-            newest = null;
-        } else if (!dropBelowOneChain()) {
-            keepDescendants();
+        if (held.isEmpty() || held.getLast().height() <= log.height()) {
+            held.clear();
+            return;
         }
-    }
-
-    /** The usual case: the batches above the head came in order, and each names the one before. */
-    private boolean dropBelowOneChain() {
-        HeldBatch lowest = newest;
-        if (lowest == null || lowest.batch.height() != highestHeld) {
-            return false;
-        }
-        while (lowest.batch.height() > log.height() + 1) {
-            HeldBatch older = lowest.older;
-            if (older == null
-                    || older.batch.height() != lowest.batch.height() - 1
-                    || !older.batch.hash().equals(lowest.batch.header().parent())) {
-                return false;
-            }
-            lowest = older;
-        }
-        for (HeldBatch rest = lowest.older; rest != null; rest = rest.older) {
-            if (rest.batch.height() > log.height()) {
-                return false;
+        var descendants = new HashSet<>(List.of(log.head().hash()));
+        for (HeldBatch next : held) {
+            if (next.height() > log.height()
+                    && descendants.contains(next.batch().header().parent())) {
+                descendants.add(next.batch().hash());
             }
         }
-        lowest.older = null;
-        return lowest.batch.header().parent().equals(log.head().hash());
-    }
-
-    private void keepDescendants() {
-        var lowestFirst = new ArrayList<HeldBatch>();
-        for (HeldBatch link = newest; link != null; link = link.older) {
-            lowestFirst.add(link);
-        }
-        lowestFirst.sort(Comparator.comparingLong(link -> link.batch.height()));
-        var kept = new HashSet<Digest>(List.of(log.head().hash()));
-        newest = null;
-        highestHeld = 0;
-        for (HeldBatch link : lowestFirst) {
-            if (link.batch.height() > log.height()
-                    && kept.contains(link.batch.header().parent())) {
-                kept.add(link.batch.hash());
-                link.older = newest;
-                newest = link;
-                highestHeld = link.batch.height();
-            }
-        }
+        held.removeIf(next -> next.height() <= log.height()
+                || !descendants.contains(next.batch().hash()));
     }
 
     /** @param keptFrom the journal stays as it is from this position on, until the next image has been saved
      * @return it shares this state, so encode it before the lock is let go */
     PartitionImage takeImage(long keptFrom) {
-        for (HeldBatch link = newest; link != null; link = link.older) {
-            link.position = link.position < keptFrom ? HeldBatch.NOWHERE : link.position;
-        }
+        held.replaceAll(next -> next.position() < keptFrom ? new HeldBatch(next.batch(), HeldBatch.NOWHERE) : next);
         if (lock != null && wasLockSaved) {
             // Or an idle partition would keep a whole bundle for ever.
             lock.pack();
@@ -194,11 +146,6 @@ final class PartitionState {
     }
 
     private List<Batch> heldBatches() {
-        var batches = new ArrayList<Batch>();
-        for (HeldBatch link = newest; link != null; link = link.older) {
-            batches.add(link.batch);
-        }
-        Collections.reverse(batches);
-        return batches;
+        return held.stream().map(HeldBatch::batch).toList();
     }
 }
