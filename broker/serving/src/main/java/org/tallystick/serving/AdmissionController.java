@@ -8,17 +8,16 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.log.Limits;
 
 /**
- * Admission control. What the exchange cannot certify promptly waits here, where it delays only its sender, and
- * not in the queues of leaders, links and disks, where it would delay everyone and get leaders deposed.
+ * Admission control. What the exchange cannot certify promptly waits here, where it delays only its sender, and not in
+ * the queues of leaders, links and disks, where it would delay everyone and get leaders deposed.
  *
- * <p>There are two ways in. Each connection may put a little into the ordinary window, and whatever is its {@link BaselineRate}.
- * That window closes only when the exchange is overloaded by such traffic alone, and then all wait about equally long.
- * The rest goes through the bulk window, which closes as soon as a queue forms, if
- * {@link TrafficMix} says that bulk is the cause. So a flood gets the capacity that is left, and ordinary traffic hardly
- * waits behind it.
+ * <p>There are two ways in. Each connection may put a fixed share, or else its {@link BaselineRate}, into the ordinary
+ * window. That window closes only when the exchange is overloaded by such traffic alone, and then all wait about
+ * equally long. The rest goes through the bulk window, which closes as soon as a queue forms, if {@link TrafficMix}
+ * says that bulk is the cause. So a flood gets the capacity that is left, and ordinary traffic hardly waits behind it.
  *
- * <p>A member can invent any number of apps and jam a door with slices that can never be logged. So a shard has a door for
- * each member's apps, and a liar jams only its own (P6).
+ * <p>A member can invent any number of apps and fill the windows with slices that can never be logged. So a shard has
+ * one controller for each member's apps, and a liar blocks only its own (P6).
  */
 final class AdmissionController {
     static final long ORDINARY_SLACK_MICROS = 200_000;
@@ -27,23 +26,27 @@ final class AdmissionController {
     /** From half of this on, a connection that has anything waiting is not read. Beyond all of it, slices are refused. */
     static final long MAX_WAITING_BYTES_PER_NODE = 96L * Limits.MIB;
 
-    /** Other members' apps come only when their own node fails them, and spread over all the rest. */
+    /**
+     * Another member's apps get a quarter of each size, because they come only when their own node fails, and spread
+     * over the rest.
+     */
     static final int GUEST_DIVISOR = 4;
 
     private static final long TICK_MICROS = 50_000;
-    /** Sooner than a client gives a silent member up. */
+    /** A connection that is not being read gets a pong this often, so that its client does not take the node for frozen. */
     private static final int TICKS_PER_SIGN_OF_LIFE = 2;
     /**
-     * In an overload each window gets a part of the capacity in proportion to its floor. So the floor is at least what
-     * usually passes in this time, or a busy member's clients would do all the waiting.
+     * The ordinary window's floor is at least what usually passes in this time. In an overload the members' windows
+     * share the capacity in proportion to their floors, so with equal floors a busy member's clients would do all the
+     * waiting.
      */
-    private static final long HABITUAL_FLOOR_MICROS = 200_000;
+    private static final long BASELINE_FLOOR_MICROS = 200_000;
 
     private static final double EARNINGS_MEMORY_MICROS = 2_000_000;
 
-    private record Place(AdmissionQueue intake, long seniorityMicros) {
-        Place(AdmissionQueue admissionQueue) {
-            this(admissionQueue, admissionQueue.seniorityMicros());
+    private record Place(AdmissionQueue queue, long seniorityMicros) {
+        Place(AdmissionQueue queue) {
+            this(queue, queue.seniorityMicros());
         }
     }
 
@@ -53,14 +56,17 @@ final class AdmissionController {
     long waitingBytes;
 
     private final Shard shard;
-    private final BaselineRate ordinaryHabit = new BaselineRate(0);
+    private final BaselineRate ordinaryBaseline = new BaselineRate(0);
     private final int ordinaryFloorBytes;
     private final int bulkFloorBytes;
     private final long maxWaitingBytes;
     /** Connections whose next slice is ordinary. The oldest goes first, which keeps the longest wait shortest. */
     private final PriorityQueue<Place> ordinaryQueue =
             new PriorityQueue<>(Comparator.comparingLong(Place::seniorityMicros));
-    /** The others, which are few, as each holds much. The one with the least in the bulk window goes next. */
+    /**
+     * Connections whose next slice is bulk. The one with the least in the bulk window goes next, so that floods share
+     * it evenly.
+     */
     private final List<AdmissionQueue> bulkQueue = new ArrayList<>();
 
     /** What has lately been certified through the bulk window. */
@@ -70,12 +76,13 @@ final class AdmissionController {
     private boolean isTickSet;
     private int ticks;
 
-    /** @param main null for the door of the node's own member, and otherwise that door */
-    AdmissionController(Shard shard, int shardCount, @Nullable AdmissionController main) {
+    /** @param own the controller for the apps of the node's own member, or null if this is that one */
+    AdmissionController(Shard shard, int shardCount, @Nullable AdmissionController own) {
         this.shard = shard;
-        // Guests tend to arrive in the middle of trouble, and would take its delay for the usual one.
-        baselineLatency = new BaselineLatency(main == null ? null : main.baselineLatency, shard.servingCounters);
-        int parts = shardCount * (main == null ? 1 : GUEST_DIVISOR);
+        // Guests' baseline latency is capped by that of the node's own apps, because guests tend to arrive during
+        // trouble, and would take its delay for the usual one.
+        baselineLatency = new BaselineLatency(own == null ? null : own.baselineLatency, shard.servingCounters);
+        int parts = shardCount * (own == null ? 1 : GUEST_DIVISOR);
         ordinaryFloorBytes = shard.admissionSizes.ordinaryFloorBytes() / parts;
         bulkFloorBytes = shard.admissionSizes.bulkFloorBytes() / parts;
         ordinary = new AdmissionWindow(ordinaryFloorBytes, ORDINARY_SLACK_MICROS, baselineLatency, shard.host);
@@ -100,38 +107,45 @@ final class AdmissionController {
         return waitingBytes == 0 && ordinary.isEmpty() && bulk.isEmpty();
     }
 
-    /** From arrival to certificate, at present. A slice that others have overtaken is its leader's affair, and not counted. */
+    /**
+     * The longest present wait from arrival to certificate. Overtaken slices do not count, since only their leader
+     * delays them.
+     */
     long longestWaitMicros() {
         long sinceMicros = shard.nowMicros;
         for (Place place : ordinaryQueue) {
-            sinceMicros = Math.min(sinceMicros, place.intake.waitingSinceMicros());
+            sinceMicros = Math.min(sinceMicros, place.queue.waitingSinceMicros());
         }
-        for (AdmissionQueue admissionQueue : bulkQueue) {
-            sinceMicros = Math.min(sinceMicros, admissionQueue.waitingSinceMicros());
+        for (AdmissionQueue queue : bulkQueue) {
+            sinceMicros = Math.min(sinceMicros, queue.waitingSinceMicros());
         }
         return shard.nowMicros - sinceMicros + Math.max(ordinary.oldestAgeMicros(), bulk.oldestAgeMicros());
     }
 
-    void enqueue(AdmissionQueue admissionQueue) {
-        if (admissionQueue.isNextOrdinary()) {
-            ordinaryQueue.add(new Place(admissionQueue));
+    void enqueue(AdmissionQueue queue) {
+        if (queue.isNextOrdinary()) {
+            ordinaryQueue.add(new Place(queue));
         } else {
-            bulkQueue.add(admissionQueue);
+            bulkQueue.add(queue);
         }
         setTick();
     }
 
-    void leave(AdmissionQueue admissionQueue) {
-        if (!bulkQueue.remove(admissionQueue)) {
-            ordinaryQueue.removeIf(place -> place.intake.equals(admissionQueue));
+    void leave(AdmissionQueue queue) {
+        if (!bulkQueue.remove(queue)) {
+            ordinaryQueue.removeIf(place -> place.queue.equals(queue));
         }
     }
 
     void onOrdinary(int costBytes) {
-        ordinaryHabit.add(costBytes, !ordinaryQueue.isEmpty() || !ordinary.hasRoom() || isStrained(), shard.nowMicros);
+        ordinaryBaseline.add(
+                costBytes, !ordinaryQueue.isEmpty() || !ordinary.hasRoom() || isStrained(), shard.nowMicros);
     }
 
-    /** If so, senders hold back by themselves, and an open door does not show what they would send. */
+    /**
+     * True while slices take much longer than usual. Baseline rates are not learned then, because senders hold back by
+     * themselves.
+     */
     boolean isStrained() {
         return Math.max(
                         baselineLatency.excessMicros(shard.nowMicros),
@@ -141,19 +155,19 @@ final class AdmissionController {
 
     void onCertified(AdmissionWindow.Ticket ticket) {
         baselineLatency.add(shard.nowMicros - ticket.issuedAtMicros, waitingBytes > 0, shard.nowMicros);
-        earnedBytes += ticket.admissionWindow.equals(bulk) ? ticket.costBytes : 0;
+        earnedBytes += ticket.window.equals(bulk) ? ticket.costBytes : 0;
         ordinary.onOvertakenBy(ticket);
-        // Small slices may pass a flood's large ones, and must not get those written off.
+        // Only a large slice counts as overtaking bulk ones, because small slices pass them even when nothing is stuck.
         if (ticket.costBytes >= TrafficMix.LARGE_SLICE_BYTES) {
             bulk.onOvertakenBy(ticket);
         }
-        ticket.admissionWindow.onCertified(ticket);
+        ticket.window.onCertified(ticket);
     }
 
     /** Call whenever room may have come free. */
     void admit() {
-        long habitualBytes = (long) (ordinaryHabit.bytesPerMicro() * HABITUAL_FLOOR_MICROS);
-        ordinary.resize(Math.max(ordinaryFloorBytes, habitualBytes), ORDINARY_SLACK_MICROS);
+        long baselineBytes = (long) (ordinaryBaseline.bytesPerMicro() * BASELINE_FLOOR_MICROS);
+        ordinary.resize(Math.max(ordinaryFloorBytes, baselineBytes), ORDINARY_SLACK_MICROS);
         resizeBulk();
         ordinary.advanceTo(shard.nowMicros);
         bulk.advanceTo(shard.nowMicros);
@@ -164,7 +178,7 @@ final class AdmissionController {
         }
         while (true) {
             if (!ordinaryQueue.isEmpty() && ordinary.hasRoom()) {
-                ordinaryQueue.remove().intake.admitNext(ordinary);
+                ordinaryQueue.remove().queue.admitNext(ordinary);
             } else if (!bulkQueue.isEmpty() && bulk.hasRoom()) {
                 bulkQueue.remove(indexOfLeastServed()).admitNext(bulk);
             } else {
@@ -173,12 +187,16 @@ final class AdmissionController {
         }
     }
 
-    /** The mix shows a flood only once some of it is certified. So the lenient floor is not given at once, but earned. */
+    /**
+     * Raises the bulk floor by no more than has lately been certified through it, because {@link TrafficMix} sees a
+     * flood only after some of it is certified.
+     */
     private void resizeBulk() {
         earnedBytes /= 1 + (shard.nowMicros - resizedAtMicros) / EARNINGS_MEMORY_MICROS;
         resizedAtMicros = shard.nowMicros;
         long floorBytes = Math.min(blend(ordinaryFloorBytes, bulkFloorBytes), bulkFloorBytes + (long) earnedBytes);
-        // Where even habits have to wait, it gives way to them.
+        // Once the delay exceeds the ordinary slack, the floor shrinks in proportion, so that ordinary traffic gets the
+        // room.
         long excessMicros = Math.max(baselineLatency.excessMicros(shard.nowMicros), ORDINARY_SLACK_MICROS);
         bulk.resize(
                 Math.max(bulkFloorBytes, floorBytes * ORDINARY_SLACK_MICROS / excessMicros),
@@ -199,7 +217,7 @@ final class AdmissionController {
         return least;
     }
 
-    /** If nothing at all is certified, only time frees room. */
+    /** A timer runs while slices wait, because if nothing is certified, no other event would free room. */
     private void setTick() {
         if (!isTickSet && waitingBytes > 0) {
             isTickSet = true;
@@ -211,7 +229,7 @@ final class AdmissionController {
         shard.readClock();
         admit();
         if (++ticks % TICKS_PER_SIGN_OF_LIFE == 0) {
-            ordinaryQueue.forEach(place -> place.intake.showSignOfLife());
+            ordinaryQueue.forEach(place -> place.queue.showSignOfLife());
             bulkQueue.forEach(AdmissionQueue::showSignOfLife);
         }
         isTickSet = false;

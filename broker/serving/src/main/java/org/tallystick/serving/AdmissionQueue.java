@@ -18,13 +18,13 @@ final class AdmissionQueue {
     /** Beyond this the connection is not read. It is more than one publisher sends unanswered, so pings still pass. */
     static final int MAX_WAITING_BYTES = 6 * Limits.MIB;
 
-    /** A slice costs the exchange work that does not depend on its size. */
+    /** Added to the size of each slice, because it costs the exchange some work however small it is. */
     private static final int SLICE_OVERHEAD_BYTES = 2 * Limits.KIB;
 
-    /** Less than it takes an ordinary slice to be overtaken. */
+    /** A slice that takes longer counts as having waited. It is less than it takes an ordinary slice to be overtaken. */
     private static final long SLOW_MICROS = 100_000;
 
-    /** A client that says more gains no more. */
+    /** The age that a client claims for a slice is capped at this, so that a false one cannot put it first for ever. */
     private static final long MAX_AGE_MICROS = 30_000_000;
 
     /** @param ageMicros how long it had waited in the client by then, on the client's word */
@@ -34,7 +34,7 @@ final class AdmissionQueue {
 
     private final Session session;
     private final Shard shard;
-    private final AdmissionController admissionController;
+    private final AdmissionController controller;
     private final BaselineRate baselineRate;
     /** By digest, oldest first. */
     private final SequencedMap<Digest, Arrival> waiting = new LinkedHashMap<>(2);
@@ -45,10 +45,10 @@ final class AdmissionQueue {
     private long slowAtMicros = Long.MIN_VALUE;
     private boolean isPaused;
 
-    AdmissionQueue(Session session, AdmissionController admissionController) {
+    AdmissionQueue(Session session, AdmissionController controller) {
         this.session = session;
         this.shard = session.shard;
-        this.admissionController = admissionController;
+        this.controller = controller;
         shard.readClock();
         baselineRate = new BaselineRate(shard.nowMicros);
     }
@@ -58,10 +58,10 @@ final class AdmissionQueue {
         shard.overloadNotice.start();
         int costBytes = costOf(slice);
         boolean isOrdinary = isOrdinary(slice);
-        boolean isHeld = !waiting.isEmpty() || !(admissionController.isOpen(isOrdinary) || skipsTheQueue(slice));
-        baselineRate.add(slice.submission().sizeBytes(), isHeld || admissionController.isStrained(), shard.nowMicros);
+        boolean isHeld = !waiting.isEmpty() || !(controller.isOpen(isOrdinary) || skipsTheQueue(slice));
+        baselineRate.add(slice.submission().sizeBytes(), isHeld || controller.isStrained(), shard.nowMicros);
         if (!isHeld) {
-            return submit(slice, costBytes, isOrdinary ? admissionController.ordinary : admissionController.bulk);
+            return submit(slice, costBytes, isOrdinary ? controller.ordinary : controller.bulk);
         }
         Digest digest = slice.submission().slice().digest();
         if (waiting.containsKey(digest)) {
@@ -69,14 +69,14 @@ final class AdmissionQueue {
             // answer.
             return true;
         }
-        if (admissionController.isFull()) {
+        if (controller.isFull()) {
             return false;
         }
         waiting.put(digest, new Arrival(slice, shard.nowMicros, Math.min(ageMicros, MAX_AGE_MICROS)));
         countWaiting(costBytes);
         shard.servingCounters.slicesHeld.increment();
         if (waiting.size() == 1) {
-            admissionController.enqueue(this);
+            controller.enqueue(this);
         }
         return true;
     }
@@ -107,45 +107,45 @@ final class AdmissionQueue {
     }
 
     /**
-     * Since when its next slice counts as waiting. A client keeps only so much unanswered, so a busy one does most of its
-     * waiting in its own buffer. Its word for that moves only its habit forward, and none but its own member's apps back.
+     * Since when its next slice counts as waiting. A client keeps only so much unanswered, so a busy one does most of
+     * its waiting in its own buffer. Its word for that counts only within its baseline rate, so a lie gains it little,
+     * and delays only its own member's apps.
      */
     long seniorityMicros() {
         Arrival next = waiting.firstEntry().getValue();
-        boolean isHabit = baselineRate.covers(next.slice.submission().sizeBytes(), shard.nowMicros);
-        return next.atMicros - (isHabit ? next.ageMicros : 0);
+        boolean isWithinBaseline = baselineRate.covers(next.slice.submission().sizeBytes(), shard.nowMicros);
+        return next.atMicros - (isWithinBaseline ? next.ageMicros : 0);
     }
 
     boolean isNextOrdinary() {
         return isOrdinary(waiting.firstEntry().getValue().slice);
     }
 
-    void admitNext(AdmissionWindow admissionWindow) {
+    void admitNext(AdmissionWindow window) {
         AuthenticSlice slice = waiting.pollFirstEntry().getValue().slice;
         int costBytes = costOf(slice);
         countWaiting(-costBytes);
-        if (!submit(slice, costBytes, admissionWindow)) {
+        if (!submit(slice, costBytes, window)) {
             session.publishHandler.refuse(slice.submission().header(), Refusal.BUSY);
         }
         if (!waiting.isEmpty()) {
-            admissionController.enqueue(this);
+            controller.enqueue(this);
         }
     }
 
-    private boolean submit(AuthenticSlice slice, int costBytes, AdmissionWindow admissionWindow) {
+    private boolean submit(AuthenticSlice slice, int costBytes, AdmissionWindow window) {
         if (!shard.host.submit(slice)) {
             return false;
         }
         shard.servingCounters.slicesTaken.increment();
-        if (admissionWindow.equals(admissionController.ordinary)) {
-            admissionController.onOrdinary(costBytes);
+        if (window.equals(controller.ordinary)) {
+            controller.onOrdinary(costBytes);
             int bytes = slice.submission().sizeBytes();
             if (baselineRate.covers(bytes, shard.nowMicros)) {
                 baselineRate.spend(bytes, shard.nowMicros);
             }
         }
-        AdmissionWindow.Ticket ticket =
-                admissionWindow.issue(this, slice.submission().header(), costBytes, shard.nowMicros);
+        AdmissionWindow.Ticket ticket = window.issue(this, slice.submission().header(), costBytes, shard.nowMicros);
         tickets.add(ticket);
         countInWindow(ticket, costBytes);
         return true;
@@ -155,7 +155,7 @@ final class AdmissionQueue {
     void onCertified(SliceHeader slice) {
         AdmissionWindow.Ticket ticket = ticketOf(slice);
         if (ticket != null) {
-            admissionController.onCertified(ticket);
+            controller.onCertified(ticket);
             onDeclined(slice);
         }
     }
@@ -163,7 +163,7 @@ final class AdmissionQueue {
     /** The replica will not get the slice logged. */
     void onDeclined(SliceHeader slice) {
         for (AdmissionWindow.Ticket ticket; (ticket = ticketOf(slice)) != null; ) {
-            ticket.admissionWindow.release(ticket);
+            ticket.window.release(ticket);
         }
     }
 
@@ -191,7 +191,7 @@ final class AdmissionQueue {
     /** Its tickets stay in their windows until their slices are certified, or a client could make room for itself by connecting again. */
     void dropWaiting() {
         if (!waiting.isEmpty()) {
-            admissionController.leave(this);
+            controller.leave(this);
             waiting.clear();
             countWaiting(-waitingBytes);
         }
@@ -210,7 +210,7 @@ final class AdmissionQueue {
     }
 
     private void countInWindow(AdmissionWindow.Ticket ticket, int bytes) {
-        if (ticket.admissionWindow.equals(admissionController.ordinary)) {
+        if (ticket.window.equals(controller.ordinary)) {
             ordinaryBytes += bytes;
         } else {
             bulkBytes += bytes;
@@ -219,8 +219,8 @@ final class AdmissionQueue {
 
     private void countWaiting(long bytes) {
         waitingBytes += bytes;
-        admissionController.waitingBytes += bytes;
-        boolean shouldPause = waitingBytes > (admissionController.isCrowded() ? 0 : MAX_WAITING_BYTES);
+        controller.waitingBytes += bytes;
+        boolean shouldPause = waitingBytes > (controller.isCrowded() ? 0 : MAX_WAITING_BYTES);
         if (shouldPause != isPaused) {
             isPaused = shouldPause;
             session.setPaused(shouldPause);

@@ -4,30 +4,28 @@ import java.util.ArrayDeque;
 import org.tallystick.ledger.log.SliceHeader;
 
 /**
- * Bounds the slices that are past the door and not yet certified. Its size is what the exchange has lately certified in
- * one target delay, plus a floor. So it grows while slices take less than the target, and shrinks when they take more.
+ * Bounds the slices that have been admitted and are not yet certified. Its size is what the exchange has lately
+ * certified in one target delay, plus a floor. So it grows while slices take less than the target, and shrinks when
+ * they take more.
  *
- * <p>A slice that waits for a frozen leader, or for a sequence number that never comes, says nothing about the queue that
- * all others share. It is written off once a much later one has overtaken it, and then neither fills nor widens the window.
+ * <p>A slice that waits for a frozen leader, or for a sequence number that never comes, says nothing about the queue
+ * that all others share. It is written off once a much later one has overtaken it, and then neither fills nor widens
+ * the window.
  */
 final class AdmissionWindow {
     /** One slice's place in a window. */
     static final class Ticket {
-        final AdmissionWindow admissionWindow;
-        final AdmissionQueue admissionQueue;
+        final AdmissionWindow window;
+        final AdmissionQueue queue;
         final SliceHeader header;
         final int costBytes;
         final long issuedAtMicros;
         boolean isReturned;
 
         private Ticket(
-                AdmissionWindow admissionWindow,
-                AdmissionQueue admissionQueue,
-                SliceHeader header,
-                int costBytes,
-                long issuedAtMicros) {
-            this.admissionWindow = admissionWindow;
-            this.admissionQueue = admissionQueue;
+                AdmissionWindow window, AdmissionQueue queue, SliceHeader header, int costBytes, long issuedAtMicros) {
+            this.window = window;
+            this.queue = queue;
             this.header = header;
             this.costBytes = costBytes;
             this.issuedAtMicros = issuedAtMicros;
@@ -36,7 +34,7 @@ final class AdmissionWindow {
 
     /**
      * A window that has been shut this long past its target lets one sender in. If its slices are merely stuck, that one's
-     * will overtake them. To write them off by age would open the door to a whole new window just when the exchange is slowest.
+     * will overtake them. To write them off by age would admit a whole new window just when the exchange is slowest.
      */
     static final long WRITE_OFF_MICROS = 1_000_000;
 
@@ -87,8 +85,8 @@ final class AdmissionWindow {
         return oldest == null ? 0 : ratedAtMicros - oldest.issuedAtMicros;
     }
 
-    Ticket issue(AdmissionQueue admissionQueue, SliceHeader header, int costBytes, long nowMicros) {
-        var ticket = new Ticket(this, admissionQueue, header, costBytes, nowMicros);
+    Ticket issue(AdmissionQueue queue, SliceHeader header, int costBytes, long nowMicros) {
+        var ticket = new Ticket(this, queue, header, costBytes, nowMicros);
         oldestFirst.add(ticket);
         usedBytes += costBytes;
         issuedAtMicros = nowMicros;
@@ -109,14 +107,15 @@ final class AdmissionWindow {
     void release(Ticket ticket) {
         ticket.isReturned = true;
         usedBytes -= ticket.costBytes;
-        ticket.admissionQueue.onReturned(ticket);
+        ticket.queue.onReturned(ticket);
     }
 
     /** Lets the rate fade, and writes off what is stuck. */
     void advanceTo(long nowMicros) {
         bytesPerMicro /= 1 + (double) (nowMicros - ratedAtMicros) / memoryMicros();
         ratedAtMicros = nowMicros;
-        // Where queues are long, the leaders' delays also differ by more.
+        // The margin for overtaking grows with the present delay, because with long queues the leaders' delays differ
+        // more.
         long marginMicros = (targetMicros() + baselineLatency.excessMicros(nowMicros)) / 2;
         for (Ticket oldest; (oldest = oldestFirst.peek()) != null; oldestFirst.remove()) {
             if (!oldest.isReturned) {
@@ -129,7 +128,10 @@ final class AdmissionWindow {
         }
     }
 
-    /** Well above the usual, because some leaders are further away, and so that a window can grow. */
+    /**
+     * One and a half times the baseline latency, plus the slack: some leaders are further away, and a window needs room
+     * to grow.
+     */
     private long targetMicros() {
         return baselineLatency.micros() * 3 / 2 + slackMicros;
     }

@@ -3,13 +3,16 @@ package org.tallystick.serving;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How long a slice takes from this node's door to its certificate when nothing queues: the lowest mean of any short
+ * How long a slice takes from its admission to its certificate when nothing queues: the lowest mean of any short
  * interval in the last minute or two. It is a few milliseconds in one building and over a hundred across a continent.
  */
 final class BaselineLatency {
     private static final long INTERVAL_MICROS = 250_000;
     private static final long MEMORY_MICROS = 60_000_000;
-    /** The door keeps its own queue well under this many times the usual delay, so a longer one has another cause. */
+    /**
+     * While slices wait for admission, the baseline rises to at most this fraction of the delay seen. The windows keep
+     * their own queue well below that multiple, so only a delay with another cause can raise it.
+     */
     private static final int BEYOND_DOUBT = 4;
 
     private final @Nullable BaselineLatency ceiling;
@@ -45,7 +48,7 @@ final class BaselineLatency {
         return Math.min(lowestMicros, lowestBeforeMicros);
     }
 
-    /** @param isCrowded whether slices wait at the door */
+    /** @param isCrowded whether slices wait for admission */
     void add(long tookMicros, boolean isCrowded, long nowMicros) {
         if (samples == 0) {
             intervalStartMicros = nowMicros;

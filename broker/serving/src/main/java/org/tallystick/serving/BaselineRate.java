@@ -9,9 +9,12 @@ import org.tallystick.ledger.rate.TokenBucket;
 final class BaselineRate {
     private static final long PERIOD_MICROS = 250_000;
     private static final double LEARNING_MICROS = 2_000_000;
-    /** Under a lasting overload habits fade, and all senders become equal. */
+    /**
+     * While a sender is held back its rate decays over about this time, so that in a lasting overload all senders
+     * become equal.
+     */
     private static final double FADING_MICROS = 120_000_000;
-    /** So that chance does not take a steady sender beyond its habit. */
+    /** A sender may exceed its rate by this factor, so that chance does not make a steady sender count as a flood. */
     private static final double LEEWAY = 1.25;
 
     private static final long SAVED_UP_MICROS = 2_000_000;

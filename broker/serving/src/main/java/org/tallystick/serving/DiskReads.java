@@ -17,7 +17,7 @@ final class DiskReads {
 
     private static final long FIRST_RETRY_MICROS = 1_000;
     private static final long MAX_RETRY_MICROS = 64_000;
-    /** About ten seconds. A node whose disk is that far behind is better left. */
+    /** A read fails after about ten seconds of retries, because its client is then better served by another member. */
     private static final int MAX_RETRIES = 160;
 
     /** @param work runs on a reader, and returns what to do with its result on the shard's thread */
@@ -109,7 +109,7 @@ final class DiskReads {
 
         /** What is read stays in memory until the client takes it, so nothing is read for one that has stopped. */
         private boolean mayStart() {
-            int allowed = shard.unreadBytes.isCrowded() ? 1 : MAX_RUNNING_PER_CONNECTION;
+            int allowed = shard.unread.isCrowded() ? 1 : MAX_RUNNING_PER_CONNECTION;
             return !waiting.isEmpty() && ownRunning < allowed && session.isWritable();
         }
 

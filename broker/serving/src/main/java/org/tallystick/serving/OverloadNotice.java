@@ -9,24 +9,31 @@ import org.tallystick.ledger.wire.ToClient;
  */
 final class OverloadNotice {
     static final long TICK_MICROS = 250_000;
-    /** Below the shortest wait that a client ever holds against its member. */
+    /**
+     * A longer wait is reported to the peers. It is below the shortest wait that a client ever holds against its
+     * member.
+     */
     private static final long UNUSUAL_MICROS = 300_000;
 
     private static final long NOTICE_GAP_MICROS = 1_000_000;
-    /** A slice that has been written off still waits, though the door no longer knows of it. */
+    /**
+     * A client is told for this long after its last slow slice, because one that a window has written off may still be
+     * waiting.
+     */
     private static final long LATELY_MICROS = 5_000_000;
 
     private final Shard shard;
-    private final AdmissionController mainDoor;
+    private final AdmissionController ownController;
     private final WaitReports waitReports;
     private final Collection<Session> sessions;
     private boolean isTickSet;
     private long nextNoticeMicros = Long.MIN_VALUE;
 
-    /** @param mainDoor only its wait is reported, since a liar's apps can jam their own door at every node */
-    OverloadNotice(Shard shard, AdmissionController mainDoor, WaitReports waitReports, Collection<Session> sessions) {
+    /** @param ownController only its wait is reported, since a liar's apps can block their own controller at every node */
+    OverloadNotice(
+            Shard shard, AdmissionController ownController, WaitReports waitReports, Collection<Session> sessions) {
         this.shard = shard;
-        this.mainDoor = mainDoor;
+        this.ownController = ownController;
         this.waitReports = waitReports;
         this.sessions = sessions;
     }
@@ -43,11 +50,11 @@ final class OverloadNotice {
         isTickSet = false;
         shard.readClock();
         boolean isBusy = false;
-        for (AdmissionController admissionController : shard.doors) {
-            admissionController.admit();
-            isBusy |= !admissionController.isIdle();
+        for (AdmissionController controller : shard.controllers) {
+            controller.admit();
+            isBusy |= !controller.isIdle();
         }
-        long waitMicros = mainDoor.longestWaitMicros();
+        long waitMicros = ownController.longestWaitMicros();
         if (waitMicros > UNUSUAL_MICROS) {
             waitReports.measured(waitMicros, shard.nowMicros);
         }
@@ -62,9 +69,12 @@ final class OverloadNotice {
         shard.settle();
     }
 
-    /** Readers would take a strained node's pauses for a freeze. A flood alone must not make them slow to notice one. */
+    /**
+     * Tells the publishers that have waited, and subscribers only while ordinary traffic is delayed too. They would
+     * take those pauses for a freeze, but a mere flood must not make them slow to notice a real one.
+     */
     private void tell(Reply notice) {
-        boolean isStrained = mainDoor.isStrained();
+        boolean isStrained = ownController.isStrained();
         for (Session session : sessions) {
             boolean isConcerned = session.publishHandler.admissionQueue.hasWaitedSince(shard.nowMicros - LATELY_MICROS)
                     || (isStrained && session.subscriptions.isReading());

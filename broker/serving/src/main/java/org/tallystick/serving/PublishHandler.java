@@ -24,7 +24,10 @@ final class PublishHandler {
     /** So many take nothing from the {@link MemoryQuotas}, so that nobody can keep an ordinary app or a courier from publishing. */
     private static final int UNCHARGED_PUBLISHERS = 4;
 
-    /** Each may cost a signature check. After so many the client pays for a new handshake, and those are paced. */
+    /**
+     * A connection is dropped after this many forgeries, because each may cost a signature check, and handshakes are
+     * paced.
+     */
     static final int MAX_FORGERIES = 8;
 
     final AdmissionQueue admissionQueue;
@@ -39,7 +42,7 @@ final class PublishHandler {
         this.session = session;
         this.shard = session.shard;
         this.app = app;
-        this.admissionQueue = new AdmissionQueue(session, shard.doors[app.member()]);
+        this.admissionQueue = new AdmissionQueue(session, shard.controllers[app.member()]);
     }
 
     void publish(List<Submission> submissions, long ageMicros) {
@@ -79,8 +82,7 @@ final class PublishHandler {
             shard.acknowledgements.add(publisher, session);
         }
         SliceVerdict sliceVerdict = shard.inspector.inspect(
-                submission,
-                shard.partitionHeights.checksSignatures(submission.header().partition()));
+                submission, shard.heights.checksSignatures(submission.header().partition()));
         if (sliceVerdict instanceof AuthenticSlice slice) {
             return admissionQueue.offer(slice, ageMicros) ? null : Refusal.BUSY;
         }
@@ -97,7 +99,7 @@ final class PublishHandler {
         long overByMillis = newId.expiresAtMillis() - Limits.MAX_PUBLISHER_ID_LIFE_MILLIS;
         publishers.stream().filter(id -> id.isExpiredAt(overByMillis)).toList().forEach(this::forget);
         if (publishers.size() < UNCHARGED_PUBLISHERS
-                || (publishers.size() < MAX_PUBLISHERS && session.interests.tryTake(MemoryQuotas.PUBLISHER_ID_BYTES))) {
+                || (publishers.size() < MAX_PUBLISHERS && session.quota.tryTake(MemoryQuotas.PUBLISHER_ID_BYTES))) {
             return true;
         }
         PublisherId oldest = Collections.min(
@@ -112,7 +114,7 @@ final class PublishHandler {
 
     private void forget(PublisherId publisher) {
         if (publishers.size() > UNCHARGED_PUBLISHERS) {
-            session.interests.release(MemoryQuotas.PUBLISHER_ID_BYTES);
+            session.quota.release(MemoryQuotas.PUBLISHER_ID_BYTES);
         }
         publishers.remove(publisher);
         shard.acknowledgements.remove(publisher, session);
@@ -135,7 +137,7 @@ final class PublishHandler {
                         found.forEach(session::send);
                     }
                 },
-                queryError -> refuse(slice, queryError == QueryError.BUSY ? Refusal.BUSY : Refusal.UNAVAILABLE));
+                error -> refuse(slice, error == QueryError.BUSY ? Refusal.BUSY : Refusal.UNAVAILABLE));
     }
 
     void onRefused(SliceHeader slice, Refusal reason) {

@@ -15,7 +15,7 @@ import org.tallystick.ledger.wire.ToNode;
 
 /** Answers one connection's questions. An answer from the log covers all that was announced when it was asked for. */
 final class QueryHandler {
-    /** Each may cost dozens of signature checks, and a client has no reason to bring more. */
+    /** A connection may bring this many accusations, because each may cost dozens of signature checks. */
     private static final int MAX_ACCUSATIONS = 8;
 
     private final Session session;
@@ -94,10 +94,10 @@ final class QueryHandler {
     void answer(ToNode.Fetch fetch) {
         long id = fetch.id();
         int partition = fetch.partition();
-        QueryError queryError = session.isRevoked() ? QueryError.FORBIDDEN : session.problemWithReading(partition);
-        if (queryError != null) {
-            fail(id, partition, queryError);
-        } else if (fetch.afterHeight() >= shard.partitionHeights.of(partition)) {
+        QueryError error = session.isRevoked() ? QueryError.FORBIDDEN : session.errorForReading(partition);
+        if (error != null) {
+            fail(id, partition, error);
+        } else if (fetch.afterHeight() >= shard.heights.of(partition)) {
             session.send(new ToClient.Fetched(id, partition, null));
         } else {
             session.reads.readRange(
@@ -105,17 +105,17 @@ final class QueryHandler {
                     fetch.afterHeight(),
                     fetch.softLimitBytes(),
                     (log, bytes) -> log.fetch(fetch, bytes),
-                    readResult -> onFetched(id, partition, readResult),
+                    result -> onFetched(id, partition, result),
                     failure -> fail(id, partition, failure));
         }
     }
 
-    private void onFetched(long id, int partition, ReadResult readResult) {
+    private void onFetched(long id, int partition, ReadResult result) {
         if (!shard.mayAnswer()) {
             fail(id, partition, QueryError.UNAVAILABLE);
             return;
         }
-        switch (readResult) {
+        switch (result) {
             case ReadResult.Gone gone -> session.send(new ToClient.Trimmed(id, gone.proof()));
             case ReadResult.Range range -> {
                 shard.servingCounters.deliveredBytes.add(range.delivery().sizeBytes());
@@ -134,7 +134,7 @@ final class QueryHandler {
                 query.id(),
                 query.partitions().stream()
                         .map(partition -> new PartitionHeight(
-                                partition, session.mayRead(partition) ? shard.partitionHeights.of(partition) : 0))
+                                partition, session.mayRead(partition) ? shard.heights.of(partition) : 0))
                         .toList()));
     }
 
@@ -194,14 +194,14 @@ final class QueryHandler {
 
     private void answerFromLog(
             long id, int partition, boolean isAboutItself, BiFunction<LogReader, Long, ToClient> read) {
-        if (!isAboutItself && session.problemWithReading(partition) == QueryError.FORBIDDEN) {
+        if (!isAboutItself && session.errorForReading(partition) == QueryError.FORBIDDEN) {
             fail(id, partition, QueryError.FORBIDDEN);
             return;
         }
-        session.reads.lookUp(partition, read, session::send, queryError -> fail(id, partition, queryError));
+        session.reads.lookUp(partition, read, session::send, error -> fail(id, partition, error));
     }
 
-    private void fail(long id, int partition, QueryError queryError) {
-        session.send(new ToClient.Failed(id, partition, queryError));
+    private void fail(long id, int partition, QueryError error) {
+        session.send(new ToClient.Failed(id, partition, error));
     }
 }

@@ -48,12 +48,12 @@ public final class Serving {
     private final ServingHost host;
     private final Catalog catalog;
     private final Permissions permissions;
-    private final PartitionHeights partitionHeights = new PartitionHeights();
+    private final PartitionHeights heights = new PartitionHeights();
     private final WaitReports waitReports;
     private final ServingCounters servingCounters = new ServingCounters();
     private final List<Mailbox> mailboxes = new ArrayList<>();
     private Standing standing = Standing.CATCHING_UP;
-    private TurnOutput turnOutput = new TurnOutput();
+    private TurnOutput turn = new TurnOutput();
     private long certifiedRecords;
     private long latestBatchMillis;
 
@@ -70,17 +70,15 @@ public final class Serving {
         waitReports = new WaitReports(seat, host);
         catalog = new Catalog(seat.roster());
         permissions = new Permissions(catalog, inspector::roster);
-        partitionHeights.raise(Catalog.GOVERNANCE_PARTITION, 0);
-        recovered
-                .governance()
-                .forEach(batch -> hostedTopics(batch).forEach(topic -> partitionHeights.add(topic, groupId)));
+        heights.raise(Catalog.GOVERNANCE_PARTITION, 0);
+        recovered.governance().forEach(batch -> hostedTopics(batch).forEach(topic -> heights.add(topic, groupId)));
         for (RecoveredPartition partition : recovered.partitions()) {
             if (partition.partition() == Catalog.GOVERNANCE_PARTITION && partition.committed() != null) {
                 governanceCommitted(partition.committed().height());
             }
             ChainHead certified = partition.certified();
             if (certified != null) {
-                partitionHeights.raise(partition.partition(), certified.height());
+                heights.raise(partition.partition(), certified.height());
             }
         }
         var memoryQuotas = new MemoryQuotas(seat);
@@ -93,7 +91,7 @@ public final class Serving {
                     thread,
                     servingCounters,
                     waitReports,
-                    partitionHeights.copy(),
+                    heights.copy(),
                     permissions,
                     memoryQuotas,
                     threads.size())));
@@ -114,13 +112,13 @@ public final class Serving {
     /** See {@link Effects#certified}. The list must not change afterwards. */
     public void certified(List<Batch> batches, Supplier<CertifiedRange> range) {
         var announcement = new Announcement(batches, range);
-        turnOutput.add(announcement);
-        partitionHeights.raise(announcement.partition, announcement.lastHeight);
+        turn.add(announcement);
+        heights.raise(announcement.partition, announcement.lastHeight);
         if (announcement.partition == Catalog.GOVERNANCE_PARTITION) {
             for (Batch batch : batches) {
                 for (Topic topic : hostedTopics(batch)) {
-                    partitionHeights.add(topic, groupId);
-                    notice(shard -> shard.partitionHeights.add(topic, groupId));
+                    heights.add(topic, groupId);
+                    notice(shard -> shard.heights.add(topic, groupId));
                 }
                 if (catalog.revisedAtHeight() == batch.height()) {
                     notice(Shard::onRightsRevised);
@@ -187,53 +185,48 @@ public final class Serving {
 
     /** Call this after each {@link Replica#finishTurn}. Nothing reaches a client before. */
     public void finishTurn() {
-        boolean hasNews = turnOutput.sizeBytes > 0;
+        boolean hasNews = turn.sizeBytes > 0;
         for (Mailbox mailbox : mailboxes) {
             if (mailbox.hasMissedTurns) {
                 restartIfDrained(mailbox);
             } else if (hasNews) {
-                post(mailbox, turnOutput);
+                post(mailbox, turn);
             }
         }
         if (hasNews) {
-            host.onLiveTraffic(turnOutput.slices, turnOutput.sliceBytes);
-            if (turnOutput.records > 0) {
-                certifiedRecords += turnOutput.records;
-                latestBatchMillis = turnOutput
-                        .announcements
-                        .getLast()
-                        .batches
-                        .getLast()
-                        .header()
-                        .timeMillis();
+            host.onLiveTraffic(turn.slices, turn.sliceBytes);
+            if (turn.records > 0) {
+                certifiedRecords += turn.records;
+                latestBatchMillis =
+                        turn.announcements.getLast().batches.getLast().header().timeMillis();
             }
-            turnOutput = new TurnOutput();
+            turn = new TurnOutput();
         }
     }
 
-    private static void post(Mailbox mailbox, TurnOutput turnOutput) {
+    private static void post(Mailbox mailbox, TurnOutput turn) {
         if (mailbox.backlogBytes.get() > MAX_BACKLOG_BYTES) {
             mailbox.hasMissedTurns = true;
             return;
         }
-        mailbox.backlogBytes.addAndGet(turnOutput.sizeBytes);
+        mailbox.backlogBytes.addAndGet(turn.sizeBytes);
         mailbox.shard.thread.execute(() -> {
-            mailbox.backlogBytes.addAndGet(-turnOutput.sizeBytes);
-            mailbox.shard.onTurn(turnOutput);
+            mailbox.backlogBytes.addAndGet(-turn.sizeBytes);
+            mailbox.shard.onTurn(turn);
         });
     }
 
     private void restartIfDrained(Mailbox mailbox) {
         if (mailbox.backlogBytes.get() == 0) {
             mailbox.hasMissedTurns = false;
-            PartitionHeights latest = partitionHeights.copy();
+            PartitionHeights latest = heights.copy();
             Standing present = standing;
             mailbox.shard.thread.execute(() -> mailbox.shard.restart(latest, present));
         }
     }
 
     private void notice(Consumer<Shard> notice) {
-        turnOutput.add(notice);
+        turn.add(notice);
     }
 
     private List<Topic> hostedTopics(Batch governance) {

@@ -14,12 +14,12 @@ import org.tallystick.ledger.wire.ToNode;
 /** The conversation with one client. Use it only on its shard's thread. */
 public final class Session {
     private static final int FRAME_OVERHEAD_BYTES = 128;
-    /** A write of this size is well used. */
+    /** Deliveries are written at once when this much has gathered, because a larger write saves nothing more. */
     private static final int MAX_GATHERED_BYTES = 64 * Limits.KIB;
 
     final Shard shard;
     final AppId app;
-    final MemoryQuotas.Account interests;
+    final MemoryQuotas.Account quota;
     final SessionReads reads;
     final PublishHandler publishHandler;
     final Subscriptions subscriptions;
@@ -43,7 +43,7 @@ public final class Session {
         this.member = shard.permissions.memberOf(app);
         this.revokedAtHeight = shard.permissions.revokedAt(member, app);
         this.link = link;
-        this.interests = shard.memoryQuotas.accountOf(app);
+        this.quota = shard.memoryQuotas.accountOf(app);
         this.reads = new SessionReads(this);
         this.publishHandler = new PublishHandler(this, app);
         this.subscriptions = new Subscriptions(this);
@@ -77,7 +77,7 @@ public final class Session {
     /** The link's queue has drained. */
     public void onWritable() {
         if (!isClosed && link.isWritable()) {
-            shard.unreadBytes.clear(this);
+            shard.unread.clear(this);
             reads.resume();
             subscriptions.catchUp();
             shard.settle();
@@ -88,7 +88,7 @@ public final class Session {
     public void onClosed() {
         if (!isClosed) {
             isClosed = true;
-            shard.unreadBytes.clear(this);
+            shard.unread.clear(this);
             reads.close();
             publishHandler.close();
             subscriptions.close();
@@ -134,7 +134,7 @@ public final class Session {
         link.send(reply);
         if (!link.isWritable()) {
             // A queued frame costs memory beyond its bytes, which matters for tiny ones.
-            shard.unreadBytes.add(this, reply.sizeBytes() + FRAME_OVERHEAD_BYTES);
+            shard.unread.add(this, reply.sizeBytes() + FRAME_OVERHEAD_BYTES);
         }
     }
 
@@ -158,18 +158,21 @@ public final class Session {
 
     /** Why this node can say nothing about the partition, or null if it can. */
     @Nullable
-    QueryError problemWith(int partition) {
+    QueryError errorFor(int partition) {
         if (!shard.mayAnswer()) {
             return QueryError.UNAVAILABLE;
         }
-        return shard.partitionHeights.isHosted(partition) ? null : QueryError.UNKNOWN_PARTITION;
+        return shard.heights.isHosted(partition) ? null : QueryError.UNKNOWN_PARTITION;
     }
 
-    /** Like {@link #problemWith}, for what only the topic's readers may learn. A header's hashes can give a message away too. */
+    /**
+     * Like {@link #errorFor}, for what only the topic's readers may learn. A header's hashes can give a message away
+     * too.
+     */
     @Nullable
-    QueryError problemWithReading(int partition) {
-        QueryError queryError = problemWith(partition);
-        return queryError != null || mayRead(partition) ? queryError : QueryError.FORBIDDEN;
+    QueryError errorForReading(int partition) {
+        QueryError error = errorFor(partition);
+        return error != null || mayRead(partition) ? error : QueryError.FORBIDDEN;
     }
 
     boolean mayRead(int partition) {

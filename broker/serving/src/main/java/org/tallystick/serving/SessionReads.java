@@ -37,9 +37,9 @@ final class SessionReads {
      */
     <T> void lookUp(
             int partition, BiFunction<LogReader, Long, T> work, Consumer<T> onResult, Consumer<QueryError> onFailure) {
-        QueryError queryError = session.problemWith(partition);
-        if (queryError != null) {
-            onFailure.accept(queryError);
+        QueryError error = session.errorFor(partition);
+        if (error != null) {
+            onFailure.accept(error);
             return;
         }
         long height = shard.heightOwed(partition);
@@ -67,7 +67,7 @@ final class SessionReads {
             Consumer<ReadResult> onResult,
             Consumer<QueryError> onFailure) {
         // A client can do nothing until it has the governance log.
-        boolean isPrompt = shard.partitionHeights.of(partition) - afterHeight <= NEAR_HEAD_BATCHES
+        boolean isPrompt = shard.heights.of(partition) - afterHeight <= NEAR_HEAD_BATCHES
                 || partition == Catalog.GOVERNANCE_PARTITION;
         int limitBytes = Math.min(wantedBytes, isPrompt ? MAX_PROMPT_BYTES : MAX_BACKLOG_BYTES);
         (isPrompt ? prompt : backlog)

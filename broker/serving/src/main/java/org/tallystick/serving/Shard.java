@@ -36,16 +36,16 @@ public final class Shard {
     final DiskReads promptReads;
     final DiskReads backlogReads;
     final SubscriptionIndex subscriptionIndex;
-    final UnreadBytes unreadBytes;
+    final UnreadBytes unread;
     final GovernanceCache governance = new GovernanceCache();
     final Acknowledgements acknowledgements;
     /** By the member that issued the app. */
-    final AdmissionController[] doors;
+    final AdmissionController[] controllers;
 
     final TrafficMix mix = new TrafficMix();
     final WriteCoalescer writeCoalescer;
     final OverloadNotice overloadNotice;
-    PartitionHeights partitionHeights;
+    PartitionHeights heights;
     /** As of the last {@link #readClock}. */
     long nowMicros;
 
@@ -70,7 +70,7 @@ public final class Shard {
             ShardThread thread,
             ServingCounters servingCounters,
             WaitReports waitReports,
-            PartitionHeights partitionHeights,
+            PartitionHeights heights,
             Permissions permissions,
             MemoryQuotas memoryQuotas,
             int shardCount) {
@@ -80,17 +80,17 @@ public final class Shard {
         this.host = host;
         this.thread = thread;
         this.servingCounters = servingCounters;
-        this.partitionHeights = partitionHeights;
+        this.heights = heights;
         this.subscriptionIndex = new SubscriptionIndex(RECENT_BYTES_PER_NODE / shardCount);
-        this.unreadBytes = new UnreadBytes(shardCount);
+        this.unread = new UnreadBytes(shardCount);
         this.acknowledgements = new Acknowledgements(servingCounters);
-        this.doors = new AdmissionController[seat.size()];
+        this.controllers = new AdmissionController[seat.size()];
         this.admissionSizes = host.admissionSizes();
-        var main = new AdmissionController(this, shardCount, null);
+        var own = new AdmissionController(this, shardCount, null);
         Arrays.setAll(
-                doors, member -> member == seat.member() ? main : new AdmissionController(this, shardCount, main));
-        this.writeCoalescer = new WriteCoalescer(this, main.baselineLatency);
-        this.overloadNotice = new OverloadNotice(this, main, waitReports, sessions);
+                controllers, member -> member == seat.member() ? own : new AdmissionController(this, shardCount, own));
+        this.writeCoalescer = new WriteCoalescer(this, own.baselineLatency);
+        this.overloadNotice = new OverloadNotice(this, own, waitReports, sessions);
         this.history = history;
         this.promptReads = new DiskReads(this, task -> host.read(task::run), MAX_PROMPT_READS);
         this.backlogReads = new DiskReads(this, host::readBacklog, MAX_BACKLOG_READS);
@@ -111,25 +111,25 @@ public final class Shard {
     }
 
     /** Announcements go first, so that what a notice looks up in the log includes all of its own turn. */
-    void onTurn(TurnOutput turnOutput) {
+    void onTurn(TurnOutput turn) {
         readClock();
         boolean mayAnswer = mayAnswer();
-        for (int i = 0, count = turnOutput.announcements.size(); i < count; i++) {
-            int partition = turnOutput.partitions[i];
-            partitionHeights.raise(partition, turnOutput.lastHeights[i]);
+        for (int i = 0, count = turn.announcements.size(); i < count; i++) {
+            int partition = turn.partitions[i];
+            heights.raise(partition, turn.lastHeights[i]);
             if (subscriptionIndex.hasSubscribers(partition)) {
-                subscriptionIndex.onCertified(turnOutput.announcements.get(i));
+                subscriptionIndex.onCertified(turn.announcements.get(i));
             }
-            if (mayAnswer && acknowledgements.mayAwait(turnOutput.publisherHashes[i])) {
-                acknowledgements.onCertified(turnOutput.announcements.get(i));
+            if (mayAnswer && acknowledgements.mayAwait(turn.publisherHashes[i])) {
+                acknowledgements.onCertified(turn.announcements.get(i));
             }
         }
-        for (Consumer<Shard> notice : turnOutput.notices) {
+        for (Consumer<Shard> notice : turn.notices) {
             notice.accept(this);
         }
-        mix.add(turnOutput, nowMicros);
-        for (AdmissionController admissionController : doors) {
-            admissionController.admit();
+        mix.add(turn, nowMicros);
+        for (AdmissionController controller : controllers) {
+            controller.admit();
         }
         writeCoalescer.writeWhatIsDue();
         settle();
@@ -177,7 +177,7 @@ public final class Shard {
         for (Session session : List.copyOf(sessions)) {
             session.drop("the node fell too far behind with its clients");
         }
-        partitionHeights = latest;
+        heights = latest;
         standing = present;
     }
 
@@ -187,8 +187,7 @@ public final class Shard {
      */
     long heightOwed(int partition) {
         return Math.max(
-                partitionHeights.of(partition),
-                partition == Catalog.GOVERNANCE_PARTITION ? committedGovernanceHeight : 0);
+                heights.of(partition), partition == Catalog.GOVERNANCE_PARTITION ? committedGovernanceHeight : 0);
     }
 
     /** P7: a node that is catching up says nothing about the log. */

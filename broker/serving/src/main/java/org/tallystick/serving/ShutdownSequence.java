@@ -11,7 +11,10 @@ public final class ShutdownSequence {
     /** How often to call {@link #isOver}. */
     public static final long STEP_MICROS = 50_000;
 
-    /** For the last client that is told. One that talks to this member alone never goes. */
+    /**
+     * How long the last client that is told has to move. The wait needs an end, because a client of this member alone
+     * never goes.
+     */
     private static final long TIME_TO_MOVE_MICROS = 2_000_000;
 
     private final Serving serving;

@@ -14,8 +14,8 @@ final class Subscription {
     boolean hasComeNear;
 
     boolean isEnded;
-    /** Its place in its feed's list, so that it can leave a long one at once. */
-    int indexInFeed;
+    /** Its place among its partition's subscribers, so that removing it needs no search. */
+    int indexInPartition;
 
     Subscription(Subscriptions owner, long id, int partition, long height) {
         this.owner = owner;

@@ -20,10 +20,13 @@ import org.tallystick.ledger.log.Checkpoint;
 final class SubscriptionIndex {
     /** What an announcement holds on the heap besides its batches' bytes. */
     private static final int OVERHEAD_BYTES = 2048;
-    /** One that is further behind will find these announcements on the disk. Keeping them would only burden the collector. */
+    /**
+     * Announcements are kept only for a subscriber within this many batches. One that is further behind will find them
+     * on the disk.
+     */
     private static final int CROSSING_BATCHES = 2 * SessionReads.NEAR_HEAD_BATCHES;
 
-    private static final class Feed {
+    private static final class Subscribers {
         final List<Subscription> subscriptions = new ArrayList<>(1);
         /** By last height. */
         final NavigableMap<Long, Announcement> recent = new TreeMap<>();
@@ -31,7 +34,7 @@ final class SubscriptionIndex {
 
     private final long maxRecentBytes;
     private final LinkedHashSet<Announcement> oldestFirst = new LinkedHashSet<>();
-    private final Int2ObjectHashMap<Feed> byPartition = new Int2ObjectHashMap<>();
+    private final Int2ObjectHashMap<Subscribers> byPartition = new Int2ObjectHashMap<>();
     private long recentBytes;
 
     SubscriptionIndex(long maxRecentBytes) {
@@ -40,20 +43,20 @@ final class SubscriptionIndex {
 
     /** The partition must be hosted, which bounds the table. */
     void add(Subscription subscription) {
-        Feed feed = byPartition.computeIfAbsent(subscription.partition, _ -> new Feed());
-        subscription.indexInFeed = feed.subscriptions.size();
-        feed.subscriptions.add(subscription);
+        Subscribers subscribers = byPartition.computeIfAbsent(subscription.partition, _ -> new Subscribers());
+        subscription.indexInPartition = subscribers.subscriptions.size();
+        subscribers.subscriptions.add(subscription);
     }
 
     void remove(Subscription subscription) {
-        Feed feed = existing(subscription.partition);
-        Subscription last = feed.subscriptions.removeLast();
-        if (subscription.indexInFeed < feed.subscriptions.size()) {
-            last.indexInFeed = subscription.indexInFeed;
-            feed.subscriptions.set(last.indexInFeed, last);
+        Subscribers subscribers = existing(subscription.partition);
+        Subscription last = subscribers.subscriptions.removeLast();
+        if (subscription.indexInPartition < subscribers.subscriptions.size()) {
+            last.indexInPartition = subscription.indexInPartition;
+            subscribers.subscriptions.set(last.indexInPartition, last);
         }
-        if (feed.subscriptions.isEmpty()) {
-            forgetRecent(feed);
+        if (subscribers.subscriptions.isEmpty()) {
+            forgetRecent(subscribers);
             byPartition.remove(subscription.partition);
         }
     }
@@ -64,19 +67,19 @@ final class SubscriptionIndex {
 
     /** Only for a partition that has subscribers. */
     void onCertified(Announcement announcement) {
-        Feed feed = existing(announcement.partition);
+        Subscribers subscribers = existing(announcement.partition);
         boolean isWantedSoon = false;
-        for (Subscription subscription : feed.subscriptions) {
+        for (Subscription subscription : subscribers.subscriptions) {
             if (!subscription.owner.offer(subscription, announcement)) {
                 subscription.hasComeNear |= announcement.firstHeight - subscription.height <= CROSSING_BATCHES;
                 isWantedSoon |= subscription.hasComeNear;
             }
         }
         if (isWantedSoon) {
-            keep(feed, announcement);
-            forgetTrimmed(feed, announcement);
+            keep(subscribers, announcement);
+            forgetTrimmed(subscribers, announcement);
         } else if (recentBytes > 0) {
-            forgetRecent(feed);
+            forgetRecent(subscribers);
         }
     }
 
@@ -90,14 +93,15 @@ final class SubscriptionIndex {
     }
 
     void onCaughtUp(Subscription subscription) {
-        Feed feed = existing(subscription.partition);
-        if (!feed.recent.isEmpty() && feed.subscriptions.stream().noneMatch(other -> other.isCatchingUp)) {
-            forgetRecent(feed);
+        Subscribers subscribers = existing(subscription.partition);
+        if (!subscribers.recent.isEmpty()
+                && subscribers.subscriptions.stream().noneMatch(other -> other.isCatchingUp)) {
+            forgetRecent(subscribers);
         }
     }
 
-    private void keep(Feed feed, Announcement announcement) {
-        feed.recent.put(announcement.lastHeight, announcement);
+    private void keep(Subscribers subscribers, Announcement announcement) {
+        subscribers.recent.put(announcement.lastHeight, announcement);
         oldestFirst.add(announcement);
         recentBytes += announcement.sizeBytes + OVERHEAD_BYTES;
         while (recentBytes > maxRecentBytes) {
@@ -108,22 +112,22 @@ final class SubscriptionIndex {
     }
 
     /** A client that was told the lowest kept height, and then gets a wanted batch below it, takes that for a lie. */
-    private void forgetTrimmed(Feed feed, Announcement announcement) {
+    private void forgetTrimmed(Subscribers subscribers, Announcement announcement) {
         for (Batch batch : announcement.batches) {
             Checkpoint checkpoint = batch.checkpoint();
             while (checkpoint != null
-                    && !feed.recent.isEmpty()
-                    && feed.recent.firstEntry().getValue().firstHeight
+                    && !subscribers.recent.isEmpty()
+                    && subscribers.recent.firstEntry().getValue().firstHeight
                             <= checkpoint.start().height()) {
-                release(feed.recent.pollFirstEntry().getValue());
+                release(subscribers.recent.pollFirstEntry().getValue());
             }
         }
     }
 
-    private void forgetRecent(Feed feed) {
-        if (!feed.recent.isEmpty()) {
-            feed.recent.values().forEach(this::release);
-            feed.recent.clear();
+    private void forgetRecent(Subscribers subscribers) {
+        if (!subscribers.recent.isEmpty()) {
+            subscribers.recent.values().forEach(this::release);
+            subscribers.recent.clear();
         }
     }
 
@@ -132,7 +136,7 @@ final class SubscriptionIndex {
         recentBytes -= announcement.sizeBytes + OVERHEAD_BYTES;
     }
 
-    private Feed existing(int partition) {
+    private Subscribers existing(int partition) {
         return Objects.requireNonNull(byPartition.get(partition));
     }
 }

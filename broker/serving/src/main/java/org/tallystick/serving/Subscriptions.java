@@ -41,15 +41,13 @@ final class Subscriptions {
         for (PartitionHeight after : request.after()) {
             int partition = after.partition();
             unsubscribe(partition);
-            QueryError queryError =
-                    byPartition.size() < MAX_SUBSCRIPTIONS ? session.problemWithReading(partition) : QueryError.BUSY;
-            if (queryError == null
-                    && isCharged(partition)
-                    && !session.interests.tryTake(MemoryQuotas.SUBSCRIPTION_BYTES)) {
-                queryError = QueryError.BUSY;
+            QueryError error =
+                    byPartition.size() < MAX_SUBSCRIPTIONS ? session.errorForReading(partition) : QueryError.BUSY;
+            if (error == null && isCharged(partition) && !session.quota.tryTake(MemoryQuotas.SUBSCRIPTION_BYTES)) {
+                error = QueryError.BUSY;
             }
-            if (queryError != null) {
-                session.send(new ToClient.Failed(request.id(), partition, queryError));
+            if (error != null) {
+                session.send(new ToClient.Failed(request.id(), partition, error));
                 continue;
             }
             var subscription = new Subscription(this, request.id(), partition, after.height());
@@ -74,7 +72,7 @@ final class Subscriptions {
             shard.subscriptionIndex.remove(subscription);
             shard.servingCounters.subscriptions.decrement();
             if (isCharged(partition)) {
-                session.interests.release(MemoryQuotas.SUBSCRIPTION_BYTES);
+                session.quota.release(MemoryQuotas.SUBSCRIPTION_BYTES);
             }
         }
     }
@@ -139,7 +137,7 @@ final class Subscriptions {
         Delivery cached = isGovernance(subscription)
                 ? shard.governance.after(
                         subscription.height,
-                        shard.partitionHeights.of(subscription.partition),
+                        shard.heights.of(subscription.partition),
                         shard.inspector.roster().epoch())
                 : null;
         return cached != null ? cached : shard.subscriptionIndex.recentAfter(subscription);
@@ -157,18 +155,18 @@ final class Subscriptions {
                 after,
                 limitBytes,
                 (log, bytes) -> log.deliveryAfter(partition, after, bytes),
-                readResult -> {
+                result -> {
                     reads--;
-                    switch (readResult) {
+                    switch (result) {
                         case ReadResult.Range range -> onRead(subscription, range);
                         case ReadResult.Gone gone ->
                             end(subscription, new ToClient.Trimmed(subscription.id, gone.proof()));
                     }
                     catchUp();
                 },
-                queryError -> {
+                error -> {
                     reads--;
-                    end(subscription, new ToClient.Failed(subscription.id, partition, queryError));
+                    end(subscription, new ToClient.Failed(subscription.id, partition, error));
                     catchUp();
                 });
     }
@@ -208,7 +206,7 @@ final class Subscriptions {
     }
 
     private void queueIfBehind(Subscription subscription) {
-        subscription.isCatchingUp = subscription.height < shard.partitionHeights.of(subscription.partition);
+        subscription.isCatchingUp = subscription.height < shard.heights.of(subscription.partition);
         if (subscription.isCatchingUp && isGovernance(subscription)) {
             // It needs no credit, so it must not wait behind those that do.
             behind.addFirst(subscription);

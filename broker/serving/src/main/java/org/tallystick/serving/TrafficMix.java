@@ -17,12 +17,12 @@ final class TrafficMix {
     private long countedAtMicros;
     private double bulkiness = 1;
 
-    void add(TurnOutput turnOutput, long nowMicros) {
-        if (turnOutput.slices > 0) {
+    void add(TurnOutput turn, long nowMicros) {
+        if (turn.slices > 0) {
             double fading = 1 + (nowMicros - countedAtMicros) / MEMORY_MICROS;
             countedAtMicros = nowMicros;
-            bytes = bytes / fading + turnOutput.sliceBytes;
-            slices = slices / fading + turnOutput.slices;
+            bytes = bytes / fading + turn.sliceBytes;
+            slices = slices / fading + turn.slices;
             bulkiness =
                     Math.clamp((bytes / slices - SMALL_SLICE_BYTES) / (LARGE_SLICE_BYTES - SMALL_SLICE_BYTES), 0, 1);
         }

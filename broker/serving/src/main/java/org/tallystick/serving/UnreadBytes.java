@@ -35,7 +35,10 @@ final class UnreadBytes {
         totalBytes -= bytes == null ? 0 : bytes;
     }
 
-    /** From here on, no client gets a second read before it has taken the first. */
+    /**
+     * True once an eighth of the memory is used. Each client then gets one read at a time, so that fewer have to be
+     * dropped.
+     */
     boolean isCrowded() {
         return totalBytes > maxBytes / 8;
     }

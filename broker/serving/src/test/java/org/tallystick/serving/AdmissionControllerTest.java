@@ -18,7 +18,7 @@ import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.Standing;
 
-/** The door in front of a model exchange: one shared queue of a fixed speed, and then a fixed distance. */
+/** Admission control in front of a model exchange: one shared queue of a fixed speed, and then a fixed distance. */
 class AdmissionControllerTest {
     private static final int MILLIS = 1_000;
     private static final int SECONDS = 1_000_000;
@@ -90,7 +90,7 @@ class AdmissionControllerTest {
     }
 
     @Test
-    void publishersWaitAtTheDoorWhileTheStoreIsBehind() {
+    void publishersWaitForAdmissionWhileTheStoreIsBehind() {
         var sender = new Sender(node.customs, 100, 10 * MILLIS, HEALTHY);
         runFor(SECONDS);
         node.storePressure = 1;
@@ -119,7 +119,7 @@ class AdmissionControllerTest {
     }
 
     @Test
-    void aSenderThatGoesBeyondItsHabitIsAFlood() {
+    void aSenderThatGoesBeyondItsBaselineRateIsAFlood() {
         var quiet = new Sender(node.customs, 100, 10 * MILLIS, HEALTHY);
         var backFill = new Sender(node.bank, BULK_BYTES, 25 * MILLIS, HEALTHY);
         runFor(4 * SECONDS);
@@ -177,7 +177,7 @@ class AdmissionControllerTest {
     }
 
     @Test
-    void anotherMembersAppsJamOnlyTheirOwnDoor() {
+    void anotherMembersAppsJamOnlyTheirOwnAdmission() {
         Submission stuck = node.slice(node.guest, node.guest.keys().signing(), FROZEN, 7, List.of(new byte[100_000]));
         for (int i = 0; i < 100; i++) {
             node.connect(node.guest).publish(stuck);
@@ -242,7 +242,7 @@ class AdmissionControllerTest {
         node.certify(slice);
         node.runShard();
 
-        assertThat(node.serving.shard(0).doors[0].isIdle()).isTrue();
+        assertThat(node.serving.shard(0).controllers[0].isIdle()).isTrue();
     }
 
     @Test
@@ -258,7 +258,7 @@ class AdmissionControllerTest {
 
         crowd.forEach(FakeClient::hangUp);
 
-        assertThat(node.serving.shard(0).doors[0].waitingBytes).isZero();
+        assertThat(node.serving.shard(0).controllers[0].waitingBytes).isZero();
     }
 
     @Test

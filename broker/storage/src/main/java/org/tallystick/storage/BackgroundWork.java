@@ -22,16 +22,19 @@ final class BackgroundWork {
     /** How many tasks there can be at once. With fewer threads than this, one could starve another. */
     static final int MAX_TASKS = 6;
 
-    /** Up to here {@link #afterSync} may apply the frames. Beyond it that would hold up the next sync. */
+    /**
+     * {@link #afterSync} applies up to this much itself, and leaves more to the executor, so that the next sync is not
+     * held up.
+     */
     private static final int APPLYING_DUE_BYTES = Limits.MIB;
 
     /** Frames that wait to be applied keep their batches on the heap. */
     private static final int MAX_UNAPPLIED_BYTES = 80 * Limits.MIB;
 
-    /** They join a checkpoint only when it is slow, as it disturbs the journal's syncs less at a gentler pace. */
+    /** Extra threads join a flush only once it is late, because a flush on one thread disturbs the journal's syncs less. */
     private static final int FLUSH_HELPERS = 2;
 
-    /** Expired files are kept for reuse only if the next checkpoint is to be expected this soon. */
+    /** Expired files are kept for reuse only if the next flush is to be expected this soon. */
     private static final int SPARES_WAIT_SECONDS = 8;
 
     private static final int JOURNAL_PER_COST = 20;
@@ -73,16 +76,17 @@ final class BackgroundWork {
         storeState = outcome.memory();
         archive = outcome.archive();
         spareFiles = outcome.spares();
-        // Members' journals grow in step. Out of step, one member's checkpoint delays no quorum.
+        // Each member starts at a different fraction of a flush. Their journals grow in step, so they would otherwise
+        // all flush at once, and no quorum could go round the slow one.
         long headStartBytes = (long) options.flushBytes() * seat.member() / seat.size();
         journalBytes = new AtomicLong(Math.max(outcome.unsavedBytes(), headStartBytes));
         journalBytesAtLastCall = new AtomicLong(journalBytes.get());
         lastFlush = () -> outcome.memory().lastFlush(outcome.archive(), outcome.stateFiles());
-        BackgroundTask.Work checkpoint = () -> outcome.memory().flush(outcome.archive(), outcome.stateFiles());
+        BackgroundTask.Work flush = () -> outcome.memory().flush(outcome.archive(), outcome.stateFiles());
         applying = new BackgroundTask("applying", storeState::applyQueued, journalBytes::get, executor, writeFailure);
         applying.onDone(journalBytes.get());
         segments = new BackgroundTask("segments", this::prepareSegment, () -> 0, executor, writeFailure);
-        flushing = new BackgroundTask("checkpointing", checkpoint, journalBytes::get, executor, writeFailure);
+        flushing = new BackgroundTask("flushing", flush, journalBytes::get, executor, writeFailure);
         helpers = Stream.generate(
                         () -> new BackgroundTask("helping", archive::help, journalBytes::get, executor, writeFailure))
                 .limit(FLUSH_HELPERS)
@@ -134,7 +138,7 @@ final class BackgroundWork {
     }
 
     /**
-     * A checkpoint costs a state file and a block for each partition, so a disk that is short of time gets fewer. The price is a
+     * A flush costs a state file and a block for each partition, so a disk that is short of time gets fewer. The price is a
      * longer replay at a restart, which is why they are not put off for more than some seconds.
      */
     private long thriftyDueBytes() {
@@ -163,7 +167,7 @@ final class BackgroundWork {
         return (double) flushing.behind() / options.maxUnsavedBytes(hasRoom);
     }
 
-    /** From now on only {@link #lastFlush} and a checkpoint that was due already change the folder. */
+    /** From now on only {@link #lastFlush} and a flush that was due already change the folder. */
     void stop() {
         isStopped = true;
     }

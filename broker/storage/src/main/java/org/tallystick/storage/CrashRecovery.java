@@ -26,7 +26,7 @@ import org.tallystick.storage.state.StoreState;
 /** Brings a data folder, as any crash or damage left it, to the state after some whole append. */
 final class CrashRecovery {
     private final Disk disk;
-    private final FolderStamp folderStamp;
+    private final FolderStamp stamp;
     private final StoreOptions options;
     private final Consumer<String> notes;
     private final JournalRepair repair;
@@ -40,9 +40,9 @@ final class CrashRecovery {
             SpareFiles spares,
             long unsavedBytes) {}
 
-    CrashRecovery(Disk disk, FolderStamp folderStamp, StoreOptions options, Consumer<String> notes) {
+    CrashRecovery(Disk disk, FolderStamp stamp, StoreOptions options, Consumer<String> notes) {
         this.disk = disk;
-        this.folderStamp = folderStamp;
+        this.stamp = stamp;
         this.options = options;
         this.notes = notes;
         this.repair = new JournalRepair(disk);
@@ -55,15 +55,13 @@ final class CrashRecovery {
         var stateFiles = new StateFiles(disk, spareFiles);
         StateImage saved = stateFiles.loadNewest(notes);
         var storeState = new StoreState(disk, roster, options.historyBlockBytes(), saved);
-        var journal = new JournalScanner(disk, folderStamp, storeState.appNumbers());
+        var journal = new JournalScanner(disk, stamp, storeState.appNumbers());
         FrameHeader last = saved.lastFrame();
         long unsavedBytes = 0;
         var journalReplay = new JournalReplay(journal, last, helpers);
-        for (JournalFrame journalFrame = journalReplay.next();
-                journalFrame != null;
-                journalFrame = journalReplay.next()) {
-            last = journalFrame.header();
-            storeState.add(journalFrame);
+        for (JournalFrame frame = journalReplay.next(); frame != null; frame = journalReplay.next()) {
+            last = frame.header();
+            storeState.add(frame);
             storeState.applyQueued();
             unsavedBytes += last.frameBytes();
         }
@@ -75,11 +73,17 @@ final class CrashRecovery {
         }
         stateFiles.deleteDamaged();
         repair.cutAfter(last);
-        var writer =
-                new JournalWriter(disk, spareFiles, folderStamp, options.journalSizes(), storeState.appNumbers(), last);
+        var writer = new JournalWriter(disk, spareFiles, stamp, options.journalSizes(), storeState.appNumbers(), last);
         Archive archive = Archive.open(
-                disk, storeState.appNumbers(), spareFiles, index, options.historyFileBytes(), options.keeping(), notes);
+                disk,
+                storeState.appNumbers(),
+                spareFiles,
+                index,
+                options.historyFileBytes(),
+                options.keepPolicy(),
+                notes);
         if (repair.isLossMarked()) {
+            // P7: a node that may have lost votes starts with amnesia, and casts none until the others let it rejoin.
             storeState.add(writer.append(List.of(new JournalRecord.Amnesia(true))));
             // So that no later start has to cross the damage. A crash before the marker is gone only repeats all this.
             storeState.flush(archive, stateFiles);

@@ -50,7 +50,10 @@ public final class DataFolder {
         }
     }
 
-    /** One thread for each chore, which has at most one task waiting. They end when idle, so nothing need stop them. */
+    /**
+     * One thread for each {@link BackgroundTask}, so that none waits for another. They end when idle, so nothing need
+     * stop them.
+     */
     private static Executor backgroundThreads() {
         var threads = new ThreadPoolExecutor(
                 BackgroundWork.MAX_TASKS,

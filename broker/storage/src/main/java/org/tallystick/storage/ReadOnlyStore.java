@@ -49,13 +49,13 @@ public final class ReadOnlyStore implements AutoCloseable {
             throw new StorageException(
                     disk.describe(FolderStamp.FILE) + " is missing, so this is not a node's data folder.");
         }
-        FolderStamp folderStamp = FolderStamp.read(disk);
-        if (!folderStamp.exchange().equals(roster.exchange())
-                || folderStamp.member() >= roster.members().size()) {
-            throw new StorageException("The data folder is of the exchange with fingerprint " + folderStamp.exchange()
+        FolderStamp stamp = FolderStamp.read(disk);
+        if (!stamp.exchange().equals(roster.exchange())
+                || stamp.member() >= roster.members().size()) {
+            throw new StorageException("The data folder is of the exchange with fingerprint " + stamp.exchange()
                     + ", and the roster is of " + roster.exchange() + ".");
         }
-        return new Seat(roster, folderStamp.group(), folderStamp.member());
+        return new Seat(roster, stamp.group(), stamp.member());
     }
 
     /** Its roster may lack its group. */
@@ -75,7 +75,7 @@ public final class ReadOnlyStore implements AutoCloseable {
                 .toList();
     }
 
-    /** The store itself is dropped as in a crash, which spares it a last checkpoint. */
+    /** The store itself is dropped as in a crash, which spares it a last flush. */
     @Override
     public void close() throws IOException {
         while (!opened.isEmpty()) {

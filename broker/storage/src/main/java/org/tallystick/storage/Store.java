@@ -81,12 +81,12 @@ public final class Store implements Journal, History, AutoCloseable {
         writer = outcome.writer();
         storeState = outcome.memory();
         recovered = storeState.recovered();
-        var blockLocator = new BlockLocator(storeState, outcome.archive());
-        rangeReader = new RangeReader(blockLocator);
-        heightSearch = new HeightSearch(blockLocator);
-        historyProofs = new HistoryProofs(blockLocator);
-        historyScrub = new HistoryScrub(blockLocator);
-        historyRepair = new HistoryRepair(blockLocator);
+        var blocks = new BlockLocator(storeState, outcome.archive());
+        rangeReader = new RangeReader(blocks);
+        heightSearch = new HeightSearch(blocks);
+        historyProofs = new HistoryProofs(blocks);
+        historyScrub = new HistoryScrub(blocks);
+        historyRepair = new HistoryRepair(blocks);
         backgroundWork = new BackgroundWork(disk, seat, outcome, options, background, writeFailure);
     }
 
@@ -130,9 +130,9 @@ public final class Store implements Journal, History, AutoCloseable {
         if (records.isEmpty()) {
             return;
         }
-        JournalFrame journalFrame = writeFailure.guard(() -> writer.append(records));
-        storeState.add(journalFrame);
-        backgroundWork.onAppended(journalFrame.header().frameBytes());
+        JournalFrame frame = writeFailure.guard(() -> writer.append(records));
+        storeState.add(frame);
+        backgroundWork.onAppended(frame.header().frameBytes());
         writeFailure.throwIfAny();
     }
 

@@ -13,11 +13,11 @@ import org.tallystick.storage.journal.JournalWriter;
  * @param prewriteBytes how many zeros to write ahead of small frames, until there are old journal files to reuse
  * @param flushBytes how much journal is moved to the archive at a time
  */
-public record StoreOptions(int blockBytes, int segmentBytes, int prewriteBytes, int flushBytes, KeepPolicy keeping) {
+public record StoreOptions(int blockBytes, int segmentBytes, int prewriteBytes, int flushBytes, KeepPolicy keepPolicy) {
     public static final StoreOptions DEFAULT =
             new StoreOptions(4 * Limits.KIB, 64 * Limits.MIB, 256 * Limits.KIB, 256 * Limits.MIB);
 
-    /** For tests and simulations: a short run goes through many segments and checkpoints. */
+    /** For tests and simulations: a short run goes through many segments and flushes. */
     public static final StoreOptions TINY =
             new StoreOptions(Disk.SECTOR_BYTES, 32 * Limits.KIB, 8 * Limits.KIB, 48 * Limits.KIB);
 
@@ -29,7 +29,7 @@ public record StoreOptions(int blockBytes, int segmentBytes, int prewriteBytes, 
             throw new IllegalArgumentException("A block must be whole sectors, and a pre-write whole blocks");
         }
         if (Math.min(segmentBytes, flushBytes) < Limits.KIB || Math.max(segmentBytes, flushBytes) > 1 << 29) {
-            throw new IllegalArgumentException("A segment and a checkpoint must each be from 1 KiB to 512 MiB");
+            throw new IllegalArgumentException("A segment and a flush must each be from 1 KiB to 512 MiB");
         }
     }
 
@@ -50,22 +50,25 @@ public record StoreOptions(int blockBytes, int segmentBytes, int prewriteBytes, 
         return Math.min(128 * Limits.KIB, flushBytes / 16);
     }
 
-    /** A checkpoint makes about four files, so that several threads can share it when one is too slow. */
+    /** A flush makes about four files, so that several threads can share it when one is too slow. */
     int historyFileBytes() {
         return flushBytes / 4;
     }
 
-    /** The most journal that may wait for a checkpoint, and so that a restart replays. Archiving it may take as much room again. */
+    /**
+     * The most journal that may wait for a flush, and so that a restart replays. Archiving it may take as much room
+     * again.
+     */
     long maxUnsavedBytes(boolean hasRoom) {
         return (hasRoom ? 6L : 2L) * flushBytes;
     }
 
-    /** What the journal needs while checkpoints keep up. */
+    /** What the journal needs while flushes keep up. */
     public int usualSegments() {
         return 2 * Math.ceilDiv(flushBytes, segmentBytes) + 2;
     }
 
-    /** What one checkpoint can write or keep. */
+    /** What one flush can write or keep. */
     long spareBytes() {
         return 3L * flushBytes;
     }

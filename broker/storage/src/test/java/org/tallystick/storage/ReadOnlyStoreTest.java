@@ -88,7 +88,7 @@ class ReadOnlyStoreTest {
         assertThatThrownBy(() -> view(folder, SampleRecords.roster("other"))).hasMessageContaining("fingerprint");
     }
 
-    /** Its store is never closed and does no chores, so all is still in the journal. */
+    /** Its store is never closed and does no background work, so all is still in the journal. */
     private Path crashedFolder() throws IOException {
         Path folder = temporary.resolve("crashed");
         try (Disk disk = FileDisk.open(folder);

@@ -45,9 +45,9 @@ final class TestStore {
         }
     }
 
-    void runOnly(String chore) {
+    void runOnly(String name) {
         for (Runnable task : List.copyOf(background)) {
-            if (task.toString().equals(chore)) {
+            if (task.toString().equals(name)) {
                 background.remove(task);
                 task.run();
             }

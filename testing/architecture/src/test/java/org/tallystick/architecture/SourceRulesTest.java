@@ -10,9 +10,15 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The rules for the shape of the whole repository. They are checked on the sources, so this is the first test of every build. */
+/**
+ * The rules for the shape of the whole repository. They are checked on the sources, so this is the first test of every
+ * build.
+ */
 class SourceRulesTest {
-    /** Modules that still have cycles, by their package under org.tallystick. Remove a line as soon as its module has none. */
+    /**
+     * Modules that still have cycles, by their package under org.tallystick. Remove a line as soon as its module has
+     * none.
+     */
     private static final List<String> STILL_CYCLIC = List.of("""
             consensus
 

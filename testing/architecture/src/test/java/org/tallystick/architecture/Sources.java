@@ -23,8 +23,9 @@ import javax.tools.ToolProvider;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The classes and packages that the Java sources under a folder declare, and which package names which. The sources are parsed
- * and not compiled, so no module has to be built first, and a constant counts although the compiler would copy it.
+ * The classes and packages that the Java sources under a folder declare, and which package names which. The sources are
+ * parsed and not compiled, so no module has to be built first, and a constant counts although the compiler would copy
+ * it.
  */
 final class Sources {
     /** By package and then by a package that it uses, one such use in words. Tests are left out. */

@@ -93,13 +93,13 @@ public final class Archive {
     }
 
     /** Returns once the blocks are durable and can be read. Each partition's should be in order, to lie side by side. */
-    public synchronized void add(List<IncomingBlock> arrivals, JournalSpan span) throws IOException {
-        // A span is usually four files long. A long one shows that checkpoints do not keep up.
+    public synchronized void add(List<IncomingBlock> incoming, JournalSpan span) throws IOException {
+        // A span of six files or more counts as a tight disk: four are usual, so flushes are not keeping up.
         boolean isTight = budget.isTight() || span.bytes() >= 6L * fileBytes;
-        // A short one would pin whole segments for the sake of a little data.
+        // A span of under two files is always copied, because keeping it would pin whole segments for little data.
         List<IncomingBlock> staying =
-                span.bytes() < 2L * fileBytes ? List.of() : KeptSegments.choose(arrivals, span, keepPolicy, isTight);
-        var toCopy = new ArrayList<>(arrivals);
+                span.bytes() < 2L * fileBytes ? List.of() : KeptSegments.choose(incoming, span, keepPolicy, isTight);
+        var toCopy = new ArrayList<>(incoming);
         if (!staying.isEmpty() && KeptSegments.keep(disk, spareFiles, nextFile, span)) {
             adopt(ArchiveWrite.writePlaces(newFile(), staying, span, KeptSegments.bytesIn(disk, span)));
             Set<IncomingBlock> done = Collections.newSetFromMap(new IdentityHashMap<>());

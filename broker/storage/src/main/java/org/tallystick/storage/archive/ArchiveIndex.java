@@ -143,7 +143,7 @@ final class ArchiveIndex {
                 .map(key -> new FileKey(key.getLong(1), key.getLong(1 + Long.BYTES)));
     }
 
-    Optional<FileSummary> inventory(FileKey file) throws IOException {
+    Optional<FileSummary> summary(FileKey file) throws IOException {
         return get(file.bytes(FILES), FileSummary::read);
     }
 
@@ -182,9 +182,9 @@ final class ArchiveIndex {
 
     private static KeyValueStore.Entry entry(byte[] key, Encodable value) {
         var out = new ByteWriter(Limits.KIB).put(value);
-        byte[] sealed = Arrays.copyOf(out.array(), out.size() + Checksums.BYTES);
-        ByteBuffer.wrap(sealed).putInt(out.size(), checksum(key, sealed, out.size()));
-        return new KeyValueStore.Entry(key, sealed);
+        byte[] checked = Arrays.copyOf(out.array(), out.size() + Checksums.BYTES);
+        ByteBuffer.wrap(checked).putInt(out.size(), checksum(key, checked, out.size()));
+        return new KeyValueStore.Entry(key, checked);
     }
 
     private static <T> Optional<T> intact(byte[] key, byte[] value, Function<ByteReader, T> read) {

@@ -14,7 +14,7 @@ import org.tallystick.storage.device.SpareFiles;
 import org.tallystick.storage.journal.AppNumbers;
 import org.tallystick.storage.journal.Checksums;
 
-/** The writing of some arrivals into new history files. One thread does it, and others may join in, a file each. */
+/** Writes incoming blocks into new history files. One thread does it, and others may join in, taking a file each. */
 final class ArchiveWrite {
     private final List<FutureTask<HistoryFile>> files = new ArrayList<>();
 
@@ -25,12 +25,11 @@ final class ArchiveWrite {
             Disk.Reader journal,
             AppNumbers apps,
             long firstNumber,
-            List<IncomingBlock> arrivals,
+            List<IncomingBlock> incoming,
             int fileBytes) {
         var byClass = new TreeMap<Integer, List<IncomingBlock>>();
-        arrivals.forEach(
-                incomingBlock -> byClass.computeIfAbsent(incomingBlock.retentionClass(), _ -> new ArrayList<>())
-                        .add(incomingBlock));
+        incoming.forEach(block -> byClass.computeIfAbsent(block.retentionClass(), _ -> new ArrayList<>())
+                .add(block));
         for (List<IncomingBlock> together : byClass.values()) {
             // Files of equal size, so that each fits the spare that another leaves.
             long total = together.stream().mapToLong(IncomingBlock::batchBytes).sum();
@@ -78,14 +77,13 @@ final class ArchiveWrite {
     private static HistoryFile write(HistoryFile.Writer file, List<IncomingBlock> contents, JournalCopier journal)
             throws IOException {
         var bytes = new ByteWriter();
-        var fileLifetime = FileLifetime.NONE;
-        for (IncomingBlock incomingBlock : contents) {
-            encode(incomingBlock, journal, bytes.clear());
-            file.add(incomingBlock.start(), incomingBlock.batchCount(), incomingBlock.batchBytes(), bytes);
-            fileLifetime =
-                    fileLifetime.orLater(FileLifetime.of(incomingBlock.lastTimeMillis(), incomingBlock.retention()));
+        var lifetime = FileLifetime.NONE;
+        for (IncomingBlock block : contents) {
+            encode(block, journal, bytes.clear());
+            file.add(block.start(), block.batchCount(), block.batchBytes(), bytes);
+            lifetime = lifetime.orLater(FileLifetime.of(block.lastTimeMillis(), block.retention()));
         }
-        return file.finish(fileLifetime, 0);
+        return file.finish(lifetime, 0);
     }
 
     /** Writes a file whose blocks point into segments that were kept for it. */
@@ -93,20 +91,19 @@ final class ArchiveWrite {
             HistoryFile.Writer file, List<IncomingBlock> contents, JournalSpan span, long keptBytes)
             throws IOException {
         var bytes = new ByteWriter();
-        var fileLifetime = FileLifetime.NONE;
-        for (IncomingBlock incomingBlock : contents) {
-            ((IncomingBlock.JournalSource) incomingBlock.source()).writePlacesTo(bytes.clear(), span.firstSegment());
+        var lifetime = FileLifetime.NONE;
+        for (IncomingBlock block : contents) {
+            ((IncomingBlock.JournalSource) block.source()).writePlacesTo(bytes.clear(), span.firstSegment());
             Checksums.append(bytes, 0);
-            file.addScattered(incomingBlock.start(), incomingBlock.batchCount(), incomingBlock.batchBytes(), bytes);
-            fileLifetime =
-                    fileLifetime.orLater(FileLifetime.of(incomingBlock.lastTimeMillis(), incomingBlock.retention()));
+            file.addScattered(block.start(), block.batchCount(), block.batchBytes(), bytes);
+            lifetime = lifetime.orLater(FileLifetime.of(block.lastTimeMillis(), block.retention()));
         }
-        return file.finish(fileLifetime, keptBytes);
+        return file.finish(lifetime, keptBytes);
     }
 
-    private static void encode(IncomingBlock incomingBlock, JournalCopier journal, ByteWriter out) throws IOException {
+    private static void encode(IncomingBlock block, JournalCopier journal, ByteWriter out) throws IOException {
         try {
-            incomingBlock.source().writeTo(out, journal);
+            block.source().writeTo(out, journal);
             Checksums.append(out, 0);
         } catch (MalformedException damaged) {
             // An empty block reads as damaged, so readers and the scrub report it until it is repaired.

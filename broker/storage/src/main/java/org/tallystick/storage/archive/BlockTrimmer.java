@@ -15,7 +15,10 @@ import org.tallystick.ledger.log.Limits;
  * It writes nothing, and a block that it cannot read stays whole.
  */
 final class BlockTrimmer {
-    /** If this many of a block would fit, its batches are taken to be of one size. */
+    /**
+     * A block of at most this fraction of the limit is estimated as if its batches were of one size, which saves
+     * reading it.
+     */
     private static final int SMALL_BLOCKS = 16;
 
     /** Suffixes wait on the heap until they are written. */

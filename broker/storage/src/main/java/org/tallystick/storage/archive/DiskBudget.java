@@ -15,7 +15,7 @@ final class DiskBudget {
 
     private volatile boolean isTight;
 
-    /** A fifth of the disk stays free, or queues would form in front of the syncs. */
+    /** It plans with four fifths of the disk's speed, because on a saturated disk the journal's syncs would queue. */
     DiskBudget(long diskBytesPerSecond, long maxSavedBytes) {
         this.bytesPerSecond = diskBytesPerSecond * 4 / 5;
         this.maxSavedBytes = maxSavedBytes;
@@ -25,7 +25,7 @@ final class DiskBudget {
 
     /** @param isStrained the disk has shown that it cannot keep up, whatever it was said to take */
     synchronized void onTime(long millis, long latestBytesPerSecond, boolean hasRoom, boolean isStrained) {
-        // It falls slowly, so that a stall of the disk does not pass for a calm.
+        // The estimate rises quickly and falls slowly, so that a stall of the disk is not taken for a drop in load.
         journalBytesPerSecond += (latestBytesPerSecond - journalBytesPerSecond)
                 / (latestBytesPerSecond > journalBytesPerSecond ? 2 : 32);
         isTight = isStrained || 2 * journalBytesPerSecond > bytesPerSecond;

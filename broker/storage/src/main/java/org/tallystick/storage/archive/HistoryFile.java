@@ -49,13 +49,13 @@ record HistoryFile(long number, FileLifetime lifetime, long keptBytes, List<Bloc
             file.append(places);
         }
 
-        HistoryFile finish(FileLifetime fileLifetime, long keptBytes) throws IOException {
-            file.appendToFooter(out -> out.put(fileLifetime).i64(keptBytes).u32(blocks.size()));
+        HistoryFile finish(FileLifetime lifetime, long keptBytes) throws IOException {
+            file.appendToFooter(out -> out.put(lifetime).i64(keptBytes).u32(blocks.size()));
             for (BlockEntry block : blocks) {
                 file.appendToFooter(block);
             }
             file.finish();
-            return new HistoryFile(number, fileLifetime, keptBytes, blocks);
+            return new HistoryFile(number, lifetime, keptBytes, blocks);
         }
     }
 }

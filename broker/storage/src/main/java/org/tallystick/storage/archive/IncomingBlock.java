@@ -12,7 +12,7 @@ import org.tallystick.ledger.log.Retention;
 public record IncomingBlock(
         BlockStart start, int batchCount, int batchBytes, long lastTimeMillis, Retention retention, Source source) {
 
-    /** A block's two entries, apart from its start, and its key and its line in the inventory. */
+    /** A block's two entries, apart from its start, and its key and its line in the {@link FileSummary}. */
     private static final int ENTRY_BYTES = 128;
 
     /** Writes each batch's length, the batches and the certificate, or throws {@link MalformedException} if they are damaged. */

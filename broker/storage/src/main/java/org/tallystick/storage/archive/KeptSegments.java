@@ -30,18 +30,18 @@ final class KeptSegments {
         return HistoryFile.NAMES.name(file) + "." + index;
     }
 
-    /** Those of the arrivals that are to stay where they are, if any. */
+    /** The incoming blocks that are to stay where they are in the journal, if any. */
     static List<IncomingBlock> choose(
-            List<IncomingBlock> arrivals, JournalSpan span, KeepPolicy keepPolicy, boolean isDiskTight) {
+            List<IncomingBlock> incoming, JournalSpan span, KeepPolicy keepPolicy, boolean isDiskTight) {
         int percent = isDiskTight ? keepPolicy.tightPercent() : keepPolicy.percent();
         long leastBytes = isDiskTight ? 0 : keepPolicy.batchBytes();
         var byClass = new TreeMap<Integer, List<IncomingBlock>>();
-        for (IncomingBlock incomingBlock : arrivals) {
-            if (incomingBlock.batchBytes() >= leastBytes * incomingBlock.batchCount()
-                    && incomingBlock.source() instanceof IncomingBlock.JournalSource source
+        for (IncomingBlock block : incoming) {
+            if (block.batchBytes() >= leastBytes * block.batchCount()
+                    && block.source() instanceof IncomingBlock.JournalSource source
                     && source.isAllInJournal()) {
-                byClass.computeIfAbsent(incomingBlock.retentionClass(), _ -> new ArrayList<>())
-                        .add(incomingBlock);
+                byClass.computeIfAbsent(block.retentionClass(), _ -> new ArrayList<>())
+                        .add(block);
             }
         }
         return byClass.values().stream()

@@ -54,7 +54,8 @@ final class SpaceReclaimer {
         isTrimming = news != newsAtLastRun;
         newsAtLastRun = news;
         hasPutOff &= !roving.equals(ArchiveIndex.FileKey.FIRST);
-        // Age takes the files that are due first. Size, and a jump to a peer's trim point, may take any.
+        // Two sweeps: one over the files that expire first, and one that moves round all the rest, because a limit by
+        // size or a jump to a peer's trim point can free any file.
         ArchiveIndex.FileKey afterDue = sweep(ArchiveIndex.FileKey.FIRST, trimmed);
         if (roving.equals(ArchiveIndex.FileKey.FIRST)) {
             roving = afterDue;
@@ -74,12 +75,12 @@ final class SpaceReclaimer {
             if (file.isEmpty()) {
                 return ArchiveIndex.FileKey.FIRST;
             }
-            FileSummary fileSummary = index.inventory(file.get())
+            FileSummary summary = index.summary(file.get())
                     .or(() -> directoryOf(file.get().file()).map(FileSummary::of))
                     .orElse(null);
-            if (fileSummary == null || !free(file.get(), fileSummary, trimmed)) {
+            if (summary == null || !free(file.get(), summary, trimmed)) {
                 looks += LOOKS_FOR_A_FILE
-                        + (fileSummary == null ? 0 : fileSummary.items().size());
+                        + (summary == null ? 0 : summary.items().size());
             }
             next = file.get().next();
         }
@@ -110,11 +111,11 @@ final class SpaceReclaimer {
         return true;
     }
 
-    /** Makes up for one checkpoint that had no time to sort, unless its data is about to expire. */
+    /** Makes up for one flush that had no time to sort, unless its data is about to expire. */
     void sortNext(TrimState trimmed, DiskBudget budget) throws IOException {
         ArchiveIndex.FileKey key =
                 budget.isTight() ? null : index.unsortedFrom(nextToSort).orElse(null);
-        FileSummary file = key == null ? null : index.inventory(key).orElse(null);
+        FileSummary file = key == null ? null : index.summary(key).orElse(null);
         if (key != null
                 && file != null
                 && trimmed.newestMillis() < file.lifetime().dyingFromMillis()) {
@@ -144,7 +145,7 @@ final class SpaceReclaimer {
         ArchiveIndex.FileKey key = index.fileFrom(nextToCheck).orElse(null);
         nextToCheck = key == null ? ArchiveIndex.FileKey.FIRST : key.next();
         if (key != null && directoryOf(key.file()).isEmpty()) {
-            FileSummary file = index.inventory(key).orElse(null);
+            FileSummary file = index.summary(key).orElse(null);
             if (file != null && move(key.file(), file.items(), Map.of(), file.lifetime())) {
                 delete(key, file);
                 notes.accept("The scrub found the directory of " + disk.describe(HistoryFile.NAMES.name(key.file()))
@@ -165,7 +166,7 @@ final class SpaceReclaimer {
             long from,
             List<FileSummary.Item> needed,
             Map<FileSummary.Item, BlockSuffix> suffixes,
-            FileLifetime fileLifetime)
+            FileLifetime lifetime)
             throws IOException {
         var blocks = new ArrayList<BlockEntry>();
         for (FileSummary.Item item : needed) {
@@ -178,15 +179,15 @@ final class SpaceReclaimer {
         var bytes = new ByteWriter();
         for (int i = 0; i < blocks.size(); i++) {
             BlockEntry block = blocks.get(i);
-            BlockSuffix blockSuffix = suffixes.get(needed.get(i));
-            if (blockSuffix != null) {
-                file.add(blockSuffix.start(), blockSuffix.batchCount(), blockSuffix.batchBytes(), blockSuffix.bytes());
+            BlockSuffix suffix = suffixes.get(needed.get(i));
+            if (suffix != null) {
+                file.add(suffix.start(), suffix.batchCount(), suffix.batchBytes(), suffix.bytes());
             } else {
                 archive.blockAt(block).copyTo(bytes.clear());
                 file.add(block.start(), block.batchCount(), block.batchBytes(), bytes);
             }
         }
-        archive.adopt(file.finish(fileLifetime, 0));
+        archive.adopt(file.finish(lifetime, 0));
         return true;
     }
 

@@ -19,12 +19,12 @@ import org.tallystick.storage.state.StoreState;
 
 /** Finds the height of an offset, a time or a sequence number: a binary search over blocks' starts, then one block read. */
 public final class HeightSearch {
-    private final BlockLocator blockLocator;
+    private final BlockLocator blocks;
     private final StoreState storeState;
 
-    public HeightSearch(BlockLocator blockLocator) {
-        this.blockLocator = blockLocator;
-        this.storeState = blockLocator.storeState;
+    public HeightSearch(BlockLocator blocks) {
+        this.blocks = blocks;
+        this.storeState = blocks.storeState;
     }
 
     public Optional<Long> heightOfOffset(int partition, long offset) {
@@ -116,7 +116,7 @@ public final class HeightSearch {
         long low = bounds.start().height() + 1;
         long best = low;
         for (long high = bounds.head().height(); low <= high; ) {
-            Block block = blockLocator.use(bounds.head().partition(), (low + high) >>> 1, found -> found);
+            Block block = blocks.use(bounds.head().partition(), (low + high) >>> 1, found -> found);
             if (isEarlyEnough.test(block.start())) {
                 best = Math.max(best, block.firstHeight());
                 low = block.lastHeight() + 1;
@@ -133,8 +133,8 @@ public final class HeightSearch {
         // away.
         for (long height = from; bounds.holds(height) && height < from + Limits.MAX_RANGE_BATCHES; ) {
             long after = height - 1;
-            List<ByteBuffer> batches = blockLocator
-                    .use(partition, height, block -> Objects.requireNonNull(block.read(after, Block.Room.ANY)))
+            List<ByteBuffer> batches = blocks.use(
+                            partition, height, block -> Objects.requireNonNull(block.read(after, Block.Room.ANY)))
                     .batches();
             for (ByteBuffer batch : batches) {
                 if (matches.test(batch)) {

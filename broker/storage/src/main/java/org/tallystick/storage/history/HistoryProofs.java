@@ -22,7 +22,7 @@ import org.tallystick.storage.state.StoreState;
 
 /** Checkpoints, the state at the trim point, and paths in the history tree. All are worked out from blocks when asked. */
 public final class HistoryProofs {
-    private final BlockLocator blockLocator;
+    private final BlockLocator blocks;
     private final StoreState storeState;
 
     private record Place(int level, long index) {}
@@ -31,9 +31,9 @@ public final class HistoryProofs {
         Optional<T> within(LogBounds bounds) throws BlockLocator.TrimmedException;
     }
 
-    public HistoryProofs(BlockLocator blockLocator) {
-        this.blockLocator = blockLocator;
-        this.storeState = blockLocator.storeState;
+    public HistoryProofs(BlockLocator blocks) {
+        this.blocks = blocks;
+        this.storeState = blocks.storeState;
     }
 
     public Optional<CertifiedCheckpoint> checkpoint(int partition) {
@@ -46,7 +46,7 @@ public final class HistoryProofs {
             if (start == 0 || !bounds.holds(start + 1)) {
                 return Optional.empty();
             }
-            BlockStart state = blockLocator.stateAfter(partition, start);
+            BlockStart state = blocks.stateAfter(partition, start);
             return checkpointIn(bounds)
                     .map(trim -> new LogStart(
                             trim, state.history(), state.sequences().entries()));
@@ -57,8 +57,7 @@ public final class HistoryProofs {
         return untilNotOvertaken(
                 partition,
                 bounds -> bounds.holds(height)
-                        ? Optional.of(
-                                blockLocator.stateAfter(partition, height - 1).sequences())
+                        ? Optional.of(blocks.stateAfter(partition, height - 1).sequences())
                         : Optional.empty());
     }
 
@@ -87,7 +86,7 @@ public final class HistoryProofs {
             throws BlockLocator.TrimmedException {
         Consumer<Accumulator.Subtree> learn =
                 subtree -> known.put(new Place(subtree.level(), subtree.index()), subtree.root());
-        blockLocator.use(partition, height, block -> {
+        blocks.use(partition, height, block -> {
             Accumulator tree = block.start().history().copy();
             tree.peaks().forEach(learn);
             for (ByteBuffer batch : block.readAll().batches()) {
@@ -105,7 +104,7 @@ public final class HistoryProofs {
             return Optional.ofNullable(bounds.peersCheckpoint());
         }
         var nearest = new Block.Room(0, 0, height, true);
-        return Optional.of(blockLocator.use(
+        return Optional.of(blocks.use(
                 bounds.head().partition(),
                 height,
                 block -> CertifiedCheckpoint.of(

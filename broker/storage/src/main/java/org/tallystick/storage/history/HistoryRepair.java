@@ -24,21 +24,20 @@ import org.tallystick.storage.state.StoreState;
 public final class HistoryRepair {
     private static final int MAX_COPIES = 8;
 
-    private final BlockLocator blockLocator;
+    private final BlockLocator blocks;
     private final StoreState storeState;
 
-    public HistoryRepair(BlockLocator blockLocator) {
-        this.blockLocator = blockLocator;
-        this.storeState = blockLocator.storeState;
+    public HistoryRepair(BlockLocator blocks) {
+        this.blocks = blocks;
+        this.storeState = blocks.storeState;
     }
 
     public List<Height> damage() {
-        blockLocator
-                .damage
+        blocks.damage
                 .entrySet()
                 .removeIf(known -> known.getValue()
                         <= storeState.bounds(known.getKey().partition()).start().height());
-        return List.copyOf(blockLocator.damage.keySet());
+        return List.copyOf(blocks.damage.keySet());
     }
 
     /** Returns whether the range was needed and is now stored. */
@@ -52,7 +51,7 @@ public final class HistoryRepair {
                 ? null
                 : startOf(range, peersStart).orElse(null);
         if (start != null) {
-            blockLocator.archive.add(
+            blocks.archive.add(
                     List.of(new IncomingBlock(
                             start,
                             range.batches().size(),
@@ -63,7 +62,7 @@ public final class HistoryRepair {
                     JournalSpan.NONE);
         }
         // Whatever is still unreadable, up to just past the range, goes back on the list, from where it now begins.
-        var touched = blockLocator.damage.subMap(new Height(partition, 0), true, new Height(partition, last), false);
+        var touched = blocks.damage.subMap(new Height(partition, 0), true, new Height(partition, last), false);
         var again = new TreeMap<>(touched);
         again.keySet().forEach(touched::remove);
         again.forEach((after, end) -> isReadable(partition, after.height() + 1, end));
@@ -76,7 +75,7 @@ public final class HistoryRepair {
         long first = Math.max(from, bounds.start().height() + 1);
         try {
             for (long height = first; height <= to && bounds.holds(height); ) {
-                height = blockLocator.use(
+                height = blocks.use(
                         partition,
                         height,
                         block -> block.firstHeight() + block.readAll().batches().size(),
@@ -96,7 +95,7 @@ public final class HistoryRepair {
         LogBounds bounds = storeState.bounds(partition);
         long parent = range.first().height() - 1;
         try {
-            BlockStart start = blockLocator.holding(partition, parent + 1, MAX_COPIES).stream()
+            BlockStart start = blocks.holding(partition, parent + 1, MAX_COPIES).stream()
                     .map(Block::start)
                     .filter(known -> known.parent().height() == parent)
                     .findFirst()
@@ -114,7 +113,7 @@ public final class HistoryRepair {
             } else if (start == null && parent == 0 && bounds.start().height() == 0) {
                 start = new BlockStart(bounds.start(), 0, new Accumulator(), 0, new SequenceTable(List.of()));
             } else if (start == null && parent > 0) {
-                start = blockLocator.use(partition, parent, block -> blockLocator.roll(block, parent));
+                start = blocks.use(partition, parent, block -> blocks.roll(block, parent));
             }
             return Optional.ofNullable(start)
                     .filter(known -> known.parent().isFollowedBy(range.first().header()));

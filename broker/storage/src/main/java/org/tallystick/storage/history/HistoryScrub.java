@@ -17,7 +17,7 @@ public final class HistoryScrub {
     /** What a history file's directory counts as, in a step's bytes. */
     private static final int DIRECTORY_BYTES = 16 * Limits.KIB;
 
-    private final BlockLocator blockLocator;
+    private final BlockLocator blocks;
     private @Nullable Position position;
 
     private record Position(long rounds, int partition, long afterHeight, long bytesChecked) implements Encodable {
@@ -33,21 +33,21 @@ public final class HistoryScrub {
 
     private record Checked(long lastHeight, int bytes) {}
 
-    public HistoryScrub(BlockLocator blockLocator) {
-        this.blockLocator = blockLocator;
+    public HistoryScrub(BlockLocator blocks) {
+        this.blocks = blocks;
     }
 
     /** Checks about this many bytes, or up to the end of the round. */
     public synchronized ScrubProgress step(int maxBytes, Consumer<String> notes) throws IOException {
         Position from = position != null
                 ? position
-                : blockLocator.archive.scrubPosition(Position::read).orElse(new Position(0, 0, 0, 0));
-        List<Integer> partitions = blockLocator.storeState.partitions();
+                : blocks.archive.scrubPosition(Position::read).orElse(new Position(0, 0, 0, 0));
+        List<Integer> partitions = blocks.storeState.partitions();
         int done = (int) partitions.stream().filter(id -> id < from.partition()).count();
         long after = done < partitions.size() && partitions.get(done) == from.partition() ? from.afterHeight() : 0;
         long bytes = 0;
         while (done < partitions.size() && bytes < maxBytes) {
-            LogBounds bounds = blockLocator.storeState.bounds(partitions.get(done));
+            LogBounds bounds = blocks.storeState.bounds(partitions.get(done));
             after = Math.max(after, bounds.start().height());
             if (bounds.holds(after + 1)) {
                 Checked checked = check(bounds, after + 1, notes);
@@ -64,7 +64,7 @@ public final class HistoryScrub {
         for (long spent = bytes;
                 done == partitions.size() && !isRoundOver && spent < maxBytes;
                 spent += DIRECTORY_BYTES) {
-            isRoundOver = !blockLocator.archive.checkNextDirectory(notes);
+            isRoundOver = !blocks.archive.checkNextDirectory(notes);
         }
         int nextPartition = done < partitions.size() ? partitions.get(done) : Integer.MAX_VALUE;
         position = new Position(
@@ -72,15 +72,15 @@ public final class HistoryScrub {
                 isRoundOver ? 0 : nextPartition,
                 after,
                 from.bytesChecked() + bytes);
-        blockLocator.archive.saveScrubPosition(position);
+        blocks.archive.saveScrubPosition(position);
         return new ScrubProgress(position.rounds(), isRoundOver ? 0 : done, partitions.size(), position.bytesChecked());
     }
 
     private Checked check(LogBounds bounds, long height, Consumer<String> notes) {
         int partition = bounds.head().partition();
-        int known = blockLocator.damage.size();
+        int known = blocks.damage.size();
         try {
-            return blockLocator.use(
+            return blocks.use(
                     partition,
                     height,
                     block -> new Checked(block.lastHeight(), block.readAll().batchBytes()),
@@ -88,7 +88,7 @@ public final class HistoryScrub {
         } catch (BlockLocator.TrimmedException e) {
             return new Checked(height, 0);
         } catch (DamagedHistoryException e) {
-            if (blockLocator.damage.size() > known) {
+            if (blocks.damage.size() > known) {
                 notes.accept("The scrub found damage. " + e.getMessage());
             }
             return new Checked(endOfDamage(partition, height), Limits.KIB);
@@ -98,7 +98,7 @@ public final class HistoryScrub {
     /** Where the index knows nothing, it steps on by a range. Repairs find their own way through such a hole. */
     private long endOfDamage(int partition, long height) {
         try {
-            return blockLocator.holding(partition, height, 1).stream()
+            return blocks.holding(partition, height, 1).stream()
                     .mapToLong(Block::lastHeight)
                     .findFirst()
                     .orElse(height + Limits.MAX_RANGE_BATCHES);

@@ -22,10 +22,10 @@ import org.tallystick.storage.state.LogBounds;
 
 /** Puts ranges together from blocks. Nothing that fails a check is returned. */
 public final class RangeReader {
-    private final BlockLocator blockLocator;
+    private final BlockLocator blocks;
 
-    public RangeReader(BlockLocator blockLocator) {
-        this.blockLocator = blockLocator;
+    public RangeReader(BlockLocator blocks) {
+        this.blocks = blocks;
     }
 
     public Optional<CertifiedRange> read(int partition, long afterHeight, int softLimitBytes) {
@@ -54,8 +54,8 @@ public final class RangeReader {
 
     public Optional<BatchLocation> locate(int partition, long height) {
         try {
-            return blockLocator.storeState.bounds(partition).holds(height)
-                    ? blockLocator.use(partition, height, block -> block.locate(height))
+            return blocks.storeState.bounds(partition).holds(height)
+                    ? blocks.use(partition, height, block -> block.locate(height))
                     : Optional.empty();
         } catch (BlockLocator.TrimmedException e) {
             return Optional.empty();
@@ -63,7 +63,7 @@ public final class RangeReader {
     }
 
     private Optional<RawRange> gather(int partition, long afterHeight, long untilHeight, int softLimitBytes) {
-        LogBounds bounds = blockLocator.storeState.bounds(partition);
+        LogBounds bounds = blocks.storeState.bounds(partition);
         var batches = new ArrayList<ByteBuffer>();
         long bytesLeft = Math.min(softLimitBytes, Limits.MAX_RANGE_BYTES);
         RawRange last = null;
@@ -71,7 +71,7 @@ public final class RangeReader {
         for (long reached = afterHeight; bounds.holds(reached + 1); reached = afterHeight + batches.size()) {
             var room = new Block.Room(bytesLeft, Limits.MAX_RANGE_BATCHES - batches.size(), untilHeight, last == null);
             RawRange next = last == null || (reached < untilHeight && room.holds(BatchHeader.BYTES, 1))
-                    ? piece(partition, reached, room, ahead)
+                    ? rangeFrom(partition, reached, room, ahead)
                     : null;
             if (next == null) {
                 break;
@@ -88,13 +88,12 @@ public final class RangeReader {
         var ahead = new ArrayDeque<Block>();
         int partition = bounds.head().partition();
         if (bounds.holds(afterHeight + 1)
-                && blockLocator
-                        .storeState
+                && blocks.storeState
                         .recentBlockHolding(partition, afterHeight + 1)
                         .isEmpty()) {
             long toHeight = Math.min(untilHeight, afterHeight + 2 * Limits.MAX_RANGE_BATCHES);
             try {
-                ahead.addAll(blockLocator.archive.fetch(
+                ahead.addAll(blocks.archive.fetch(
                         partition,
                         afterHeight + 1,
                         toHeight,
@@ -108,7 +107,7 @@ public final class RangeReader {
         return ahead;
     }
 
-    private @Nullable RawRange piece(int partition, long afterHeight, Block.Room room, Queue<Block> ahead) {
+    private @Nullable RawRange rangeFrom(int partition, long afterHeight, Block.Room room, Queue<Block> ahead) {
         Block likely = ahead.poll();
         try {
             if (likely != null) {
@@ -119,8 +118,7 @@ public final class RangeReader {
             ahead.clear();
         }
         try {
-            return blockLocator
-                    .use(partition, afterHeight + 1, block -> Optional.ofNullable(block.read(afterHeight, room)))
+            return blocks.use(partition, afterHeight + 1, block -> Optional.ofNullable(block.read(afterHeight, room)))
                     .orElse(null);
         } catch (BlockLocator.TrimmedException e) {
             return null;

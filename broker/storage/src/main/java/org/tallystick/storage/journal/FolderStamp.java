@@ -30,12 +30,12 @@ public record FolderStamp(Digest exchange, int group, int member, long salt) {
             return create(
                     disk, new FolderStamp(seat.roster().exchange(), seat.groupId(), seat.member(), random.nextLong()));
         }
-        FolderStamp folderStamp = read(disk);
-        folderStamp.requireOwner(disk, seat);
-        if (!Arrays.equals(bytesOn(disk), folderStamp.encode())) {
-            folderStamp.writeTo(disk);
+        FolderStamp stamp = read(disk);
+        stamp.requireOwner(disk, seat);
+        if (!Arrays.equals(bytesOn(disk), stamp.encode())) {
+            stamp.writeTo(disk);
         }
-        return folderStamp;
+        return stamp;
     }
 
     private static byte[] bytesOn(Disk disk) throws IOException {
@@ -62,7 +62,7 @@ public record FolderStamp(Digest exchange, int group, int member, long salt) {
         return new FolderStamp(Digest.read(in), in.u16(), in.u8(), in.i64());
     }
 
-    private static FolderStamp create(Disk disk, FolderStamp folderStamp) throws IOException {
+    private static FolderStamp create(Disk disk, FolderStamp stamp) throws IOException {
         NavigableMap<Integer, Long> segments = Segments.sizes(disk);
         if (segments.values().stream().anyMatch(size -> size > 0)) {
             throw unknownOwner(disk, "is missing");
@@ -71,8 +71,8 @@ public record FolderStamp(Digest exchange, int group, int member, long salt) {
         if (segments.isEmpty()) {
             disk.create(Segments.name(0));
         }
-        folderStamp.writeTo(disk);
-        return folderStamp;
+        stamp.writeTo(disk);
+        return stamp;
     }
 
     private void requireOwner(Disk disk, Seat seat) {

@@ -27,10 +27,10 @@ public final class JournalScanner {
     private final NavigableMap<Integer, Long> sizes;
 
     /** @param apps as of the frame before the one that is decoded */
-    public JournalScanner(Disk disk, FolderStamp folderStamp, AppNumbers apps) throws IOException {
+    public JournalScanner(Disk disk, FolderStamp stamp, AppNumbers apps) throws IOException {
         this.apps = apps;
         this.disk = disk;
-        this.salt = folderStamp.salt();
+        this.salt = stamp.salt();
         this.sizes = Segments.sizes(disk);
     }
 

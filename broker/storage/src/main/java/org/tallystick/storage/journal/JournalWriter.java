@@ -20,7 +20,7 @@ public final class JournalWriter {
      */
     private static final int PIECE_BYTES = 2 * Limits.MIB;
 
-    /** Zeros pay only if this many frames share the slow sync that writes them. */
+    /** Zeros are written ahead only if this many usual frames fit in them, because the sync that writes them is slow. */
     private static final int MIN_FRAMES_PER_PREWRITE = 8;
 
     /** An offset must fit an int. Only an executor that has stopped lets a segment get this long. */
@@ -47,10 +47,10 @@ public final class JournalWriter {
 
     /** Goes on after {@code last}, where {@link JournalRepair#cutAfter} has made the journal end. */
     public JournalWriter(
-            Disk disk, SpareFiles spareFiles, FolderStamp folderStamp, Sizes sizes, AppNumbers apps, FrameHeader last)
+            Disk disk, SpareFiles spareFiles, FolderStamp stamp, Sizes sizes, AppNumbers apps, FrameHeader last)
             throws IOException {
         this.disk = disk;
-        this.salt = folderStamp.salt();
+        this.salt = stamp.salt();
         this.sizes = sizes;
         this.apps = apps;
         this.zeros = new byte[Math.max(sizes.prewriteBytes() + sizes.blockBytes(), FrameHeader.BYTES)];
@@ -87,10 +87,11 @@ public final class JournalWriter {
             fileBytes = ready.fileBytes();
         }
         String file = Segments.name(segment);
-        JournalFrame journalFrame;
+        JournalFrame frame;
         try {
-            journalFrame = write(file, records);
-            // A crash before this returns leaves at most this frame torn: no earlier frame shares a block with it.
+            frame = write(file, records);
+            // P1: a vote leaves the node only after this returns. A crash before then leaves at most this frame torn,
+            // because no earlier frame shares a block with it.
             disk.sync(file);
         } catch (IOException failure) {
             // The kernel may keep the frame readable and never write it, and the next start would then build on it.
@@ -102,9 +103,9 @@ public final class JournalWriter {
             throw failure;
         }
         fileBytes = Math.max(fileBytes, (long) offset + writtenBytes);
-        offset += journalFrame.header().frameBytes();
+        offset += frame.header().frameBytes();
         sequence++;
-        return journalFrame;
+        return frame;
     }
 
     private JournalFrame write(String file, List<JournalRecord> records) throws IOException {

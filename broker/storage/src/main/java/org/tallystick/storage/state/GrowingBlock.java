@@ -63,7 +63,7 @@ final class GrowingBlock {
         certificate = proof;
     }
 
-    /** Lets go of the last certificate's bundle, which would otherwise stay on the heap until the checkpoint. */
+    /** Lets go of the last certificate's bundle, which would otherwise stay on the heap until the flush. */
     void close() {
         certificate.pack();
     }
@@ -86,7 +86,7 @@ final class GrowingBlock {
                 records, ByteReader.decode(start, BlockStart::read), places, count, Map.copyOf(carried), certificate);
     }
 
-    IncomingBlock arrival(JournalReader records, Retention retention) {
+    IncomingBlock asIncoming(JournalReader records, Retention retention) {
         JournalBlock block = view(records);
         return new IncomingBlock(block.start(), count, (int) batchBytes, lastTimeMillis, retention, block);
     }

@@ -77,22 +77,22 @@ final class JournalState {
         return ChainHead.genesis(exchange, partition);
     }
 
-    void apply(JournalFrame journalFrame) {
-        List<JournalRecord> records = journalFrame.records();
+    void apply(JournalFrame frame) {
+        List<JournalRecord> records = frame.records();
         for (int i = 0; i < records.size(); i++) {
             // Plain tests for the frequent kinds: a switch on types is slow until it has been fully compiled.
             JournalRecord record = records.get(i);
             if (record instanceof JournalRecord.Held(Batch batch)) {
-                partition(batch.partition()).hold(batch, journalFrame.positionOf(i));
+                partition(batch.partition()).hold(batch, frame.positionOf(i));
             } else if (record instanceof JournalRecord.Prepared(Leaf leaf)) {
                 partition(leaf.partition()).prepared.set(leaf);
             } else if (record instanceof JournalRecord.Committed(Leaf leaf)) {
                 partition(leaf.partition()).committed.set(leaf);
             } else {
-                apply(record, journalFrame.extentOf(i));
+                apply(record, frame.extentOf(i));
             }
         }
-        lastFrame = journalFrame.header();
+        lastFrame = frame.header();
     }
 
     private void apply(JournalRecord record, Extent extent) {

@@ -21,8 +21,9 @@ import org.tallystick.storage.archive.IncomingBlock;
 import org.tallystick.storage.archive.RawRange;
 
 /**
- * A partition's newest batches, which have left the journal but are too few to pay for a block in the archive. They stay on the
- * heap, and every state file has them in full. It never changes: a checkpoint replaces it with a longer or a shorter one.
+ * A partition's newest batches, which have left the journal but are too few to pay for a block in the archive. They
+ * stay on the heap, and every state file has them in full. It never changes: a flush replaces it with a longer or a
+ * shorter one.
  */
 final class OpenBlock implements Block, Encodable {
     /** A {@link BlockStart} in its byte form. */
@@ -90,7 +91,7 @@ final class OpenBlock implements Block, Encodable {
 
     @Override
     public @Nullable RawRange read(long afterHeight, Room room) {
-        return room.needsSome() || room.holds(batchBytes, count) ? pieceAfter(afterHeight) : null;
+        return room.needsSome() || room.holds(batchBytes, count) ? rangeAfter(afterHeight) : null;
     }
 
     @Override
@@ -107,7 +108,7 @@ final class OpenBlock implements Block, Encodable {
             return null;
         }
         List<Batch> dropped = whole().decode().batches().subList(0, (int) (height + 1 - firstHeight()));
-        return new OpenBlock(start().after(dropped), pieceAfter(height));
+        return new OpenBlock(start().after(dropped), rangeAfter(height));
     }
 
     /** Whether the two together would still fit one range. */
@@ -123,16 +124,16 @@ final class OpenBlock implements Block, Encodable {
         return new RawRange(batches, next.certificate());
     }
 
-    IncomingBlock arrival(Retention retention) {
+    IncomingBlock asIncoming(Retention retention) {
         return new IncomingBlock(
                 start(), count, batchBytes, head.timeMillis(), retention, (out, _) -> out.raw(contents));
     }
 
     private RawRange whole() {
-        return pieceAfter(firstHeight() - 1);
+        return rangeAfter(firstHeight() - 1);
     }
 
-    private RawRange pieceAfter(long height) {
+    private RawRange rangeAfter(long height) {
         var lengths = ByteBuffer.wrap(contents);
         var batches = new ArrayList<ByteBuffer>(count);
         int at = count * Integer.BYTES;

@@ -51,13 +51,13 @@ final class PendingImage {
 
     /** Returns the blocks for the archive, and keeps the others for the state file. It reads the journal, so hold no lock. */
     List<IncomingBlock> divideBlocks(JournalReader records, long maxOpenBytes) throws IOException {
-        var arrivals = new ArrayList<IncomingBlock>();
+        var incoming = new ArrayList<IncomingBlock>();
         for (int i = 0; i < leftOpen.length; i++) {
-            OpenBlock block = unarchived.get(i).divide(records, openBytes < maxOpenBytes, arrivals);
+            OpenBlock block = unarchived.get(i).divide(records, openBytes < maxOpenBytes, incoming);
             leftOpen[i] = block;
             openBytes += block == null ? 0 : block.sizeBytes();
         }
-        return arrivals;
+        return incoming;
     }
 
     long openBytes() {

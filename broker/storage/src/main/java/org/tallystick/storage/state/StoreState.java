@@ -67,9 +67,9 @@ public final class StoreState implements TrimState {
     }
 
     /** The caller bounds the queue, by calling {@link #applyQueued}. */
-    public void add(JournalFrame journalFrame) {
+    public void add(JournalFrame frame) {
         unapplied.incrementAndGet();
-        queue.add(journalFrame);
+        queue.add(frame);
     }
 
     public void applyQueued() {
@@ -93,9 +93,9 @@ public final class StoreState implements TrimState {
         try {
             // No more than were there at the start, or a fast appender would keep a reader here.
             for (int frames = unapplied.get(); frames > 0 && !queue.isEmpty(); frames--) {
-                JournalFrame journalFrame = queue.remove();
-                state.apply(journalFrame);
-                journalBytes += journalFrame.header().frameBytes();
+                JournalFrame frame = queue.remove();
+                state.apply(frame);
+                journalBytes += frame.header().frameBytes();
                 unapplied.decrementAndGet();
             }
         } finally {
@@ -121,12 +121,15 @@ public final class StoreState implements TrimState {
         return saved;
     }
 
-    /** About what the last checkpoint wrote besides batches, or a lot if there has been none. */
+    /** About what the last flush wrote besides batches, or a lot if there has been none. */
     public long flushCostBytes() {
         return flushCostBytes;
     }
 
-    /** Moves all that has been added out of the journal. Readers and the appender carry on meanwhile. */
+    /**
+     * Moves the certified batches from the journal to the archive and saves the rest in a state file, which frees the
+     * journal. Readers and the appender carry on meanwhile.
+     */
     public void flush(Archive archive, StateFiles files) throws IOException {
         flush(archive, files, maxOpenBytes);
     }
@@ -139,7 +142,7 @@ public final class StoreState implements TrimState {
     private void flush(Archive archive, StateFiles files, long roomForOpenBytes) throws IOException {
         synchronized (flushing) {
             if (isSaveUnfinished) {
-                throw new IOException("an earlier checkpoint failed, and a failed sync is never retried");
+                throw new IOException("an earlier flush failed, and a failed sync is never retried");
             }
             applyQueued();
             PendingImage image;
@@ -159,9 +162,9 @@ public final class StoreState implements TrimState {
                 lock.unlock();
             }
             isSaveUnfinished = true;
-            List<IncomingBlock> arrivals = image.divideBlocks(records, roomForOpenBytes);
-            archive.add(arrivals, span);
-            // A crash here leaves blocks that the next checkpoint archives again. The copies agree, and both expire.
+            List<IncomingBlock> incoming = image.divideBlocks(records, roomForOpenBytes);
+            archive.add(incoming, span);
+            // A crash here leaves blocks that the next flush archives again. The copies agree, and both expire.
             files.save(image);
             isSaveUnfinished = false;
             lock.lock();
@@ -171,7 +174,7 @@ public final class StoreState implements TrimState {
                 lock.unlock();
             }
             saved = image.lastFrame();
-            flushCostBytes = imageBuffer.size() + image.openBytes() + (long) arrivals.size() * BLOCK_COST_BYTES;
+            flushCostBytes = imageBuffer.size() + image.openBytes() + (long) incoming.size() * BLOCK_COST_BYTES;
         }
     }
 

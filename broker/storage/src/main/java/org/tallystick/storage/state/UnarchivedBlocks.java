@@ -9,12 +9,12 @@ import org.tallystick.storage.archive.IncomingBlock;
 import org.tallystick.storage.archive.RawRange;
 
 /**
- * What one partition has outside the archive when a checkpoint begins. Nothing in it changes any more, so it needs no lock.
+ * What one partition has outside the archive when a flush begins. Nothing in it changes any more, so it needs no lock.
  *
- * <p>A block goes to the archive only once its batches outweigh what a block costs. The shares count batches alone, so otherwise
- * tiny messages to many partitions would fill the disks at almost no charge (P9).
+ * <p>A block goes to the archive only once its batches outweigh what a block costs. The shares count batches alone, so
+ * otherwise tiny messages to many partitions would fill the disks at almost no charge (P9).
  *
- * @param open what the last checkpoint left open
+ * @param open what the last flush left open
  * @param recent the blocks that follow it in the journal, less those that are trimmed
  */
 record UnarchivedBlocks(@Nullable OpenBlock open, List<GrowingBlock> recent, long trimHeight, Retention retention) {
@@ -26,13 +26,13 @@ record UnarchivedBlocks(@Nullable OpenBlock open, List<GrowingBlock> recent, lon
             if (before == null || mayStayOpen) {
                 return before;
             }
-            toArchive.add(before.arrival(retention));
+            toArchive.add(before.asIncoming(retention));
             return null;
         }
         GrowingBlock next = recent.getFirst();
-        IncomingBlock first = next.arrival(records, retention);
+        IncomingBlock first = next.asIncoming(records, retention);
         if (before != null && !before.hasRoomFor(first)) {
-            toArchive.add(before.arrival(retention));
+            toArchive.add(before.asIncoming(retention));
             before = null;
         }
         if (before != null) {
@@ -46,13 +46,13 @@ record UnarchivedBlocks(@Nullable OpenBlock open, List<GrowingBlock> recent, lon
             }
         }
         toArchive.add(first);
-        recent.subList(1, recent.size()).forEach(block -> toArchive.add(block.arrival(records, retention)));
+        recent.subList(1, recent.size()).forEach(block -> toArchive.add(block.asIncoming(records, retention)));
         return null;
     }
 
-    /** The journal is read only when the block is written, so that a checkpoint never has all its blocks on the heap. */
+    /** The journal is read only when the block is written, so that a flush never has all its blocks on the heap. */
     private IncomingBlock join(OpenBlock before, IncomingBlock next, JournalBlock source) {
-        IncomingBlock earlier = before.arrival(retention);
+        IncomingBlock earlier = before.asIncoming(retention);
         return new IncomingBlock(
                 earlier.start(),
                 earlier.batchCount() + next.batchCount(),

@@ -6,7 +6,7 @@ import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.roster.Names;
 
 /** Says who has one right to a topic. Within its own namespace a member may narrow that alone. */
-public record SetAccess(String topic, Right right, AppSet audience) implements Change {
+public record SetAccess(String topic, Right right, AppSet apps) implements Change {
     static final int TYPE = 17;
 
     public SetAccess {
@@ -21,14 +21,14 @@ public record SetAccess(String topic, Right right, AppSet audience) implements C
     @Override
     public ChangeEffect effectOn(Catalog catalog) {
         return catalog.withMembers(
-                audience.members(),
+                apps.members(),
                 () -> catalog.withTopic(topic, found -> {
                     AppSet before = found.access().of(right);
                     return ChangeEffect.of(
-                            !found.isCommon() && audience.isWithin(before) ? found.owner() : null,
-                            List.of(new Difference(subject(), before.toString(), audience.toString())),
+                            !found.isCommon() && apps.isWithin(before) ? found.owner() : null,
+                            List.of(new Difference(subject(), before.toString(), apps.toString())),
                             () -> catalog.change(
-                                    topic, latest -> latest.with(latest.access().with(right, audience))));
+                                    topic, latest -> latest.with(latest.access().with(right, apps))));
                 }));
     }
 
@@ -39,6 +39,6 @@ public record SetAccess(String topic, Right right, AppSet audience) implements C
 
     @Override
     public void write(ByteWriter out) {
-        out.u8(TYPE).string(topic).u8(right.ordinal()).put(audience);
+        out.u8(TYPE).string(topic).u8(right.ordinal()).put(apps);
     }
 }

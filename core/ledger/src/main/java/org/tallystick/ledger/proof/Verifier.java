@@ -115,7 +115,10 @@ public final class Verifier {
         return names;
     }
 
-    /** Checks that a range continues the chain at {@code from} and is certified. */
+    /**
+     * Checks that a range continues the chain at {@code from} and is certified, so nothing is altered, inserted,
+     * reordered or missing (P2, P3).
+     */
     public void verifyAfter(ChainHead from, CertifiedRange range) throws InvalidProofException {
         checkContinues(from, range);
         verify(range);
@@ -175,7 +178,10 @@ public final class Verifier {
         verifyCertificate(last, last.hash(), proof.certificate());
     }
 
-    /** Checks that the slice is in the log at the offset claimed. */
+    /**
+     * Checks that the slice is in the log at the offset claimed. A publisher takes nothing less for an acknowledgement
+     * (P1).
+     */
     public void verify(SliceProof proof) throws InvalidProofException {
         BatchHeader batch = proof.batch().header();
         Digest leaf = Batch.leafHash(proof.recordsBefore(), Slice.digestOf(proof.header(), proof.authorship()));

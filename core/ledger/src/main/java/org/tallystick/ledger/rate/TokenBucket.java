@@ -4,10 +4,12 @@ import java.util.Arrays;
 import java.util.function.LongSupplier;
 
 /**
- * The one rate limiter. It holds up to {@code burst} tokens and gains one in each interval, so a short burst goes at once and a
- * lasting flow is held to the rate. Spending never fails: the bucket runs into debt, and the caller decides how much debt to allow.
+ * The one rate limiter. It holds up to {@code burst} tokens and gains one in each interval, so a short burst goes at
+ * once and a lasting flow is held to the rate. Spending never fails: the bucket runs into debt, and the caller decides
+ * how much debt to allow.
  *
- * <p>It has no clock, so the simulator can replay it. Each call takes the time, in the same unit as the interval. Not thread-safe.
+ * <p>It has no clock, so the simulator can replay it. Each call takes the time, in the same unit as the interval. Not
+ * thread-safe.
  */
 public final class TokenBucket {
     private static final long LONG_AGO = Long.MIN_VALUE / 2;
@@ -15,7 +17,10 @@ public final class TokenBucket {
     private final LongSupplier interval;
     private final long burst;
 
-    /** When it will be full again. It has a fraction, because a few bytes at a high rate cost less than one tick of the clock. */
+    /**
+     * When it will be full again. It has a fraction, because a few bytes at a high rate cost less than one tick of the
+     * clock.
+     */
     private double fullAt = LONG_AGO;
 
     /** @param interval asked at every call, so that it can follow the load */
@@ -64,8 +69,8 @@ public final class TokenBucket {
     }
 
     /**
-     * Spends whole tokens, which come back at multiples of the interval. So buckets of one interval keep one beat: a proposal and
-     * a relay leave together, and wake each peer only once.
+     * Spends whole tokens, which come back at multiples of the interval. So buckets of one interval keep one beat: a
+     * proposal and a relay leave together, and wake each peer only once.
      */
     public void spend(long now, long tokens) {
         long step = interval.getAsLong();

@@ -24,9 +24,9 @@ public record Provenance(RosterProof setting, PlacementProof proof) implements E
     }
 
     /**
-     * Checks that the governance log has put the batch's partition in this topic and in the batch's group. Without that, a
-     * quorum of any one group's node keys could certify messages for every partition of the exchange. The placement may rest
-     * on retired keys: see {@link #isConclusive}.
+     * Checks that the governance log has put the batch's partition in this topic and in the batch's group (P10).
+     * Without that, a quorum of any one group's node keys could certify messages for every partition of the exchange.
+     * The placement may rest on retired keys: see {@link #isConclusive}.
      *
      * @return a verifier that knows the keys of that group
      */
