@@ -3,12 +3,14 @@ package org.tallystick.consensus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.tallystick.consensus.env.Effects;
 import org.tallystick.consensus.inspect.InspectedMessage;
 import org.tallystick.consensus.inspect.Inspector;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.roster.Seat;
 import org.tallystick.ledger.wire.Standing;
 
 /** What surrounds a replica of group 0 in memory, however it is driven. */
