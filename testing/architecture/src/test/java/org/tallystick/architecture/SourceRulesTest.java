@@ -20,8 +20,6 @@ class SourceRulesTest {
      * none.
      */
     private static final List<String> STILL_CYCLIC = List.of("""
-            consensus
-
             node
 
             faults

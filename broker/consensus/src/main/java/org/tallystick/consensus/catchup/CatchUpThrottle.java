@@ -4,6 +4,7 @@ import java.util.Arrays;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Environment;
 import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.rate.TokenBucket;
 
 /**
  * Spreads a returning node's fetching over time while the others are serving clients, because every byte is read, sent and
@@ -27,8 +28,7 @@ final class CatchUpThrottle {
     private final long[] progressAt;
 
     private long liveBytes;
-    private long refilledAt;
-    private long allowanceBytes;
+    private final TokenBucket allowanceMicros = TokenBucket.ofTime(MAX_SAVED_BYTES / BASE_BYTES_PER_MICRO);
 
     CatchUpThrottle(Environment env) {
         this.env = env;
@@ -41,8 +41,7 @@ final class CatchUpThrottle {
             behindSince = Clock.NEVER;
         } else if (behindSince == Clock.NEVER) {
             behindSince = env.now();
-            refilledAt = env.now();
-            allowanceBytes = MAX_SAVED_BYTES;
+            allowanceMicros.fill();
             liveBytes = 0;
         }
     }
@@ -72,16 +71,17 @@ final class CatchUpThrottle {
         if (!isBehind()) {
             return true;
         }
-        long earned = env.since(refilledAt) * BASE_BYTES_PER_MICRO
-                + (long) (liveBytes * (1 + (double) env.since(behindSince) / GROWTH_MICROS));
-        allowanceBytes = isLive() ? Math.min(allowanceBytes + earned, MAX_SAVED_BYTES) : MAX_SAVED_BYTES;
-        refilledAt = env.now();
+        double growth = 1 + (double) env.since(behindSince) / GROWTH_MICROS;
+        allowanceMicros.add(liveBytes * growth / BASE_BYTES_PER_MICRO);
         liveBytes = 0;
-        return allowanceBytes > 0;
+        if (!isLive()) {
+            allowanceMicros.fill();
+        }
+        return allowanceMicros.tokens(env.now()) > 0;
     }
 
     /** A query is charged as a full reply, and what the reply lacks is given back. */
     void charge(long bytes) {
-        allowanceBytes -= bytes;
+        allowanceMicros.spendExactly(env.now(), (double) bytes / BASE_BYTES_PER_MICRO);
     }
 }

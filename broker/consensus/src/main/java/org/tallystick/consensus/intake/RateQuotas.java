@@ -15,6 +15,7 @@ import org.tallystick.ledger.governance.Limit;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.rate.TokenBucket;
 import org.tallystick.ledger.roster.AppId;
 
 /**
@@ -44,54 +45,35 @@ public final class RateQuotas {
 
     private static final int APPS_BEFORE_PRUNING = 1024;
 
-    /** Bytes that drain away at a rate. */
-    private static final class Debt {
-        private double bytes;
-        private long asOf = Clock.NEVER;
-
-        long micros(long now, double bytesPerMicro) {
-            return Math.max(0, (long) (bytes / bytesPerMicro) - (now - asOf));
-        }
-
-        void add(long now, double bytesPerMicro, int more) {
-            bytes = Math.max(0, bytes - (now - asOf) * bytesPerMicro) + more;
-            asOf = now;
-        }
-    }
-
+    /** Each bucket holds no burst and is charged the time that the bytes take at the rate, so its debt is the time to fill it. */
     private final class Account {
-        private final Debt logged = new Debt();
+        private final TokenBucket logged = TokenBucket.ofTime(0);
         /** What this node's own clients have handed in. It counts at once, so they cannot overshoot by all that is in flight. */
-        private final Debt taken = new Debt();
+        private final TokenBucket taken = TokenBucket.ofTime(0);
 
-        private final Debt[] loggedBy = new Debt[env.seat().size()];
+        private final TokenBucket[] loggedBy = TokenBucket.several(env.seat().size(), 1, 0);
         private final long[] deepSince = new long[loggedBy.length];
         private double bytesPerMicro = 1;
 
-        Account() {
-            Arrays.setAll(loggedBy, _ -> new Debt());
-        }
-
         void setRate(long bytesPerSecond) {
-            // What has drained so far did so at the old rate.
-            logged.add(env.now(), bytesPerMicro, 0);
-            taken.add(env.now(), bytesPerMicro, 0);
+            // The bytes that are owed stay the same, so a lower rate makes the debt deeper at a stroke.
+            double factor = bytesPerMicro / (bytesPerSecond / 1e6);
+            logged.scaleSpent(env.now(), factor);
+            taken.scaleSpent(env.now(), factor);
             for (int leader = 0; leader < loggedBy.length; leader++) {
                 addToLeader(leader, 0);
-            }
-            // A lower rate makes the same debt deeper at a stroke.
-            bytesPerMicro = bytesPerSecond / 1e6;
-            for (int leader = 0; leader < loggedBy.length; leader++) {
+                loggedBy[leader].scaleSpent(env.now(), factor);
                 noteDepth(leader);
             }
+            bytesPerMicro = bytesPerSecond / 1e6;
         }
 
         long microsWith(int leader) {
-            return loggedBy[leader].micros(env.now(), bytesPerMicro);
+            return loggedBy[leader].timeToFill(env.now());
         }
 
         long worstMicros() {
-            return Math.max(logged.micros(env.now(), bytesPerMicro), taken.micros(env.now(), bytesPerMicro));
+            return Math.max(logged.timeToFill(env.now()), taken.timeToFill(env.now()));
         }
 
         boolean hasLongBeenDeepWith(int leader) {
@@ -99,11 +81,11 @@ public final class RateQuotas {
         }
 
         void onTaken(int bytes) {
-            taken.add(env.now(), bytesPerMicro, bytes);
+            taken.spendExactly(env.now(), bytes / bytesPerMicro);
         }
 
         void onLogged(int leader, int bytes) {
-            logged.add(env.now(), bytesPerMicro, bytes);
+            logged.spendExactly(env.now(), bytes / bytesPerMicro);
             addToLeader(leader, bytes);
             noteDepth(leader);
         }
@@ -112,7 +94,7 @@ public final class RateQuotas {
             if (microsWith(leader) <= VOTER_MICROS) {
                 deepSince[leader] = env.now();
             }
-            loggedBy[leader].add(env.now(), bytesPerMicro, bytes);
+            loggedBy[leader].spendExactly(env.now(), bytes / bytesPerMicro);
         }
 
         private void noteDepth(int leader) {
