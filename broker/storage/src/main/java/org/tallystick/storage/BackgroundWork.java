@@ -31,10 +31,13 @@ final class BackgroundWork {
     /** Frames that wait to be applied keep their batches on the heap. */
     private static final int MAX_UNAPPLIED_BYTES = 80 * Limits.MIB;
 
-    /** Extra threads join a flush only once it is late, because a flush on one thread disturbs the journal's syncs less. */
-    private static final int FLUSH_HELPERS = 2;
+    /**
+     * Extra threads join an archive pass only once it is late, because an archive pass on one thread disturbs the
+     * journal's syncs less.
+     */
+    private static final int ARCHIVE_HELPERS = 2;
 
-    /** Expired files are kept for reuse only if the next flush is to be expected this soon. */
+    /** Expired files are kept for reuse only if the next archive pass is to be expected this soon. */
     private static final int SPARES_WAIT_SECONDS = 8;
 
     private static final int JOURNAL_PER_COST = 20;
@@ -51,10 +54,10 @@ final class BackgroundWork {
     private final StoreState storeState;
     private final Archive archive;
     private final SpareFiles spareFiles;
-    private final BackgroundTask.Work lastFlush;
+    private final BackgroundTask.Work lastArchivePass;
     private final BackgroundTask applying;
     private final BackgroundTask segments;
-    private final BackgroundTask flushing;
+    private final BackgroundTask archiving;
     private final List<BackgroundTask> helpers;
     private final BackgroundTask reclaiming;
     private final AtomicLong journalBytes;
@@ -76,20 +79,21 @@ final class BackgroundWork {
         storeState = outcome.memory();
         archive = outcome.archive();
         spareFiles = outcome.spares();
-        // Each member starts at a different fraction of a flush. Their journals grow in step, so they would otherwise
-        // all flush at once, and no quorum could go round the slow one.
-        long headStartBytes = (long) options.flushBytes() * seat.member() / seat.size();
+        // Each member starts at a different fraction of an archive pass. Their journals grow in step, so they would
+        // otherwise
+        // all archive at once, and no quorum could go round the slow one.
+        long headStartBytes = (long) options.archivePassBytes() * seat.member() / seat.size();
         journalBytes = new AtomicLong(Math.max(outcome.unsavedBytes(), headStartBytes));
         journalBytesAtLastCall = new AtomicLong(journalBytes.get());
-        lastFlush = () -> outcome.memory().lastFlush(outcome.archive(), outcome.stateFiles());
-        BackgroundTask.Work flush = () -> outcome.memory().flush(outcome.archive(), outcome.stateFiles());
+        lastArchivePass = () -> outcome.memory().lastArchivePass(outcome.archive(), outcome.stateFiles());
+        BackgroundTask.Work archivePass = () -> outcome.memory().archivePass(outcome.archive(), outcome.stateFiles());
         applying = new BackgroundTask("applying", storeState::applyQueued, journalBytes::get, executor, writeFailure);
         applying.onDone(journalBytes.get());
         segments = new BackgroundTask("segments", this::prepareSegment, () -> 0, executor, writeFailure);
-        flushing = new BackgroundTask("flushing", flush, journalBytes::get, executor, writeFailure);
+        archiving = new BackgroundTask("archiving", archivePass, journalBytes::get, executor, writeFailure);
         helpers = Stream.generate(
                         () -> new BackgroundTask("helping", archive::help, journalBytes::get, executor, writeFailure))
-                .limit(FLUSH_HELPERS)
+                .limit(ARCHIVE_HELPERS)
                 .toList();
         reclaiming = new BackgroundTask("reclaiming", this::reclaim, storeState::trimmedBytes, executor, writeFailure);
     }
@@ -117,7 +121,7 @@ final class BackgroundWork {
         hasRoom = isRoomLeft;
         long bytes = journalBytes.get();
         long perSecond = (bytes - journalBytesAtLastCall.getAndSet(bytes)) * 1000 / Math.max(1, millis);
-        spareFiles.want(isRoomLeft && perSecond >= options.flushBytes() / SPARES_WAIT_SECONDS);
+        spareFiles.want(isRoomLeft && perSecond >= options.archivePassBytes() / SPARES_WAIT_SECONDS);
         archive.onTime(millis, perSecond, isRoomLeft);
         // A full store may get no more appends.
         scheduleWhatIsDue();
@@ -127,24 +131,25 @@ final class BackgroundWork {
     void scheduleWhatIsDue() {
         applying.scheduleIfBehindBy(APPLYING_DUE_BYTES);
         boolean isTight = archive.isDiskTight();
-        long dueBytes = isTight && hasRoom ? thriftyDueBytes() : options.flushBytes();
-        flushing.scheduleIfBehindBy(dueBytes);
+        long dueBytes = isTight && hasRoom ? thriftyDueBytes() : options.archivePassBytes();
+        archiving.scheduleIfBehindBy(dueBytes);
         boolean isUrgent = unsavedShare() >= HURRY_FROM;
         disk.hurry(isUrgent);
-        if (isUrgent || (!isTight && flushing.behind() >= dueBytes + options.flushBytes() / 4)) {
-            helpers.forEach(helper -> helper.scheduleIfBehindBy(options.flushBytes() / 16));
+        if (isUrgent || (!isTight && archiving.behind() >= dueBytes + options.archivePassBytes() / 4)) {
+            helpers.forEach(helper -> helper.scheduleIfBehindBy(options.archivePassBytes() / 16));
         }
-        reclaiming.scheduleIfBehindBy(options.flushBytes() / 8);
+        reclaiming.scheduleIfBehindBy(options.archivePassBytes() / 8);
     }
 
     /**
-     * A flush costs a state file and a block for each partition, so a disk that is short of time gets fewer. The price is a
-     * longer replay at a restart, which is why they are not put off for more than some seconds.
+     * An archive pass costs a state file and a block for each partition, so a disk that is short of time gets fewer.
+     * The price is a longer replay at a restart, which is why they are not put off for more than some seconds.
      */
     private long thriftyDueBytes() {
         long wanted = Math.min(
-                JOURNAL_PER_COST * storeState.flushCostBytes(), THRIFTY_SECONDS * archive.journalBytesPerSecond());
-        return Math.clamp(wanted, options.flushBytes(), options.flushBytes() * 5L / 2);
+                JOURNAL_PER_COST * storeState.archivePassCostBytes(),
+                THRIFTY_SECONDS * archive.journalBytesPerSecond());
+        return Math.clamp(wanted, options.archivePassBytes(), options.archivePassBytes() * 5L / 2);
     }
 
     double pressure() {
@@ -156,7 +161,7 @@ final class BackgroundWork {
     }
 
     long unsavedBytes() {
-        return flushing.behind();
+        return archiving.behind();
     }
 
     private double backlogShare() {
@@ -164,17 +169,17 @@ final class BackgroundWork {
     }
 
     private double unsavedShare() {
-        return (double) flushing.behind() / options.maxUnsavedBytes(hasRoom);
+        return (double) archiving.behind() / options.maxUnsavedBytes(hasRoom);
     }
 
-    /** From now on only {@link #lastFlush} and a flush that was due already change the folder. */
+    /** From now on only {@link #lastArchivePass} and an archive pass that was due already change the folder. */
     void stop() {
         isStopped = true;
     }
 
-    void lastFlush() throws IOException {
+    void lastArchivePass() throws IOException {
         disk.hurry(true);
-        lastFlush.run();
+        lastArchivePass.run();
     }
 
     private void prepareSegment() throws IOException {

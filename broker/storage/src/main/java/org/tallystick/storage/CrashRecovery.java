@@ -86,7 +86,7 @@ final class CrashRecovery {
             // P7: a node that may have lost votes starts with amnesia, and casts none until the others let it rejoin.
             storeState.add(writer.append(List.of(new JournalRecord.Amnesia(true))));
             // So that no later start has to cross the damage. A crash before the marker is gone only repeats all this.
-            storeState.flush(archive, stateFiles);
+            storeState.archivePass(archive, stateFiles);
             repair.unmarkLoss();
             unsavedBytes = 0;
         }

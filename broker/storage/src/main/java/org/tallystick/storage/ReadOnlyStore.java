@@ -75,7 +75,7 @@ public final class ReadOnlyStore implements AutoCloseable {
                 .toList();
     }
 
-    /** The store itself is dropped as in a crash, which spares it a last flush. */
+    /** The store itself is dropped as in a crash, which spares it a last archive pass. */
     @Override
     public void close() throws IOException {
         while (!opened.isEmpty()) {

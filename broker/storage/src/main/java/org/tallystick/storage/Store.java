@@ -287,7 +287,7 @@ public final class Store implements Journal, History, AutoCloseable {
         try (disk;
                 index) {
             if (!writeFailure.hasHappened()) {
-                backgroundWork.lastFlush();
+                backgroundWork.lastArchivePass();
             }
         } catch (IOException e) {
             throw StorageException.cannotUse(disk.describe(""), e);

@@ -52,7 +52,7 @@ class BackgroundWorkTest {
         }
         assertThat(pressures).isSorted().startsWith(0.0).endsWith(1.0).anyMatch(p -> p > 0 && p < 1);
 
-        // The flush that runs now is as far behind again by the time that it ends.
+        // The archive pass that runs now is as far behind again by the time that it ends.
         testStore.index.beforeWrite = () -> {
             testStore.index.beforeWrite = () -> {};
             batchSource.messages(1, 2 * pressures.size()).forEach(store::appendAndSync);

@@ -49,7 +49,7 @@ final class JournalScript {
         return of(new JournalScript(seed, true), appends);
     }
 
-    /** Each partition's first batch brings so many rows that its later blocks stay open for several flushes. */
+    /** Each partition's first batch brings so many rows that its later blocks stay open for several archive passes. */
     static List<List<JournalRecord>> withManyRows(long seed, int appends) {
         var journalScript = new JournalScript(seed, seed % 2 == 0);
         journalScript.idleRows = 40;

@@ -14,7 +14,7 @@ final class MemoryKeyValues implements KeyValueStore {
     private final TreeMap<byte[], byte[]> flushed = new TreeMap<>(Arrays::compareUnsigned);
     boolean failsWrites;
 
-    /** Runs between a flush's start and its write, where a real one runs alongside other threads. */
+    /** Runs between an archive pass's start and its write, where a real one runs alongside other threads. */
     Runnable beforeWrite = () -> {};
 
     MemoryKeyValues(TestPower testPower) {

@@ -17,7 +17,7 @@ import org.tallystick.ledger.log.Retention;
 import org.tallystick.storage.archive.BatchLocation;
 import org.tallystick.storage.archive.KeepPolicy;
 
-/** Partitions that get less between two of the store's flushes than a block of history costs. */
+/** Partitions that get less between two of the store's archive passes than a block of history costs. */
 class OpenBlocksTest {
     private static final int QUIET = 1;
     private static final int FILLER = 1000;
@@ -204,7 +204,10 @@ class OpenBlocksTest {
         testStore.runBackground();
     }
 
-    /** Fills the journal until the store flushes, with batches that are never certified and so leave no history. */
+    /**
+     * Fills the journal until the store makes an archive pass, with batches that are never certified and so leave no
+     * history.
+     */
     private void archiveRound(Store store) {
         List<String> states = testStore.files("state-");
         Batch filler = new BatchSource().batch(FILLER, 0, new byte[16 * Limits.KIB]);

@@ -48,7 +48,7 @@ class RetentionTest {
         long keptPayload = 1024 * (keptMessages(store, BRIEF) + keptMessages(store, LASTING));
 
         assertThat(testStore.bytesIn("history-")).isLessThan((long) (1.6 * keptPayload));
-        assertThat(testStore.bytesIn("journal-")).isLessThan(3L * testStore.options.flushBytes());
+        assertThat(testStore.bytesIn("journal-")).isLessThan(3L * testStore.options.archivePassBytes());
         assertThat(Collections.max(used.subList(7, 12))).isLessThan(Collections.max(used.subList(2, 7)) * 11 / 10);
         assertThat(testStore.index.size()).isLessThan(300);
     }

@@ -10,7 +10,7 @@ import org.tallystick.ledger.roster.Seat;
 final class RequestMemory {
     private static final long LOCAL_BYTES = 32L * Limits.MIB;
     private static final long PUBLISHER_BYTES = 6L * Limits.MIB;
-    /** More than a peer lets its own clients queue, so that overload is refused at the door and not blamed on a leader. */
+    /** More than a peer lets its own clients queue, so that overload is refused on admission and not blamed on a leader. */
     private static final long PEER_BYTES = 40L * Limits.MIB;
     /** Kept for slices that can be logged at once, so that ones that cannot do not crowd them out. */
     private static final long RESERVE_BYTES = 8L * Limits.MIB;

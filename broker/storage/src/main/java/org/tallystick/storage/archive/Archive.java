@@ -94,7 +94,7 @@ public final class Archive {
 
     /** Returns once the blocks are durable and can be read. Each partition's should be in order, to lie side by side. */
     public synchronized void add(List<IncomingBlock> incoming, JournalSpan span) throws IOException {
-        // A span of six files or more counts as a tight disk: four are usual, so flushes are not keeping up.
+        // A span of six files or more counts as a tight disk: four are usual, so archive passes are not keeping up.
         boolean isTight = budget.isTight() || span.bytes() >= 6L * fileBytes;
         // A span of under two files is always copied, because keeping it would pin whole segments for little data.
         List<IncomingBlock> staying =

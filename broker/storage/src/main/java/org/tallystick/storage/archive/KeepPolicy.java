@@ -8,7 +8,7 @@ import org.tallystick.ledger.log.Limits;
  *
  * @param batchBytes blocks whose batches are this large on average gain nothing from being sorted
  * @param diskBytesPerSecond what the disk can keep up for this node. Smaller batches are sorted only within that
- * @param percent how much of a flush's journal the blocks that stay, all of one retention, must make up
+ * @param percent how much of an archive pass's journal the blocks that stay, all of one retention, must make up
  * @param tightPercent the same while the disk has no time to sort
  */
 public record KeepPolicy(int batchBytes, long diskBytesPerSecond, int percent, int tightPercent) {
@@ -16,7 +16,7 @@ public record KeepPolicy(int batchBytes, long diskBytesPerSecond, int percent, i
     public static final KeepPolicy DEFAULT = onDisk(DEFAULT_DISK_MIB_PER_SECOND);
     public static final KeepPolicy NEVER = new KeepPolicy(Integer.MAX_VALUE, Long.MAX_VALUE / 8, 101, 101);
 
-    /** For tests and simulations: some flushes keep their segments, and some of those are sorted later. */
+    /** For tests and simulations: some archive passes keep their segments, and some of those are sorted later. */
     public static final KeepPolicy OFTEN = new KeepPolicy(2 * Limits.KIB, 8 * Limits.KIB, 15, 15);
 
     public static KeepPolicy onDisk(int mibPerSecond) {

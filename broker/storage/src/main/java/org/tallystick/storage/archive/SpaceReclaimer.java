@@ -111,7 +111,7 @@ final class SpaceReclaimer {
         return true;
     }
 
-    /** Makes up for one flush that had no time to sort, unless its data is about to expire. */
+    /** Makes up for one archive pass that had no time to sort, unless its data is about to expire. */
     void sortNext(TrimState trimmed, DiskBudget budget) throws IOException {
         ArchiveIndex.FileKey key =
                 budget.isTight() ? null : index.unsortedFrom(nextToSort).orElse(null);

@@ -60,7 +60,7 @@ final class SegmentSupply {
         disk.syncFolder();
         older.add(inUse);
         ready = new Ready(inUse + 1, disk.size(Segments.name(inUse + 1)));
-        // A journal that grew while flushes were late shrinks again, a file at a time.
+        // A journal that grew while archive passes were late shrinks again, a file at a time.
         String surplus = older.size() + 2 > maxSegments ? takeFree(firstNeeded) : null;
         if (surplus != null) {
             spareFiles.retire(surplus, SpareFiles.Kind.SEGMENT);

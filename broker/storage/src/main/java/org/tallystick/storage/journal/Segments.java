@@ -14,7 +14,7 @@ public final class Segments {
 
     private record Name(int segment, String text) {}
 
-    /** A flush asks for a name with every batch. Shared without locks: a lost entry is only made again. */
+    /** An archive pass asks for a name with every batch. Shared without locks: a lost entry is only made again. */
     private static final @Nullable Name[] RECENT = new Name[32];
 
     private Segments() {}

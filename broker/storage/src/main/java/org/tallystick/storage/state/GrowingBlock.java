@@ -63,7 +63,7 @@ final class GrowingBlock {
         certificate = proof;
     }
 
-    /** Lets go of the last certificate's bundle, which would otherwise stay on the heap until the flush. */
+    /** Lets go of the last certificate's bundle, which would otherwise stay on the heap until the archive pass. */
     void close() {
         certificate.pack();
     }

@@ -22,7 +22,7 @@ import org.tallystick.storage.archive.RawRange;
 
 /**
  * A partition's newest batches, which have left the journal but are too few to pay for a block in the archive. They
- * stay on the heap, and every state file has them in full. It never changes: a flush replaces it with a longer or a
+ * stay on the heap, and every state file has them in full. It never changes: an archive pass replaces it with a longer or a
  * shorter one.
  */
 final class OpenBlock implements Block, Encodable {

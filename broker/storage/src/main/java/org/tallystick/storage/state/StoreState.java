@@ -47,9 +47,9 @@ public final class StoreState implements TrimState {
     private final AtomicInteger unapplied = new AtomicInteger();
 
     private final ReentrantLock lock = new ReentrantLock();
-    private final Object flushing = new Object();
+    private final Object archiving = new Object();
     private final ByteWriter imageBuffer = new ByteWriter();
-    private volatile long flushCostBytes = Integer.MAX_VALUE;
+    private volatile long archivePassCostBytes = Integer.MAX_VALUE;
     private volatile FrameHeader saved;
     private boolean isSaveUnfinished;
 
@@ -121,28 +121,28 @@ public final class StoreState implements TrimState {
         return saved;
     }
 
-    /** About what the last flush wrote besides batches, or a lot if there has been none. */
-    public long flushCostBytes() {
-        return flushCostBytes;
+    /** About what the last archive pass wrote besides batches, or a lot if there has been none. */
+    public long archivePassCostBytes() {
+        return archivePassCostBytes;
     }
 
     /**
      * Moves the certified batches from the journal to the archive and saves the rest in a state file, which frees the
      * journal. Readers and the appender carry on meanwhile.
      */
-    public void flush(Archive archive, StateFiles files) throws IOException {
-        flush(archive, files, maxOpenBytes);
+    public void archivePass(Archive archive, StateFiles files) throws IOException {
+        archivePass(archive, files, maxOpenBytes);
     }
 
     /** The same before a clean stop. It leaves no block open, so that a stopped node's history is in its history files. */
-    public void lastFlush(Archive archive, StateFiles files) throws IOException {
-        flush(archive, files, 0);
+    public void lastArchivePass(Archive archive, StateFiles files) throws IOException {
+        archivePass(archive, files, 0);
     }
 
-    private void flush(Archive archive, StateFiles files, long roomForOpenBytes) throws IOException {
-        synchronized (flushing) {
+    private void archivePass(Archive archive, StateFiles files, long roomForOpenBytes) throws IOException {
+        synchronized (archiving) {
             if (isSaveUnfinished) {
-                throw new IOException("an earlier flush failed, and a failed sync is never retried");
+                throw new IOException("an earlier archive pass failed, and a failed sync is never retried");
             }
             applyQueued();
             PendingImage image;
@@ -164,7 +164,7 @@ public final class StoreState implements TrimState {
             isSaveUnfinished = true;
             List<IncomingBlock> incoming = image.divideBlocks(records, roomForOpenBytes);
             archive.add(incoming, span);
-            // A crash here leaves blocks that the next flush archives again. The copies agree, and both expire.
+            // A crash here leaves blocks that the next archive pass archives again. The copies agree, and both expire.
             files.save(image);
             isSaveUnfinished = false;
             lock.lock();
@@ -174,7 +174,7 @@ public final class StoreState implements TrimState {
                 lock.unlock();
             }
             saved = image.lastFrame();
-            flushCostBytes = imageBuffer.size() + image.openBytes() + (long) incoming.size() * BLOCK_COST_BYTES;
+            archivePassCostBytes = imageBuffer.size() + image.openBytes() + (long) incoming.size() * BLOCK_COST_BYTES;
         }
     }
 

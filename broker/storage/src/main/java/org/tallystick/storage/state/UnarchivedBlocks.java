@@ -9,12 +9,13 @@ import org.tallystick.storage.archive.IncomingBlock;
 import org.tallystick.storage.archive.RawRange;
 
 /**
- * What one partition has outside the archive when a flush begins. Nothing in it changes any more, so it needs no lock.
+ * What one partition has outside the archive when an archive pass begins. Nothing in it changes any more, so it needs
+ * no lock.
  *
  * <p>A block goes to the archive only once its batches outweigh what a block costs. The shares count batches alone, so
  * otherwise tiny messages to many partitions would fill the disks at almost no charge (P9).
  *
- * @param open what the last flush left open
+ * @param open what the last archive pass left open
  * @param recent the blocks that follow it in the journal, less those that are trimmed
  */
 record UnarchivedBlocks(@Nullable OpenBlock open, List<GrowingBlock> recent, long trimHeight, Retention retention) {
@@ -50,7 +51,7 @@ record UnarchivedBlocks(@Nullable OpenBlock open, List<GrowingBlock> recent, lon
         return null;
     }
 
-    /** The journal is read only when the block is written, so that a flush never has all its blocks on the heap. */
+    /** The journal is read only when the block is written, so that an archive pass never has all its blocks on the heap. */
     private IncomingBlock join(OpenBlock before, IncomingBlock next, JournalBlock source) {
         IncomingBlock earlier = before.asIncoming(retention);
         return new IncomingBlock(
