@@ -15,22 +15,6 @@ import org.junit.jupiter.api.io.TempDir;
  * build.
  */
 class SourceRulesTest {
-    /**
-     * Modules that still have cycles, by their package under org.tallystick. Remove a line as soon as its module has
-     * none.
-     */
-    private static final List<String> STILL_CYCLIC = List.of("""
-<<<<<<< HEAD
-            consensus
-=======
-            node
-
-            faults
-
-            bench
->>>>>>> f7c834d5
-            """.strip().split("\\s+"));
-
     private static Sources repository;
 
     @BeforeAll
@@ -42,7 +26,6 @@ class SourceRulesTest {
     @Test
     void noPackagesDependOnEachOtherInACycle() {
         assertThat(repository.cycles())
-                .filteredOn(cycle -> !STILL_CYCLIC.contains(cycle.split("[. ]")[2]))
                 .as("cycles between packages, each with one reference for every step")
                 .isEmpty();
     }
