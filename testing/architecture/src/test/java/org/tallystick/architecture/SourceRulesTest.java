@@ -10,19 +10,11 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The rules for the shape of the whole repository. They are checked on the sources, so this is the first test of every build. */
+/**
+ * The rules for the shape of the whole repository. They are checked on the sources, so this is the first test of every
+ * build.
+ */
 class SourceRulesTest {
-    /** Modules that still have cycles, by their package under org.tallystick. Remove a line as soon as its module has none. */
-    private static final List<String> STILL_CYCLIC = List.of("""
-            consensus
-
-            node
-
-            faults
-
-            bench
-            """.strip().split("\\s+"));
-
     private static Sources repository;
 
     @BeforeAll
@@ -34,7 +26,6 @@ class SourceRulesTest {
     @Test
     void noPackagesDependOnEachOtherInACycle() {
         assertThat(repository.cycles())
-                .filteredOn(cycle -> !STILL_CYCLIC.contains(cycle.split("[. ]")[2]))
                 .as("cycles between packages, each with one reference for every step")
                 .isEmpty();
     }

@@ -11,6 +11,7 @@ import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Relay;
 import org.tallystick.consensus.message.WaitNotice;
+import org.tallystick.fuzz.subject.Subject;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.proof.CertifiedRange;
@@ -78,6 +79,6 @@ final class PeerMessageSubject implements Subject {
     }
 
     private static void requireSent(Slice slice) {
-        Subject.require(Recording.HONEST.messageRecord.admissionOf(slice).isPresent(), "a forged slice passed");
+        Subject.require(Recording.HONEST.messageRecord.authenticatorOf(slice).isPresent(), "a forged slice passed");
     }
 }

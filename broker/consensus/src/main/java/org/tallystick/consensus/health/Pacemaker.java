@@ -25,28 +25,28 @@ public final class Pacemaker {
     private final Peers peers;
     private final LeaderTimeout timeout;
     private final PerPartition<PartitionTimes> partitionTimes;
-    private final Predicate<Partition> hasInheritedSlices;
+    private final Predicate<Partition> hasBlamedSlices;
     private final Consumer<Partition> onBlame;
     private final ViewChangeQueue queue;
 
     /** The members that were unfit at the last tick. */
     private long unfit;
 
-    /** @param hasInheritedSlices whether a slice has waited there since before the present leader */
+    /** @param hasBlamedSlices whether a slice still waits that a leader has been blamed for */
     public Pacemaker(
             Environment env,
             Core core,
             Peers peers,
             LeaderTimeout timeout,
             PerPartition<PartitionTimes> partitionTimes,
-            Predicate<Partition> hasInheritedSlices,
+            Predicate<Partition> hasBlamedSlices,
             Consumer<Partition> onBlame) {
         this.env = env;
         this.core = core;
         this.peers = peers;
         this.timeout = timeout;
         this.partitionTimes = partitionTimes;
-        this.hasInheritedSlices = hasInheritedSlices;
+        this.hasBlamedSlices = hasBlamedSlices;
         this.onBlame = onBlame;
         this.queue = new ViewChangeQueue(env, timeout, partitionTimes);
     }
@@ -116,7 +116,7 @@ public final class Pacemaker {
     }
 
     private boolean mayHurry(Partition partition) {
-        return !isComplaining(partition) && partitionTimes.of(partition).tryHurry(env.now(), partition.view());
+        return !isInTrouble(partition) && partitionTimes.of(partition).tryHurry(env.now(), partition.view());
     }
 
     /** Asks for a view without blaming anyone, unless the partition has only just changed view or is in trouble. */
@@ -127,7 +127,19 @@ public final class Pacemaker {
     }
 
     private boolean mayPlan(Partition partition) {
-        return !isViewNew(partition) && !isComplaining(partition);
+        return !isViewNew(partition) && !isInTrouble(partition);
+    }
+
+    /**
+     * No change is planned while work waits that a leader has been blamed for (P8). A planned view lies up to n views ahead, so two
+     * liars could use each such ask to pass over the honest leaders before it, and keep the partition between them for ever.
+     */
+    private boolean isInTrouble(Partition partition) {
+        PartitionTimes times = partitionTimes.of(partition);
+        return isComplaining(partition)
+                || times.isFromBeforeLastBlame(times.unfinishedSince)
+                || times.isFromBeforeLastBlame(times.checkpointDueSince)
+                || hasBlamedSlices.test(partition);
     }
 
     private boolean isViewNew(Partition partition) {
@@ -154,26 +166,16 @@ public final class Pacemaker {
             // The asker has work here. This replica need not see that work to agree about the leader.
             complain(partition);
         }
-        // A leader's own word is enough to give up its view, but not to pass on work that it was brought in to do. Two
-        // liars who follow each other in the succession would pass it back and forth for ever.
+        // A leader's own word is enough to give up its view.
         if (!blames
                 && member == partition.leader()
                 && view <= partition.view() + env.seat().size()
-                && peers.isFit(partition.leaderOf(view))
-                && (partition.leaderOf(view) == member || !hasInheritedWork(partition))) {
+                && peers.isFit(partition.leaderOf(view))) {
             boolean isHurried = view == partition.view() + env.seat().size() && mayHurry(partition);
             if (isHurried || mayPlan(partition)) {
                 ask(partition, view, false);
             }
         }
-    }
-
-    /** True if something that the last leader was replaced for is still waiting. */
-    private boolean hasInheritedWork(Partition partition) {
-        PartitionTimes times = partitionTimes.of(partition);
-        return times.isFromBeforeThisLeader(times.unfinishedSince)
-                || times.isFromBeforeThisLeader(times.checkpointDueSince)
-                || hasInheritedSlices.test(partition);
     }
 
     /** Joining what more than f members ask for never waits in the queue. */
@@ -218,6 +220,7 @@ public final class Pacemaker {
             times.ownAsk = new ViewVotes.Ask(view, blames, env.now());
             core.ask(partition, view, blames);
             if (blames) {
+                times.blamedAt = env.now();
                 onBlame.accept(partition);
             }
         }

@@ -382,11 +382,11 @@ public final class Requests {
         return longest;
     }
 
-    /** True if a slice has waited since before the partition's present leader. */
-    public boolean hasInheritedSlices(Partition partition) {
+    /** True if a slice still waits that was waiting when this replica last blamed a leader, or saw one replaced. */
+    public boolean hasBlamedSlices(Partition partition) {
         PartitionTimes times = partitionTimes.of(partition);
         return backlogs.of(partition).queues.values().stream()
-                .anyMatch(queue -> times.isFromBeforeThisLeader(queue.since));
+                .anyMatch(queue -> times.isFromBeforeLastBlame(queue.since));
     }
 
     public void onNewLeader(Partition partition) {

@@ -9,11 +9,11 @@ import org.tallystick.consensus.Replica;
  * What one source has waiting for the replica's thread. Any thread may add to it. It does not bound itself: its source
  * does, by refusing or by no longer reading.
  */
-public final class ReplicaInbox {
+public final class ReplicaInbox implements ReplicaQueue {
     /** What each inbox may use of one turn, on average. */
     static final long SHARE_NANOS = 250_000;
 
-    /** A collector's pause is charged to whoever was running, so a debt has a limit. */
+    /** An inbox owes at most this, because a collector's pause is charged to whichever input was running. */
     private static final long MAX_DEBT_NANOS = 8 * SHARE_NANOS;
 
     private final Queue<Consumer<Replica>> inputs = new ConcurrentLinkedQueue<>();
@@ -26,6 +26,7 @@ public final class ReplicaInbox {
         this.whenEmpty = whenEmpty;
     }
 
+    @Override
     public void add(Consumer<Replica> input) {
         inputs.add(input);
         wakeReplica.run();
