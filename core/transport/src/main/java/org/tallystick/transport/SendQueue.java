@@ -65,17 +65,16 @@ final class SendQueue {
 
     /** Writers call no handler from here, so nothing is added meanwhile. */
     void flush() {
-        SharedBuffers bench = SharedBuffers.current();
         for (int first = 0; first < size; first++) {
             FrameWriter writer = writers[first];
             if (writer != null) {
                 writers[first] = null;
                 writer.lastQueued = NONE;
                 for (int i = first; i != NONE; i = nextOfSameWriter[i]) {
-                    writer.write(Objects.requireNonNull(frames[i]), bench);
+                    writer.write(Objects.requireNonNull(frames[i]));
                     frames[i] = null;
                 }
-                writer.finish(bench);
+                writer.flush();
             }
         }
         size = 0;

@@ -20,6 +20,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -35,7 +36,6 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import javax.net.ssl.SSLEngine;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.transport.TransportException.Reason;
 
@@ -57,6 +57,7 @@ public final class Transport implements AutoCloseable {
     private final IdentityHashMap<EventLoop, Loop> loopsByThread = new IdentityHashMap<>();
     private final AtomicInteger turn = new AtomicInteger();
     private final Tls tls;
+    private final SocketReads reads;
     private final Queue<SslContext> contexts = new ConcurrentLinkedQueue<>();
 
     /** The threads are daemons, named after {@code name}. When busy they put work off by up to a millisecond, to do it in bulk. */
@@ -86,6 +87,7 @@ public final class Transport implements AutoCloseable {
                 new Loop((EventLoop) thread, Objects.requireNonNull(napsByThread.get(thread)), loops.size())));
         loops.forEach(loop -> loopsByThread.put(loop.eventLoop, loop));
         tls = new Tls(prefersNative);
+        reads = new SocketReads(tls.readBytes());
         contexts.add(tls.clientContext());
     }
 
@@ -147,11 +149,11 @@ public final class Transport implements AutoCloseable {
         loop.execute(() -> {
             loop.eventLoop.register(channel);
             var unlimited = new FrameBudgets(Long.MAX_VALUE);
-            SSLEngine engine = tls.clientEngine(certificate);
+            SslHandler encryption = tls.clientHandler(certificate);
             new ChannelDriver(
                             connection,
-                            engine,
-                            new ConnectionSetup(greeting.rosters(), greeting, unlimited, () -> tls.forget(engine)))
+                            encryption,
+                            new ConnectionSetup(greeting.rosters(), greeting, unlimited, () -> tls.forget(encryption)))
                     .start();
             Resolver.resolve(
                     address,
@@ -190,7 +192,7 @@ public final class Transport implements AutoCloseable {
                         channel.closeFuture().addListener(closed -> listener.leave(connection));
                         new ChannelDriver(
                                         connection,
-                                        context.newEngine(channel.alloc()),
+                                        Tls.newHandler(context),
                                         new ConnectionSetup(self.rosters(), greeting, frameBudgets, () -> {}))
                                 .start();
                     }
@@ -215,13 +217,13 @@ public final class Transport implements AutoCloseable {
         }
     }
 
-    private static void configure(SocketChannel channel) {
+    private void configure(SocketChannel channel) {
         channel.config()
                 .setTcpNoDelay(true)
                 .setKeepAlive(true)
                 .setConnectTimeoutMillis(0)
                 .setAllocator(PooledByteBufAllocator.DEFAULT)
-                .setRecvByteBufAllocator(SharedBuffers.READS);
+                .setRecvByteBufAllocator(reads);
     }
 
     private static TransportException unreachable(Address address, Throwable cause) {
