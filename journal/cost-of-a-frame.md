@@ -47,6 +47,30 @@ In two other pairs, before and after were 35.3 and 30.3 µs, and 29.9 and 26.2.
 *Wrong guess:* that the libraries were most of the cost, and that a frame could be made several times cheaper. About 63% of
 what is left is the kernel's and 14% BoringSSL's. Only fewer frames can give much more.
 
+## `SslHandler` again, end to end
+
+The figures above come from a microbenchmark, and a record loop of our own is code that every auditor must read. So we set a rule before measuring: the loop
+stays only if it saves more than 5% in a whole run. Commit `0b81ffa3` puts `SslHandler` back with the same bounds (paced handshakes, one chunk under way for each
+connection, small reads once paused connections hold much), and passes the same tests. It is about 125 lines shorter.
+
+It ran in turn with its parent `bc69e7ce` on a 32-core machine that ran nothing else, with seven nodes and `--share-verification`. No run had a violation,
+a failed message or a leader change. The runs are in order, and the first pair waited most for the host's cores (about 60 s, against 2 to 10).
+
+| `peak.yaml --scale 0.08` | Brokers' CPU, s | Clients' CPU, s | Delivery p50, ms | p99, ms |
+|---|---|---|---|---|
+| Our loop | 998, 904, 916 | 438, 415, 414 | 22.8, 20.9, 21.9 | 37, 32, 67 |
+| `SslHandler` | 1,043, 996, 995 | 470, 459, 455 | 26.9, 21.5, 21.4 | 139, 35, 35 |
+
+| `firehose.yaml --scale 0.16 --skip-read-back` | Brokers' CPU, s | Clients' CPU, s | Delivery p50, ms | p99, ms |
+|---|---|---|---|---|
+| Our loop | 314, 275, 284 | 55, 48, 50 | 17.8, 16.6, 17.0 | 25, 23, 23 |
+| `SslHandler` | 312, 291, 285 | 54, 51, 51 | 17.4, 16.9, 16.3 | 25, 23, 22 |
+
+**Our loop stays, and that commit is reverted.** At peak, by the medians, it saves 8% of the brokers' CPU and 10% of the clients'. Of both together it saved
+5%, 9% and 8% in the three pairs, and its worst run (1,436 s) took less than `SslHandler`'s best (1,450 s). Latency shows no difference beyond the noise, and
+neither does the firehose, whose frames are large. This scale keeps all 17,200 clients at a twelfth of the rate, so frames are small and many. At full rate
+the share may differ, and that was not measured.
+
 ## Handshakes
 
 A handshake costs the listener 0.7 to 0.9 ms. About 45% is TLS, and 40% the two Ed25519 checks of claim and credential, half

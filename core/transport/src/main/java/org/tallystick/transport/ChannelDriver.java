@@ -4,11 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
-import io.netty.channel.WriteBufferWaterMark;
-import io.netty.handler.codec.DecoderException;
-import io.netty.handler.ssl.SslCloseCompletionEvent;
-import io.netty.handler.ssl.SslHandler;
-import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -16,6 +12,7 @@ import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,15 +28,13 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
     /** A connection that has had its loop for this long lets the others go first, so a flood delays them little. */
     private static final long TIME_SLICE_NANOS = 500_000;
 
-    /** So much in one turn shows a sender that may be waiting for room. */
-    private static final int BULK_BYTES = SocketReads.CHUNK_BYTES / 2;
-
-    /** The writer never has more than one chunk under way, so only TLS's own answers can pass this mark. */
-    private static final WriteBufferWaterMark UNSENT_BYTES = new WriteBufferWaterMark(0, 2 * FrameWriter.CHUNK_BYTES);
+    /** A read of this much shows a sender that may be waiting for room. */
+    private static final int BULK_BYTES = SharedBuffers.CHUNK_BYTES / 2;
 
     private final Connection connection;
-    private final SslHandler tls;
+    private final SSLEngine engine;
     private final FrameWriter writer;
+    private final TlsRecordReader records;
     private final ConnectionSetup setup;
 
     /** What had arrived when the connection was held back. Null unless it is. */
@@ -49,14 +44,16 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
     private FrameDecoder decoder = new FrameDecoder(new AtomicLong());
 
     private long sliceLeftNanos = TIME_SLICE_NANOS;
-    private int bytesThisTurn;
+    private boolean hasBegunHandshake;
+    private boolean awaitsTurn;
     private @Nullable Future<?> deadline;
 
-    ChannelDriver(Connection connection, SslHandler tls, ConnectionSetup setup) {
+    ChannelDriver(Connection connection, SSLEngine engine, ConnectionSetup setup) {
         this.connection = connection;
-        this.tls = tls;
+        this.engine = engine;
         this.setup = setup;
-        writer = new FrameWriter(connection);
+        writer = new FrameWriter(connection, engine);
+        records = new TlsRecordReader(engine, writer);
     }
 
     /** Called on the loop, before the channel is active. */
@@ -65,63 +62,71 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
         long timeoutMillis = connection.limits.handshakeTimeout().toMillis();
         failAfter(timeoutMillis * 1000, "no answer within " + timeoutMillis + " ms");
         connection.writeThrough(writer, setup.news);
-        connection.channel.config().setWriteBufferWaterMark(UNSENT_BYTES);
-        if (!tls.engine().getUseClientMode()) {
-            var gate = new HandshakeGate(connection);
-            connection.channel.pipeline().addLast(gate);
-            tls.handshakeFuture().addListener(over -> {
-                if (over.isSuccess()) {
-                    connection.channel.pipeline().remove(gate);
-                }
-            });
-        }
-        connection.channel.pipeline().addLast(tls, this);
+        connection.channel.pipeline().addLast(this);
         connection.whenReadingAgain(this::resume);
         // As a task, so that the handler is never called from within one of its own calls.
         connection.channel.closeFuture().addListener(closed -> connection.loop().execute(this::onClosed));
     }
 
     @Override
-    public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (event instanceof SslHandshakeCompletionEvent handshake) {
-            if (handshake.isSuccess()) {
-                identify();
-            } else if (handshake.cause() instanceof SSLException) {
-                failOn(handshake.cause());
-            }
-        } else if (event instanceof SslCloseCompletionEvent notice && notice.isSuccess()) {
-            connection.channel.close();
+    public void channelActive(ChannelHandlerContext context) throws SSLException {
+        if (engine.getUseClientMode()) {
+            engine.beginHandshake();
+            records.continueHandshake(SharedBuffers.current());
         }
     }
 
-    private void identify() {
-        try {
-            decoder = setup.identify(connection, tls.engine());
-        } catch (TransportException e) {
-            refuse(e);
-        }
-    }
-
+    /** The message is always the loop's {@link SharedBuffers}. */
     @Override
-    public void channelRead(ChannelHandlerContext context, Object message) {
-        var decrypted = (ByteBuf) message;
+    public void channelRead(ChannelHandlerContext context, Object message) throws SSLException {
+        if (connection.closeCause() != null) {
+            return;
+        }
+        int count = ((ByteBuf) message).readableBytes();
+        if (count >= BULK_BYTES) {
+            connection.loop().stayAwake();
+        }
+        if (!records.isShakingHands() || engine.getUseClientMode()) {
+            receive(count);
+            return;
+        }
+        HandshakeScheduler turns = connection.loop().handshakes;
+        if (turns.hasTimeNow()) {
+            turns.run(() -> stepHandshake(count));
+        } else {
+            records.putOff(SharedBuffers.current(), count);
+            if (!awaitsTurn) {
+                awaitsTurn = true;
+                turns.await(connection.origin(), hasBegunHandshake, () -> stepHandshake(0));
+            }
+        }
+    }
+
+    private void stepHandshake(int count) {
+        awaitsTurn = false;
+        hasBegunHandshake = true;
+        if (connection.closeCause() == null && connection.channel.isActive()) {
+            receive(count);
+        }
+    }
+
+    private void receive(int count) {
         try {
-            ByteBuffer plain = decrypted.nioBuffer();
-            bytesThisTurn += plain.remaining();
-            if (connection.closeCause() == null && (unread != null || !deliver(plain))) {
+            boolean wasShakingHands = records.isShakingHands();
+            ByteBuffer plain = records.open(SharedBuffers.current(), count);
+            if (wasShakingHands && !records.isShakingHands()) {
+                decoder = setup.identify(connection, engine);
+            }
+            if (unread != null || !deliver(plain)) {
                 holdBack(plain);
             }
-        } finally {
-            decrypted.release();
-        }
-    }
-
-    /** Otherwise the answers to requests for new TLS keys could pile up without bound. */
-    @Override
-    public void channelWritabilityChanged(ChannelHandlerContext context) {
-        if (context.channel().isActive() && !context.channel().isWritable()) {
-            connection.fail(
-                    new TransportException(Reason.MALFORMED, "the other end asks for answers, but does not read them"));
+            if (records.hasEnded()) {
+                connection.channel.close();
+            }
+        } catch (TransportException e) {
+            refuse(e);
+        } catch (SSLException | RuntimeException e) {
+            failOn(e);
         }
     }
 
@@ -158,12 +163,12 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
             connection.channel.config().setAutoRead(false);
             resumeSoon();
         }
-        SocketReads.addHeldBack(rest.remaining());
+        SharedBuffers.current().heldBackBytes += rest.remaining();
         unread.add(ByteBuffer.allocate(rest.remaining()).put(rest).flip());
     }
 
     private static void release(ByteBuffer heldBack) {
-        SocketReads.addHeldBack(-heldBack.capacity());
+        SharedBuffers.current().heldBackBytes -= heldBack.capacity();
     }
 
     private void resumeSoon() {
@@ -231,10 +236,6 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-        if (bytesThisTurn >= BULK_BYTES) {
-            connection.loop().stayAwake();
-        }
-        bytesThisTurn = 0;
         finishReading();
     }
 
@@ -248,16 +249,17 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable thrown) {
-        failOn(thrown instanceof DecoderException && thrown.getCause() != null ? thrown.getCause() : thrown);
+        failOn(thrown);
     }
 
-    /** Lets TLS send its notice of closing, unless that would mean waiting. */
+    /** Tells the other end, with an alert or a notice, unless that would mean waiting. */
     @Override
     public void close(ChannelHandlerContext context, ChannelPromise closed) {
-        boolean saysGoodbye = tls.handshakeFuture().isSuccess() && !writer.isBlocked();
+        if (context.channel().isActive() && !writer.isBlocked()) {
+            writer.sayGoodbye(SharedBuffers.current());
+        }
         writer.abandon();
-        // A close goes to the handler in front of the context that is asked, so asking TLS's own passes TLS by.
-        (saysGoodbye ? context : context.pipeline().context(tls)).close(closed);
+        context.close(closed);
     }
 
     private void failOn(Throwable cause) {
@@ -301,6 +303,7 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
         }
         writer.abandon();
         setup.onClosed();
+        ReferenceCountUtil.release(engine);
         connection.fail(new TransportException(
                 Reason.UNREACHABLE,
                 "the other end closed the connection" + (decoder.isWithinFrame() ? " in the middle of a frame" : "")));

@@ -1,68 +1,87 @@
 package org.tallystick.transport;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.channel.ChannelFuture;
+import io.netty.channel.Channel;
+import io.netty.channel.unix.Socket;
+import io.netty.channel.unix.UnixChannel;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLEngineResult;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.ledger.log.Limits;
 
 /**
- * Gathers one connection's frames into chunks, and gives TLS one chunk at a time. Runs on the connection's loop.
+ * Seals one connection's frames into TLS records, and writes them to its socket. Runs on the connection's loop.
  *
  * <p>While the socket is full, frames wait as they are. So what waits for several slow peers is held only once.
  */
 final class FrameWriter {
-    static final int CHUNK_BYTES = 128 * Limits.KIB;
+    private static final ByteBuffer NOTHING = ByteBuffer.allocate(0);
 
     /** The place of this connection's latest frame in its loop's {@link SendQueue}. */
     int lastQueued = SendQueue.NONE;
 
     private final Connection connection;
-    private @Nullable ByteBuf chunk;
-    private @Nullable ArrayDeque<WireFrame> backlog;
-    private boolean isBlocked;
+    private final SSLEngine engine;
+
+    /** Where there is one, it is written to directly. Only what it does not take goes through Netty's queue. */
+    private final @Nullable Socket socket;
+
+    private int unfinishedWrites;
     private boolean isBroken;
+    private @Nullable ArrayDeque<WireFrame> backlog;
 
     /** How much has been taken of the frame whose turn it is; -1 if not even its length has. */
     private int payloadTaken = -1;
 
-    FrameWriter(Connection connection) {
+    /** Bytes of frames that are on the workbench. */
+    private int takenBytes;
+
+    FrameWriter(Connection connection, SSLEngine engine) {
         this.connection = connection;
+        this.engine = engine;
+        socket = connection.channel instanceof UnixChannel unix && unix.fd() instanceof Socket direct ? direct : null;
     }
 
-    /** Call {@link #flush} after the last frame of this turn. */
-    void write(WireFrame frame) {
+    /** Call {@link #finish} before another connection uses the workbench. */
+    void write(WireFrame frame, SharedBuffers bench) {
         if (backlog != null) {
             backlog.add(frame.toKeep());
-        } else if (!take(frame)) {
+        } else if (!take(frame, bench)) {
             backlog = new ArrayDeque<>();
             backlog.add(frame.toKeep());
         }
     }
 
-    void flush() {
-        ByteBuf full = chunk;
-        if (full == null) {
-            return;
+    void finish(SharedBuffers bench) {
+        encrypt(bench);
+        transmit(bench);
+    }
+
+    /** Sends what TLS itself has to say: a step of the handshake, an alert, or the notice of closing. */
+    void writeControl(SharedBuffers bench) throws SSLException {
+        try {
+            SSLEngineResult result;
+            do {
+                result = engine.wrap(NOTHING, bench.sealedOut);
+            } while (result.bytesProduced() > 0
+                    && result.getHandshakeStatus() == SSLEngineResult.HandshakeStatus.NEED_WRAP);
+        } finally {
+            transmit(bench);
         }
-        chunk = null;
-        int bytes = full.readableBytes();
-        ChannelFuture written = connection.channel.writeAndFlush(full);
-        if (written.isSuccess()) {
-            connection.onWritten(bytes);
-            return;
-        }
-        isBlocked = true;
-        connection.loop().stayAwake();
-        written.addListener(done -> connection.loop().execute(() -> {
-            isBlocked = false;
-            if (done.isSuccess()) {
-                connection.onWritten(bytes);
-                writeBacklog();
-            } else {
-                breakOn(done.cause());
+    }
+
+    /** Sends the notice of closing, or the alert that a failed handshake has left. */
+    void sayGoodbye(SharedBuffers bench) {
+        if (!isBroken) {
+            try {
+                engine.closeOutbound();
+                writeControl(bench);
+            } catch (SSLException | RuntimeException alreadyFailed) {
+                // The connection is ending anyway.
             }
-        }));
+        }
     }
 
     /** Drops what waits, and all that comes later. */
@@ -71,66 +90,110 @@ final class FrameWriter {
         backlog = null;
     }
 
-    /** Whether the socket has not yet taken the last chunk. */
-    boolean isBlocked() {
-        return isBlocked;
-    }
-
     /** Returns false if the socket filled up before all of the frame was taken. */
-    private boolean take(WireFrame frame) {
+    private boolean take(WireFrame frame, SharedBuffers bench) {
+        ByteBuffer record = bench.recordOut;
         while (!isBroken) {
-            if (isBlocked) {
+            if (unfinishedWrites > 0) {
                 return false;
             }
-            if (chunk == null) {
-                allocateChunk();
-            } else if (copy(frame, chunk)) {
-                return true;
-            } else {
-                flush();
+            if (payloadTaken < 0 && record.remaining() >= WireFrame.LENGTH_BYTES) {
+                record.putInt(frame.length);
+                payloadTaken = 0;
+            }
+            if (payloadTaken >= 0) {
+                int count = Math.min(record.remaining(), frame.length - payloadTaken);
+                record.put(frame.array, frame.from + payloadTaken, count);
+                payloadTaken += count;
+                if (payloadTaken == frame.length) {
+                    payloadTaken = -1;
+                    return true;
+                }
+            }
+            encrypt(bench);
+            if (bench.sealedOut.remaining() < SharedBuffers.RECORD_BYTES) {
+                transmit(bench);
             }
         }
         return true;
     }
 
-    private void allocateChunk() {
+    private void encrypt(SharedBuffers bench) {
+        ByteBuffer record = bench.recordOut.flip();
+        takenBytes += record.remaining();
         try {
-            chunk = connection.channel.alloc().directBuffer((int) Math.min(CHUNK_BYTES, connection.queuedBytes()));
-        } catch (OutOfMemoryError e) {
-            // The loop's other connections must still be written to.
+            while (record.hasRemaining() && !isBroken) {
+                SSLEngineResult result = engine.wrap(record, bench.sealedOut);
+                if (result.getStatus() == SSLEngineResult.Status.BUFFER_OVERFLOW && bench.sealedOut.position() > 0) {
+                    transmit(bench);
+                } else if (result.bytesProduced() == 0) {
+                    throw new IOException("the other end has ended TLS");
+                }
+            }
+        } catch (IOException | RuntimeException e) {
             breakOn(e);
+        } finally {
+            record.clear();
         }
     }
 
-    /** Returns whether the rest of the frame fitted. */
-    private boolean copy(WireFrame frame, ByteBuf target) {
-        if (payloadTaken < 0) {
-            if (target.writableBytes() < WireFrame.LENGTH_BYTES) {
-                return false;
+    private void transmit(SharedBuffers bench) {
+        ByteBuffer sealed = bench.sealedOut.flip();
+        int frameBytes = takenBytes;
+        takenBytes = 0;
+        try {
+            if (isBroken || !sealed.hasRemaining()) {
+                return;
             }
-            target.writeInt(frame.length);
-            payloadTaken = 0;
+            // Only this thread closes the socket, so its number cannot pass to another between the check and the call.
+            if (socket != null && unfinishedWrites == 0 && socket.isOpen()) {
+                sealed.position(socket.send(sealed, 0, sealed.limit()));
+            }
+            if (sealed.hasRemaining()) {
+                transmitLater(sealed, frameBytes);
+            } else {
+                connection.onWritten(frameBytes);
+            }
+        } catch (IOException | RuntimeException | OutOfMemoryError e) {
+            // Whatever it was, such as a lack of direct memory, the loop's other connections must still be written to.
+            breakOn(e);
+        } finally {
+            sealed.clear();
         }
-        int count = Math.min(target.writableBytes(), frame.length - payloadTaken);
-        target.writeBytes(frame.array, frame.from + payloadTaken, count);
-        payloadTaken += count;
-        if (payloadTaken < frame.length) {
-            return false;
+    }
+
+    private void transmitLater(ByteBuffer sealed, int frameBytes) {
+        Channel channel = connection.channel;
+        var written = channel.writeAndFlush(
+                channel.alloc().directBuffer(sealed.remaining()).writeBytes(sealed));
+        if (written.isSuccess()) {
+            connection.onWritten(frameBytes);
+            return;
         }
-        payloadTaken = -1;
-        return true;
+        unfinishedWrites++;
+        connection.loop().stayAwake();
+        written.addListener(done -> connection.loop().execute(() -> {
+            unfinishedWrites--;
+            if (done.isSuccess()) {
+                connection.onWritten(frameBytes);
+                writeBacklog();
+            } else {
+                breakOn(done.cause());
+            }
+        }));
     }
 
     private void writeBacklog() {
         ArrayDeque<WireFrame> waiting = backlog;
         if (waiting != null) {
-            while (!waiting.isEmpty() && take(waiting.element())) {
+            SharedBuffers bench = SharedBuffers.current();
+            while (!waiting.isEmpty() && take(waiting.element(), bench)) {
                 waiting.remove();
             }
             if (waiting.isEmpty()) {
                 backlog = null;
             }
-            flush();
+            finish(bench);
         }
     }
 
@@ -139,5 +202,9 @@ final class FrameWriter {
         // Later, so that a refusal that has just been read is the cause that counts.
         TransportException broke = TransportException.brokenBy(cause);
         connection.loop().execute(() -> connection.fail(broke));
+    }
+
+    boolean isBlocked() {
+        return unfinishedWrites > 0;
     }
 }

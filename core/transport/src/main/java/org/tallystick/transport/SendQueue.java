@@ -65,16 +65,17 @@ final class SendQueue {
 
     /** Writers call no handler from here, so nothing is added meanwhile. */
     void flush() {
+        SharedBuffers bench = SharedBuffers.current();
         for (int first = 0; first < size; first++) {
             FrameWriter writer = writers[first];
             if (writer != null) {
                 writers[first] = null;
                 writer.lastQueued = NONE;
                 for (int i = first; i != NONE; i = nextOfSameWriter[i]) {
-                    writer.write(Objects.requireNonNull(frames[i]));
+                    writer.write(Objects.requireNonNull(frames[i]), bench);
                     frames[i] = null;
                 }
-                writer.flush();
+                writer.finish(bench);
             }
         }
         size = 0;

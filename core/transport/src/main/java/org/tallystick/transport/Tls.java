@@ -8,11 +8,10 @@ import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.ReferenceCountedOpenSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import java.security.cert.X509Certificate;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
-import org.tallystick.ledger.log.Limits;
 
 /** TLS 1.3 with certificates on both sides: BoringSSL where it has a binary, the JDK's own elsewhere. */
 final class Tls {
@@ -38,35 +37,17 @@ final class Tls {
     }
 
     /**
-     * One context serves every identity, because a context is far larger than a connection. Give the handler to {@link
+     * One context serves every identity, because a context is far larger than a connection. Give the engine to {@link
      * #forget} once its handshake is over.
      */
-    SslHandler clientHandler(X509Certificate certificate) {
-        SslHandler handler = newHandler(clientContext);
-        clientCertificates.offer(handler.engine(), certificate);
-        return handler;
+    SSLEngine clientEngine(X509Certificate certificate) {
+        SSLEngine engine = clientContext.newEngine(PooledByteBufAllocator.DEFAULT);
+        clientCertificates.offer(engine, certificate);
+        return engine;
     }
 
-    void forget(SslHandler handler) {
-        clientCertificates.withdraw(handler.engine());
-    }
-
-    static SslHandler newHandler(SslContext context) {
-        SslHandler handler = context.newHandler(PooledByteBufAllocator.DEFAULT);
-        // The connection has a deadline of its own, which covers the greeting too.
-        handler.setHandshakeTimeoutMillis(0);
-        handler.setCloseNotifyFlushTimeoutMillis(1);
-        // Frames have been gathered already, so each chunk is encrypted into one buffer.
-        handler.setWrapDataSize(0);
-        return handler;
-    }
-
-    /**
-     * How much to read from a socket at a time. The JDK's TLS takes only whole records, so a connection that is in the middle
-     * of one keeps the buffer that it read into, which must therefore be small. BoringSSL takes all that it is given.
-     */
-    int readBytes() {
-        return provider == SslProvider.JDK ? 16 * Limits.KIB : SocketReads.CHUNK_BYTES;
+    void forget(SSLEngine engine) {
+        clientCertificates.withdraw(engine);
     }
 
     String describe() {

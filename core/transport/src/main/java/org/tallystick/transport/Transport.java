@@ -20,7 +20,6 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -36,6 +35,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import javax.net.ssl.SSLEngine;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.transport.TransportException.Reason;
 
@@ -57,7 +57,6 @@ public final class Transport implements AutoCloseable {
     private final IdentityHashMap<EventLoop, Loop> loopsByThread = new IdentityHashMap<>();
     private final AtomicInteger turn = new AtomicInteger();
     private final Tls tls;
-    private final SocketReads reads;
     private final Queue<SslContext> contexts = new ConcurrentLinkedQueue<>();
 
     /** The threads are daemons, named after {@code name}. When busy they put work off by up to a millisecond, to do it in bulk. */
@@ -87,7 +86,6 @@ public final class Transport implements AutoCloseable {
                 new Loop((EventLoop) thread, Objects.requireNonNull(napsByThread.get(thread)), loops.size())));
         loops.forEach(loop -> loopsByThread.put(loop.eventLoop, loop));
         tls = new Tls(prefersNative);
-        reads = new SocketReads(tls.readBytes());
         contexts.add(tls.clientContext());
     }
 
@@ -149,11 +147,11 @@ public final class Transport implements AutoCloseable {
         loop.execute(() -> {
             loop.eventLoop.register(channel);
             var unlimited = new FrameBudgets(Long.MAX_VALUE);
-            SslHandler encryption = tls.clientHandler(certificate);
+            SSLEngine engine = tls.clientEngine(certificate);
             new ChannelDriver(
                             connection,
-                            encryption,
-                            new ConnectionSetup(greeting.rosters(), greeting, unlimited, () -> tls.forget(encryption)))
+                            engine,
+                            new ConnectionSetup(greeting.rosters(), greeting, unlimited, () -> tls.forget(engine)))
                     .start();
             Resolver.resolve(
                     address,
@@ -192,7 +190,7 @@ public final class Transport implements AutoCloseable {
                         channel.closeFuture().addListener(closed -> listener.leave(connection));
                         new ChannelDriver(
                                         connection,
-                                        Tls.newHandler(context),
+                                        context.newEngine(channel.alloc()),
                                         new ConnectionSetup(self.rosters(), greeting, frameBudgets, () -> {}))
                                 .start();
                     }
@@ -217,13 +215,13 @@ public final class Transport implements AutoCloseable {
         }
     }
 
-    private void configure(SocketChannel channel) {
+    private static void configure(SocketChannel channel) {
         channel.config()
                 .setTcpNoDelay(true)
                 .setKeepAlive(true)
                 .setConnectTimeoutMillis(0)
                 .setAllocator(PooledByteBufAllocator.DEFAULT)
-                .setRecvByteBufAllocator(reads);
+                .setRecvByteBufAllocator(SharedBuffers.READS);
     }
 
     private static TransportException unreachable(Address address, Throwable cause) {

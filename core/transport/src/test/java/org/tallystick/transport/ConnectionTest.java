@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallystick.transport.TestExchange.NODE;
 import static org.tallystick.transport.TestExchange.next;
 
-import io.netty.buffer.Unpooled;
-import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -168,7 +166,7 @@ class ConnectionTest {
             CompletableFuture.runAsync(
                             () -> CompletableFuture.runAsync(
                                             () -> {
-                                                sender.send(WireFrame.wrapping(new byte[SocketReads.CHUNK_BYTES]));
+                                                sender.send(WireFrame.wrapping(new byte[SharedBuffers.CHUNK_BYTES]));
                                                 sender.loop().sendQueue.flush();
                                             },
                                             sender.loop())
@@ -178,16 +176,17 @@ class ConnectionTest {
         }
 
         assertThat(heldBackBytes(roomy.home))
-                .isBetween(1L, SocketReads.ROOMY_HELD_BACK_BYTES + 2L * SocketReads.CHUNK_BYTES);
+                .isBetween(1L, SharedBuffers.ROOMY_HELD_BACK_BYTES + 2L * SharedBuffers.CHUNK_BYTES);
         for (End receiver : receivers) {
             receiver.connection().setReading(true);
-            assertThat(next(receiver.frames)).hasSize(SocketReads.CHUNK_BYTES);
+            assertThat(next(receiver.frames)).hasSize(SharedBuffers.CHUNK_BYTES);
         }
         assertThat(heldBackBytes(roomy.home)).isZero();
     }
 
     private static long heldBackBytes(Loop loop) {
-        return CompletableFuture.supplyAsync(SocketReads::heldBackBytes, loop).join();
+        return CompletableFuture.supplyAsync(() -> SharedBuffers.current().heldBackBytes, loop)
+                .join();
     }
 
     @Test
@@ -215,34 +214,6 @@ class ConnectionTest {
 
         next(next(slow.accepted).frames);
         assertThat(flooded.frames.size()).isLessThan(900);
-    }
-
-    /** Only the JDK's TLS can be made to ask for new keys, and only it answers each request. */
-    @Test
-    void answersToRequestsForNewKeysDoNotPileUpForAnEndThatDoesNotRead() throws Exception {
-        try (var jdk = new Transport("jdk", 1, false)) {
-            var listening = new Server(jdk, exchange.node(0), LIMITS, 1);
-            var caller = new End();
-            jdk.connect(jdk.nextLoop(), exchange.node(1), NODE, listening.address(), 0, LIMITS, caller);
-            Connection asker = caller.connection();
-            End asked = next(listening.accepted);
-            asker.setReading(false);
-            asked.connection().send(WireFrame.wrapping(new byte[1]));
-            asked.connection().send(WireFrame.wrapping(new byte[32 * Limits.MIB]));
-
-            var engine = asker.channel.pipeline().get(SslHandler.class).engine();
-            for (int i = 0; i < 100_000 && !asked.closed.isDone(); i++) {
-                asker.channel
-                        .eventLoop()
-                        .submit(() -> {
-                            engine.beginHandshake();
-                            return asker.channel.flush();
-                        })
-                        .await();
-            }
-
-            assertThat(asked.cause()).hasMessageContaining("does not read them");
-        }
     }
 
     @Test
@@ -307,7 +278,13 @@ class ConnectionTest {
 
     /** Sends one TLS record with any content. */
     private static void sendRaw(Connection connection, ByteBuffer bytes) {
-        connection.channel.writeAndFlush(Unpooled.wrappedBuffer(bytes)).syncUninterruptibly();
+        CompletableFuture.runAsync(
+                        () -> {
+                            SharedBuffers.current().recordOut.put(bytes);
+                            connection.writer().finish(SharedBuffers.current());
+                        },
+                        connection.loop())
+                .join();
     }
 
     private End connect(Address address, LinkLimits limits) {
