@@ -25,6 +25,9 @@ rule out a small one. The peak benchmark was not run for this change.
 
 **The log is rationed where it is written**, so new code and libraries are covered too. Simply dropping the excess would lose the
 last line of a storm, which is the one that says how things ended. So that one is written when the period is over, with a count.
+At first a second limiter sat at the call sites of warnings that others can provoke. Those lines now only carry a marker that names their subject, and get a
+ration of one from the same `LogLimiter`. One period for all kinds would not do for that: a line just before its end, the summary and the next line would come
+together. So each kind has its own period, and a summary counts as the first line of the next.
 
 **A trap.** Without an `interval` in each case, promtool 2.42 fired no alert at all, so the cases that expect silence proved
 nothing. Each alert must therefore have a case that fires as well, and a test checks that it does.

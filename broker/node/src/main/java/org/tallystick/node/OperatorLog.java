@@ -11,15 +11,14 @@ import org.tallystick.consensus.message.Height;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.node.assembly.NodeObserver;
+import org.tallystick.node.logs.LogLimiter;
 import org.tallystick.node.work.Statistics;
-import org.tallystick.node.work.ThrottledWarning;
 
 /** Tells the operator what happens in the node, and what to do about it. */
 final class OperatorLog implements NodeObserver {
     private static final Logger LOG = LoggerFactory.getLogger(OperatorLog.class);
 
     private final Path dataFolder;
-    private final ThrottledWarning damageWarnings = new ThrottledWarning();
     private final LongAdder damagedReads;
     private boolean isDamaged;
 
@@ -59,7 +58,7 @@ final class OperatorLog implements NodeObserver {
     @Override
     public void onDamagedRead(DamagedHistoryException damage) {
         damagedReads.increment();
-        damageWarnings.warn(String.valueOf(damage.getMessage()));
+        LOG.warn(LogLimiter.onceAPeriod("damage"), damage.getMessage());
     }
 
     @Override

@@ -54,8 +54,8 @@ public final class ClientPort implements Acceptor {
         this.transport = transport;
         this.serving = serving;
         this.interceptors = interceptors;
-        rejectedConnections = new RejectedConnections(statistics.counter("clients.connections-refused"));
-        dropped = new RejectedConnections(statistics.counter("clients.connections-dropped"));
+        rejectedConnections = new RejectedConnections(statistics, "clients.connections-refused");
+        dropped = new RejectedConnections(statistics, "clients.connections-dropped");
         bytesSent = statistics.counter("clients.bytes-sent");
         bytesReceived = statistics.counter("clients.bytes-received");
     }

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tallystick.ledger.roster.Address;
+import org.tallystick.node.logs.LogLimiter;
 import org.tallystick.node.work.TaskScheduler;
-import org.tallystick.node.work.ThrottledWarning;
 
 /**
  * Answers GET and HEAD. It shares no thread with peers or clients, and nothing that happens to it stops the node: a
@@ -46,7 +46,6 @@ public final class HttpPort implements AutoCloseable {
 
     private final Address address;
     private final HttpRoutes routes;
-    private final ThrottledWarning failures = new ThrottledWarning();
     private final TaskScheduler opener =
             new TaskScheduler("http-open", 1, (_, e) -> LOG.warn("Cannot serve metrics and health.", e));
 
@@ -140,7 +139,10 @@ public final class HttpPort implements AutoCloseable {
                     exchange.getRequestHeaders().get("Host"));
             return routes.answer(exchange.getRequestURI(), isLocal);
         } catch (RuntimeException e) {
-            failures.warn("Answering an HTTP request failed, which is a bug. Messages are not affected.", e);
+            LOG.warn(
+                    LogLimiter.onceAPeriod("failure"),
+                    "Answering an HTTP request failed, which is a bug. Messages are not affected.",
+                    e);
             return Response.text(500, "That failed. The node's log says why.");
         }
     }

@@ -15,6 +15,8 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.tallystick.consensus.inspect.InspectedMessage;
 import org.tallystick.consensus.inspect.Inspector;
 import org.tallystick.consensus.message.Lane;
@@ -26,10 +28,10 @@ import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.GroupTree;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.node.assembly.NodeAssembly;
+import org.tallystick.node.logs.LogLimiter;
 import org.tallystick.node.work.RejectedConnections;
 import org.tallystick.node.work.ReplicaThread;
 import org.tallystick.node.work.Statistics;
-import org.tallystick.node.work.ThrottledWarning;
 import org.tallystick.transport.Acceptor;
 import org.tallystick.transport.Connection;
 import org.tallystick.transport.ConnectionHandler;
@@ -44,6 +46,8 @@ import org.tallystick.transport.TransportException.Reason;
 
 /** Accepts peers' connections, then decodes and inspects their messages on the network threads. */
 public final class InboundPeers implements Acceptor {
+    private static final Logger LOG = LoggerFactory.getLogger(InboundPeers.class);
+
     private static final LinkLimits LIMITS = new LinkLimits(Limits.MAX_FRAME_BYTES, 0, 0, Duration.ofSeconds(5));
 
     /** Proposals come first in a turn, so that votes find the bundles that they are for. */
@@ -56,7 +60,7 @@ public final class InboundPeers implements Acceptor {
      */
     private static final long PAUSE_PER_BAD_SIGNATURE_NANOS = 1_000_000;
 
-    private record Sender(Map<Lane, InboundLink> links, LongAdder rejected, ThrottledWarning warnings) {
+    private record Sender(Map<Lane, InboundLink> links, LongAdder rejected) {
         InboundLink link(Lane lane) {
             return Objects.requireNonNull(links.get(lane));
         }
@@ -93,12 +97,12 @@ public final class InboundPeers implements Acceptor {
         this.outbound = outbound;
         this.children = children;
 
-        rejectedConnections = new RejectedConnections(statistics.counter("peers.connections-refused"));
+        rejectedConnections = new RejectedConnections(statistics, "peers.connections-refused");
         bytesReceived = statistics.counter("peers.bytes-received");
         for (int member = 0; member < seat.size(); member++) {
             if (member != seat.member()) {
                 LongAdder rejected = statistics.counter("peers.messages-rejected." + member);
-                senders.put(member, new Sender(new EnumMap<>(Lane.class), rejected, new ThrottledWarning()));
+                senders.put(member, new Sender(new EnumMap<>(Lane.class), rejected));
             }
         }
         statistics.total(
@@ -247,7 +251,8 @@ public final class InboundPeers implements Acceptor {
         Sender sender = sender(member);
         sender.rejected.increment();
         sender.link(lane).penalize();
-        sender.warnings.warn(
+        LOG.warn(
+                LogLimiter.onceAPeriod("member " + member),
                 "Rejected a message from " + inspector.roster().memberName(member) + ": " + problem
                         + ". It had no effect. An honest node never sends this, so tell that member's operator.",
                 cause);

@@ -10,7 +10,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tallystick.consensus.message.Lane;
 import org.tallystick.ledger.codec.MalformedException;
-import org.tallystick.node.work.ThrottledWarning;
+import org.tallystick.node.logs.LogLimiter;
 import org.tallystick.transport.Connection;
 import org.tallystick.transport.ConnectionHandler;
 import org.tallystick.transport.Loop;
@@ -31,23 +31,16 @@ final class OutboundLink implements ConnectionHandler {
     private final Supplier<String> peerName;
     private final Loop loop;
     private final Consumer<ConnectionHandler> dial;
-    private final ThrottledWarning warning;
     private @Nullable Connection connection;
     private @Nullable Future<?> retry;
     private long retryMicros = FIRST_RETRY_MICROS;
     private long openedNanos;
 
-    OutboundLink(
-            Lane lane,
-            Supplier<String> peerName,
-            Loop loop,
-            Consumer<ConnectionHandler> dial,
-            ThrottledWarning warning) {
+    OutboundLink(Lane lane, Supplier<String> peerName, Loop loop, Consumer<ConnectionHandler> dial) {
         this.lane = lane;
         this.peerName = peerName;
         this.loop = loop;
         this.dial = dial;
-        this.warning = warning;
     }
 
     void start() {
@@ -102,7 +95,11 @@ final class OutboundLink implements ConnectionHandler {
                 }
             }
         } else if (cause.reason() != Reason.UNREACHABLE) {
-            warning.warn("Cannot connect to " + peerName.get() + ": " + cause.getMessage());
+            LOG.warn(
+                    LogLimiter.onceAPeriod(peerName.get()),
+                    "Cannot connect to {}: {}",
+                    peerName.get(),
+                    cause.getMessage());
         }
         retry = loop.schedule(this::connect, retryMicros);
         retryMicros = Math.min(2 * retryMicros, LONGEST_RETRY_MICROS);

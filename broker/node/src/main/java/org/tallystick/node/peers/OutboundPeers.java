@@ -11,7 +11,6 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.tallystick.consensus.message.Lane;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.ledger.log.Limits;
@@ -19,7 +18,6 @@ import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.node.assembly.PeerSender;
 import org.tallystick.node.work.Statistics;
-import org.tallystick.node.work.ThrottledWarning;
 import org.tallystick.transport.ConnectionHandler;
 import org.tallystick.transport.LinkLimits;
 import org.tallystick.transport.LocalIdentity;
@@ -50,8 +48,6 @@ public final class OutboundPeers implements PeerSender {
     public OutboundPeers(Seat seat, LocalIdentity self, PeerLoops loops, Directory directory, Statistics statistics) {
         bytesSent = statistics.counter("peers.bytes-sent");
         dropped = statistics.counter("peers.messages-dropped");
-        List<ThrottledWarning> warnings =
-                Stream.generate(ThrottledWarning::new).limit(seat.size()).toList();
         for (Lane lane : Lane.values()) {
             Transport transport = loops.forSending(lane);
             Loop loop = transport.nextLoop();
@@ -73,12 +69,7 @@ public final class OutboundPeers implements PeerSender {
                                 handler);
                         links.put(
                                 member,
-                                new OutboundLink(
-                                        lane,
-                                        () -> self.roster().memberName(member),
-                                        loop,
-                                        dial,
-                                        warnings.get(member)));
+                                new OutboundLink(lane, () -> self.roster().memberName(member), loop, dial));
                     });
             routes.add(new Route(loop, links, new AtomicInteger()));
         }

@@ -7,6 +7,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.tallystick.consensus.message.Lane;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.ledger.codec.ByteReader;
@@ -17,8 +19,8 @@ import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.GroupTree;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.node.assembly.Platform;
+import org.tallystick.node.logs.LogLimiter;
 import org.tallystick.node.work.Statistics;
-import org.tallystick.node.work.ThrottledWarning;
 import org.tallystick.transport.Connection;
 import org.tallystick.transport.ConnectionHandler;
 import org.tallystick.transport.LinkLimits;
@@ -34,6 +36,8 @@ import org.tallystick.transport.TransportException.Reason;
  * connection if that node has more. A connection is made when it is first needed.
  */
 public final class ParentLinks {
+    private static final Logger LOG = LoggerFactory.getLogger(ParentLinks.class);
+
     private static final LinkLimits LIMITS = new LinkLimits(Limits.MAX_FRAME_BYTES, 0, 0, Duration.ofSeconds(5));
     private static final long REDIAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     /** A node whose answer was invalid is not asked for this long, so a liar wastes few checks. */
@@ -69,7 +73,6 @@ public final class ParentLinks {
     /** Its state belongs to the loop. */
     private final class Source implements ConnectionHandler {
         private final int member;
-        private final ThrottledWarning warning = new ThrottledWarning();
         private Platform.ParentAnswers answers = (_, _) -> {};
         private @Nullable Connection connection;
         private long redialAtNanos = System.nanoTime();
@@ -105,8 +108,10 @@ public final class ParentLinks {
                 rejected.increment();
                 redialAtNanos = System.nanoTime() + PENALTY_NANOS;
                 from.close();
-                warning.warn("Rejected governance from " + name() + ": " + e.getMessage()
-                        + ". It had no effect. An honest node never sends this, so tell that member's operator.");
+                LOG.warn(
+                        LogLimiter.onceAPeriod(name()),
+                        "Rejected governance from " + name() + ": " + e.getMessage()
+                                + ". It had no effect. An honest node never sends this, so tell that member's operator.");
             }
         }
 
@@ -114,7 +119,9 @@ public final class ParentLinks {
         public void onClose(Connection closed, TransportException cause) {
             connection = null;
             if (cause.reason() != Reason.UNREACHABLE && cause.reason() != Reason.CLOSED) {
-                warning.warn("Cannot read the governance log from " + name() + ": " + cause.getMessage());
+                LOG.warn(
+                        LogLimiter.onceAPeriod(name()),
+                        "Cannot read the governance log from " + name() + ": " + cause.getMessage());
             }
         }
 

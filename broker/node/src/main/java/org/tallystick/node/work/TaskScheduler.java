@@ -3,9 +3,14 @@ package org.tallystick.node.work;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.tallystick.node.logs.LogLimiter;
 
 /** A worker on plain threads. None is ever interrupted, because an interrupt closes the file that a thread is using. */
 public final class TaskScheduler implements Worker, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(TaskScheduler.class);
+
     private final ScheduledThreadPoolExecutor threads;
     private final Thread.UncaughtExceptionHandler onFailure;
 
@@ -20,9 +25,10 @@ public final class TaskScheduler implements Worker, AutoCloseable {
 
     /** For tasks that read the log. A read changes nothing, so one that fails is logged, and is no reason to stop the node. */
     public static TaskScheduler forReads(String name, int size, String reader) {
-        var failures = new ThrottledWarning();
         return new TaskScheduler(
-                name, size, (_, e) -> failures.warn("A read of the log for " + reader + " failed.", e));
+                name,
+                size,
+                (_, e) -> LOG.warn(LogLimiter.onceAPeriod(name), "A read of the log for " + reader + " failed.", e));
     }
 
     /** Once it is closed, it drops what it is given. */

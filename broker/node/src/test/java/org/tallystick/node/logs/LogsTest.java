@@ -67,6 +67,30 @@ class LogsTest {
     }
 
     @Test
+    void whatOthersProvokeGetsOutOnceForEachSubjectHoweverManyThereAre() {
+        Logger log = logger("text", Duration.ofHours(1));
+        int peers = 2 * LogLimiter.MAX_KINDS;
+        for (int i = 0; i < 100 * peers; i++) {
+            log.warn(LogLimiter.onceAPeriod("peer " + i % peers), Character.toString(0x4e00 + i));
+        }
+
+        assertThat(lines()).hasSize(peers);
+    }
+
+    @Test
+    void aProvokedStormThatGoesOnGetsOneLineAPeriodWithItsSummaries() throws Exception {
+        Duration period = Duration.ofMillis(100);
+        Logger log = logger("text", period);
+        long startNanos = System.nanoTime();
+        while (lines().size() < 10) {
+            log.warn(LogLimiter.onceAPeriod("liar"), "Rejected a message.");
+            Thread.sleep(1);
+        }
+
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThanOrEqualTo(period.multipliedBy(9));
+    }
+
+    @Test
     void inTextAMessageCannotPassForAnotherEvent() {
         logger("text", Duration.ofHours(1)).warn(HOSTILE);
 
@@ -89,7 +113,7 @@ class LogsTest {
         var layout = new LogLines();
         layout.setContext(context);
         layout.setFormat(format);
-        var appender = new RateLimitedAppender(period);
+        var appender = new LogLimiter(period);
         appender.setContext(context);
         appender.setLayout(layout);
         appender.start();
