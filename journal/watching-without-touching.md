@@ -8,6 +8,12 @@ one of those numbers when it is scraped, and the library is loaded at the first 
 took 104 ms and the next two 7 and 11 ms, for 122 series. Creating 200 partitions and publishing added none. The price is that there
 are no histograms: only mean flush times, a count of slow flushes, and no time per message.
 
+**Later: the meters are Micrometer's own.** That first design needed a table of statistics with strings for keys, and regular expressions that guessed each one's
+unit and member from its name. Now each part registers its meters directly, with units and tags, and `Meters` derives the status report's counters from them.
+The times of syncs and of certification are histograms. Two things were left as they were. Serving keeps plain counts, because it must not depend on a library
+that reads a clock. And it reports the time of only one slice in 16, because a histogram's buckets are shared by all its threads. The price is that the library is
+now loaded when the node starts. That was not timed, and should cost at most what the first scrape did.
+
 **The replica is looked at once a second**, and requests are answered from the last look. Asking it for each request would be
 fresher, but would let a caller give it work, and would hang exactly when the answer matters. The age of the look is the health check.
 

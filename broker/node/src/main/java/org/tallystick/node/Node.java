@@ -1,5 +1,6 @@
 package org.tallystick.node;
 
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
@@ -24,6 +25,7 @@ import org.tallystick.node.console.TrafficHistory;
 import org.tallystick.node.http.HttpPort;
 import org.tallystick.node.http.HttpRoutes;
 import org.tallystick.node.monitor.HealthSampler;
+import org.tallystick.node.monitor.Metrics;
 import org.tallystick.node.monitor.Monitoring;
 import org.tallystick.node.peers.ChildLinks;
 import org.tallystick.node.peers.InboundPeers;
@@ -31,7 +33,6 @@ import org.tallystick.node.upkeep.PublisherIdGauges;
 import org.tallystick.node.upkeep.RebuildProgress;
 import org.tallystick.node.upkeep.ShareGauges;
 import org.tallystick.node.work.ReplicaThread;
-import org.tallystick.node.work.Statistics;
 import org.tallystick.node.work.Worker;
 import org.tallystick.serving.AdmissionSizes;
 import org.tallystick.serving.Serving;
@@ -44,8 +45,6 @@ public final class Node implements AutoCloseable {
     private static final int REMEMBERED_SIGNATURES = 1 << 18;
 
     private final OpenParts parts = new OpenParts();
-
-    private final Statistics statistics = new Statistics();
 
     private @Nullable NodeAssembly assembly;
 
@@ -99,7 +98,8 @@ public final class Node implements AutoCloseable {
 
     private void assemble(NodeConfig config, Interceptors interceptors, Thread.UncaughtExceptionHandler onFailure) {
         Seat seat = config.seat();
-        var platform = new RealPlatform(config, rosterStore.latest(), interceptors, statistics, parts, onFailure);
+        PrometheusMeterRegistry meters = Metrics.newRegistry(seat);
+        var platform = new RealPlatform(config, rosterStore.latest(), interceptors, meters, parts, onFailure);
         var settings = new NodeAssembly.Settings(
                 seat,
                 config.keys(),
@@ -107,11 +107,11 @@ public final class Node implements AutoCloseable {
                 AdmissionSizes.DEFAULT,
                 new SignatureCache(REMEMBERED_SIGNATURES),
                 new SecureRandom().nextLong());
-        var node = new NodeAssembly(settings, platform, new OperatorLog(config.dataFolder(), statistics), statistics);
+        var node = new NodeAssembly(settings, platform, new OperatorLog(config.dataFolder(), meters), meters);
         assembly = node;
         Serving serving = node.serving();
 
-        ChildLinks children = parts.add(new ChildLinks(node, statistics), ChildLinks::close);
+        ChildLinks children = parts.add(new ChildLinks(node, meters), ChildLinks::close);
         var inbound = new InboundPeers(
                 seat,
                 node,
@@ -120,20 +120,20 @@ public final class Node implements AutoCloseable {
                 children,
                 platform.replicaThread,
                 interceptors::fromPeers,
-                statistics);
+                meters);
         int maxClients = OpenFiles.roomForClients(config.maxClients(), seat.size());
-        var clients = new ClientPort(seat, maxClients, platform.clientLoops, serving, interceptors, statistics);
+        var clients = new ClientPort(seat, maxClients, platform.clientLoops, serving, interceptors, meters);
 
         Worker watch = platform.worker(Platform.Job.MONITORING);
-        new PublisherIdGauges(seat.size(), platform.newInbox(), statistics).start(watch);
-        new RebuildProgress(platform.newInbox(), statistics).start(watch);
-        new ShareGauges(seat.size(), platform.newInbox(), statistics).start(watch);
-        rosterStore.report(watch, platform.newInbox(), statistics);
-        var healthSampler = new HealthSampler(
-                seat, platform.newInbox(), node.flusher()::waitingMicros, () -> isLeaving, statistics);
+        new PublisherIdGauges(seat, platform.newInbox(), meters).start(watch);
+        new RebuildProgress(platform.newInbox(), meters).start(watch);
+        new ShareGauges(seat, platform.newInbox(), meters).start(watch);
+        rosterStore.report(watch, platform.newInbox(), meters);
+        var healthSampler =
+                new HealthSampler(seat, platform.newInbox(), node.flusher()::waitingMicros, () -> isLeaving, meters);
         healthSampler.start(watch);
         var trafficHistory = new TrafficHistory(serving, healthSampler);
-        trafficHistory.start(watch, statistics);
+        trafficHistory.start(watch, meters);
         var consoleSources = new Console.Sources(
                 rosterStore.latest(),
                 platform.store(),
@@ -141,7 +141,7 @@ public final class Node implements AutoCloseable {
                 platform.newInbox(),
                 healthSampler,
                 trafficHistory,
-                statistics,
+                meters,
                 serving);
 
         listen("peers", config.peerListen(), address -> inbound.listen(address, platform.self));
@@ -163,7 +163,7 @@ public final class Node implements AutoCloseable {
                 config.clientListen(),
                 platform.clientLoops.describe());
         if (config.httpListen() != null) {
-            var routes = new Monitoring(seat, healthSampler, statistics, serving::counters).addTo(new HttpRoutes());
+            var routes = new Monitoring(seat, healthSampler, meters, serving::counters).addTo(new HttpRoutes());
             if (config.console() != ConsoleAccess.OFF) {
                 new Console(seat, config.console(), consoleSources).addTo(routes);
             }

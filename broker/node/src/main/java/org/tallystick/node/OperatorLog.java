@@ -1,8 +1,9 @@
 package org.tallystick.node;
 
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tallystick.consensus.durable.DamagedHistoryException;
@@ -12,19 +13,18 @@ import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.node.assembly.NodeObserver;
 import org.tallystick.node.logs.LogLimiter;
-import org.tallystick.node.work.Statistics;
 
 /** Tells the operator what happens in the node, and what to do about it. */
 final class OperatorLog implements NodeObserver {
     private static final Logger LOG = LoggerFactory.getLogger(OperatorLog.class);
 
     private final Path dataFolder;
-    private final LongAdder damagedReads;
+    private final Counter damagedReads;
     private boolean isDamaged;
 
-    OperatorLog(Path dataFolder, Statistics statistics) {
+    OperatorLog(Path dataFolder, MeterRegistry meters) {
         this.dataFolder = dataFolder;
-        damagedReads = statistics.counter("disk.damaged-reads");
+        damagedReads = meters.counter("disk.damaged-reads");
     }
 
     @Override

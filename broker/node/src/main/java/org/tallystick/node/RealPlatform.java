@@ -1,5 +1,6 @@
 package org.tallystick.node;
 
+import io.micrometer.core.instrument.MeterRegistry;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +22,6 @@ import org.tallystick.node.peers.PeerLoops;
 import org.tallystick.node.work.BacklogReads;
 import org.tallystick.node.work.ReplicaInbox;
 import org.tallystick.node.work.ReplicaThread;
-import org.tallystick.node.work.Statistics;
 import org.tallystick.node.work.TaskScheduler;
 import org.tallystick.node.work.Worker;
 import org.tallystick.serving.DiskTask;
@@ -58,7 +58,7 @@ final class RealPlatform implements Platform {
             NodeConfig config,
             LatestRoster rosters,
             Interceptors interceptors,
-            Statistics statistics,
+            MeterRegistry meters,
             OpenParts parts,
             Thread.UncaughtExceptionHandler onFailure) {
         this.config = config;
@@ -73,11 +73,11 @@ final class RealPlatform implements Platform {
                 rosters, seat.groupId(), seat.member(), config.keys().signing());
         peerLoops = parts.add(new PeerLoops(seat.member(), threads.peers()), PeerLoops::close);
         clientLoops = parts.add(new Transport("clients", threads.clients()), Transport::close);
-        outbound = new OutboundPeers(seat, self, peerLoops, interceptors::peerAddress, statistics);
+        outbound = new OutboundPeers(seat, self, peerLoops, interceptors::peerAddress, meters);
         peers = interceptors.toPeers(outbound);
-        parents = new ParentLinks(seat, self, peerLoops, statistics);
+        parents = new ParentLinks(seat, self, peerLoops, meters);
 
-        replicaThread = new ReplicaThread(statistics, onFailure);
+        replicaThread = new ReplicaThread(meters, onFailure);
         for (Job job : Job.values()) {
             TaskScheduler worker = switch (job) {
                 case FLUSHES -> new TaskScheduler("disk", 1, onFailure);
@@ -90,7 +90,7 @@ final class RealPlatform implements Platform {
         }
         backlogReads =
                 parts.add(new BacklogReads(threads.readers(), config.catchUpMibPerSecond()), BacklogReads::close);
-        evidence = new EvidenceStore(config.dataFolder(), rosters, worker(Job.MONITORING), statistics);
+        evidence = new EvidenceStore(config.seat(), config.dataFolder(), rosters, worker(Job.MONITORING), meters);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package org.tallystick.node;
 
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -12,7 +14,6 @@ import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.ledger.trust.LatestRoster;
 import org.tallystick.node.work.ReplicaInbox;
-import org.tallystick.node.work.Statistics;
 import org.tallystick.node.work.Worker;
 import org.tallystick.storage.device.StorageException;
 
@@ -53,12 +54,13 @@ final class RosterStore {
         retired.await();
     }
 
-    void report(Worker timer, ReplicaInbox inbox, Statistics statistics) {
-        statistics.gauge("roster.epoch", () -> latest.get().epoch());
-        statistics.gauge("roster.unsealed-partitions", () -> {
-            Count last = count;
-            return last.epoch < latest.get().epoch() ? Math.max(1, last.awaiting) : last.awaiting;
-        });
+    void report(Worker timer, ReplicaInbox inbox, MeterRegistry meters) {
+        Gauge.builder("roster.epoch", () -> latest.get().epoch()).register(meters);
+        Gauge.builder("roster.unsealed-partitions", () -> {
+                    Count last = count;
+                    return last.epoch < latest.get().epoch() ? Math.max(1, last.awaiting) : last.awaiting;
+                })
+                .register(meters);
         inbox.poll(timer, Duration.ofMillis(500), replica -> {
             if (latest.get().epoch() > 0) {
                 count = new Count(replica.epoch(), replica.partitionsAwaitingRekeyCheckpoint());

@@ -20,6 +20,9 @@ import org.tallystick.ledger.log.Limits;
  * one controller for each member's apps, and a liar blocks only its own (P6).
  */
 final class AdmissionController {
+    /** The host hears the time of one slice in so many, because all shards would contend for its histogram. */
+    private static final int SLICES_PER_SAMPLE = 16;
+
     static final long ORDINARY_SLACK_MICROS = 200_000;
     static final long BULK_SLACK_MICROS = 10_000;
 
@@ -72,6 +75,7 @@ final class AdmissionController {
     /** What has lately been certified through the bulk window. */
     private double earnedBytes;
 
+    private long certifiedSlices;
     private long resizedAtMicros;
     private boolean isTickSet;
     private int ticks;
@@ -154,7 +158,11 @@ final class AdmissionController {
     }
 
     void onCertified(AdmissionWindow.Ticket ticket) {
-        baselineLatency.add(shard.nowMicros - ticket.issuedAtMicros, waitingBytes > 0, shard.nowMicros);
+        long tookMicros = shard.nowMicros - ticket.issuedAtMicros;
+        if (certifiedSlices++ % SLICES_PER_SAMPLE == 0) {
+            shard.host.onSliceTimed(tookMicros);
+        }
+        baselineLatency.add(tookMicros, waitingBytes > 0, shard.nowMicros);
         earnedBytes += ticket.window.equals(bulk) ? ticket.costBytes : 0;
         ordinary.onOvertakenBy(ticket);
         // Only a large slice counts as overtaking bulk ones, because small slices pass them even when nothing is stuck.

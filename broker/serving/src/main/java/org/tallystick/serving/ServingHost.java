@@ -40,6 +40,9 @@ public interface ServingHost {
     /** What one turn certified, checkpoints aside, for a host that paces catch-up by it. Unlike the rest, called on the replica's thread. */
     default void onLiveTraffic(int slices, long bytes) {}
 
+    /** The time from admission to certificate, of a sample of the slices. */
+    default void onSliceTimed(long micros) {}
+
     /** Runs a short task on the replica's thread. A connection has only a few unfinished. Drops none. */
     void withReplica(Consumer<Replica> task);
 

@@ -1,9 +1,10 @@
 package org.tallystick.node.assembly;
 
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import org.tallystick.consensus.env.DiskSpace;
 import org.tallystick.node.work.ReplicaQueue;
-import org.tallystick.node.work.Statistics;
 
 /** Tells the replica and the operator when the disk is nearly full, and when it has room again. */
 public final class DiskSpaceMonitor {
@@ -16,14 +17,14 @@ public final class DiskSpaceMonitor {
     private long lookedAtMicros;
     private volatile long freeBytes;
 
-    DiskSpaceMonitor(Platform platform, NodeObserver observer, Statistics statistics) {
+    DiskSpaceMonitor(Platform platform, NodeObserver observer, MeterRegistry meters) {
         this.platform = platform;
         this.observer = observer;
         inbox = platform.newInbox();
         lookedAtMicros = platform.nowMicros();
-        statistics.gauge("disk.free-bytes", () -> freeBytes);
-        statistics.gauge("disk.unsaved-bytes", platform.store()::unsavedBytes);
-        statistics.gauge("disk.refusing", () -> space == DiskSpace.ENOUGH ? 0 : 1);
+        Gauge.builder("disk.free-bytes", () -> freeBytes).register(meters);
+        Gauge.builder("disk.unsaved-bytes", platform.store()::unsavedBytes).register(meters);
+        Gauge.builder("disk.refusing", () -> space == DiskSpace.ENOUGH ? 0 : 1).register(meters);
     }
 
     void start() {

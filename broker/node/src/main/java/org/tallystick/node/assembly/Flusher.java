@@ -1,12 +1,15 @@
 package org.tallystick.node.assembly;
 
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
 import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.TimeUnit;
 import org.tallystick.consensus.durable.EnvelopeSigner;
 import org.tallystick.consensus.durable.Flush;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.node.work.ReplicaQueue;
-import org.tallystick.node.work.Statistics;
 
 /** Syncs and signs each flush on the disk's thread, and sends its envelopes from there, without waiting for the replica's. */
 public final class Flusher {
@@ -16,20 +19,22 @@ public final class Flusher {
     private final EnvelopeSigner signer;
     private final Platform platform;
     private final ReplicaQueue results;
-    private final LongAdder syncs;
-    private final LongAdder syncMicros;
-    private final LongAdder slowSyncs;
-    private final LongAdder signed;
+    private final Timer syncs;
+    private final Counter slowSyncs;
+    private final Counter signed;
     private volatile long askedAtMicros = IDLE;
 
-    Flusher(EnvelopeSigner signer, Platform platform, Statistics statistics) {
+    Flusher(EnvelopeSigner signer, Platform platform, MeterRegistry meters) {
         this.signer = signer;
         this.platform = platform;
         results = platform.newInbox();
-        signed = statistics.counter("signatures.made");
-        syncs = statistics.counter("disk.flushes");
-        syncMicros = statistics.counter("disk.flush-micros");
-        slowSyncs = statistics.counter("disk.slow-flushes");
+        signed = meters.counter("signatures.made");
+        syncs = meters.timer("disk.sync");
+        FunctionCounter.builder("disk.flushes", syncs, Timer::count).register(meters);
+        FunctionCounter.builder("disk.flush", syncs, timer -> timer.totalTime(TimeUnit.SECONDS))
+                .baseUnit("seconds")
+                .register(meters);
+        slowSyncs = meters.counter("disk.slow-flushes");
     }
 
     /** The replica has one under way at most, which bounds the queue. It never hears of one that fails, so it asks for no other. */
@@ -51,10 +56,9 @@ public final class Flusher {
 
     private void send(List<Envelope> envelopes, long tookMicros) {
         askedAtMicros = IDLE;
-        syncMicros.add(tookMicros);
-        slowSyncs.add(tookMicros > SLOW_MICROS ? 1 : 0);
-        syncs.increment();
-        signed.add(envelopes.size());
+        syncs.record(tookMicros, TimeUnit.MICROSECONDS);
+        slowSyncs.increment(tookMicros > SLOW_MICROS ? 1 : 0);
+        signed.increment(envelopes.size());
         envelopes.forEach(platform.peers()::broadcast);
         results.add(replica -> replica.onFlushed(envelopes));
         signer.afterSend();

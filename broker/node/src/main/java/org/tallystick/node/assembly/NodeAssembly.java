@@ -1,10 +1,16 @@
 package org.tallystick.node.assembly;
 
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
 import org.tallystick.consensus.Replica;
 import org.tallystick.consensus.catchup.HistoryServer;
 import org.tallystick.consensus.durable.DamagedHistoryException;
@@ -28,8 +34,8 @@ import org.tallystick.ledger.proof.WaitReport;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.ledger.wire.Standing;
+import org.tallystick.node.work.Meters;
 import org.tallystick.node.work.ReplicaQueue;
-import org.tallystick.node.work.Statistics;
 import org.tallystick.serving.AdmissionSizes;
 import org.tallystick.serving.DiskTask;
 import org.tallystick.serving.Serving;
@@ -60,7 +66,7 @@ public final class NodeAssembly {
     private final Settings settings;
     private final Platform platform;
     private final NodeObserver observer;
-    private final Statistics statistics;
+    private final MeterRegistry meters;
     private final Store store;
     private final PeerSender peers;
     private final Inspector inspector;
@@ -76,11 +82,11 @@ public final class NodeAssembly {
     private final Replica replica;
 
     /** Recovers from the platform's store. Nothing runs before {@link #start}, or the first {@link #turn}. */
-    public NodeAssembly(Settings settings, Platform platform, NodeObserver observer, Statistics statistics) {
+    public NodeAssembly(Settings settings, Platform platform, NodeObserver observer, MeterRegistry meters) {
         this.settings = settings;
         this.platform = platform;
         this.observer = observer;
-        this.statistics = statistics;
+        this.meters = meters;
         Seat seat = settings.seat;
         store = platform.store();
         peers = platform.peers();
@@ -89,25 +95,27 @@ public final class NodeAssembly {
 
         inspector = new Inspector(
                 seat, platform.rosters(), settings.keys.agreement(), settings.signatures, platform::nowMicros);
-        statistics.total(
-                "signatures.checked",
-                () -> inspector.envelopeChecks() + inspector.publisherChecks() + inspector.credentialChecks());
-        statistics.total("signatures.envelopes-checked", inspector::envelopeChecks);
-        statistics.total("signatures.slices-checked", inspector::publisherChecks);
-        statistics.total("signatures.credentials-checked", inspector::credentialChecks);
-        statistics.gauge("signatures.members-suspected", inspector::suspectedMembers);
-        flusher = new Flusher(
-                new EnvelopeSigner(seat, settings.keys.signing(), platform.journal()), platform, statistics);
+        countChecks("checked", all -> all.envelopeChecks() + all.publisherChecks() + all.credentialChecks());
+        countChecks("envelopes-checked", Inspector::envelopeChecks);
+        countChecks("slices-checked", Inspector::publisherChecks);
+        countChecks("credentials-checked", Inspector::credentialChecks);
+        Gauge.builder("signatures.members-suspected", inspector::suspectedMembers)
+                .register(meters);
+        flusher = new Flusher(new EnvelopeSigner(seat, settings.keys.signing(), platform.journal()), platform, meters);
         history = new HistoryServer(store, platform.rosters(), observer::onDamagedRead);
         peerReads = new PeerReadPool(seat.size(), history, platform);
-        diskSpace = new DiskSpaceMonitor(platform, observer, statistics);
-        scrubber = new Scrubber(seat, platform, observer, statistics);
+        diskSpace = new DiskSpaceMonitor(platform, observer, meters);
+        scrubber = new Scrubber(seat, platform, observer, meters);
         fromParent = platform.newInbox();
         submissions = new SubmissionQueue(platform.newInbox());
         queries = platform.newInbox();
         serving = new Serving(seat, recovered, inspector, store, new ServingSupport(), platform.shardThreads());
         replica = new Replica(seat, settings.tuning, settings.boot, recovered, new ReplicaEffects());
         platform.loadEvidence().forEach(replica::onEvidence);
+    }
+
+    private void countChecks(String name, ToDoubleFunction<Inspector> count) {
+        FunctionCounter.builder("signatures." + name, inspector, count).register(meters);
     }
 
     /** Starts the upkeep of the disk. Call it before the first turn, so that a node on a full disk never takes a batch. */
@@ -257,6 +265,8 @@ public final class NodeAssembly {
 
     /** Gives serving a way to the replica's thread, and threads that may wait for the disk. */
     private final class ServingSupport implements ServingHost {
+        private final Timer timeToCertify = meters.timer("clients.certify");
+
         @Override
         public boolean submit(AuthenticSlice slice) {
             return submissions.offer(slice);
@@ -295,13 +305,18 @@ public final class NodeAssembly {
         }
 
         @Override
+        public void onSliceTimed(long micros) {
+            timeToCertify.record(micros, TimeUnit.MICROSECONDS);
+        }
+
+        @Override
         public void withReplica(Consumer<Replica> task) {
             queries.add(task);
         }
 
         @Override
         public Map<String, Long> counters() {
-            return statistics.snapshot();
+            return Meters.counters(meters, settings.seat);
         }
 
         @Override

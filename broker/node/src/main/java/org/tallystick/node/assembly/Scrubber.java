@@ -1,9 +1,11 @@
 package org.tallystick.node.assembly;
 
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.HistoryReply;
@@ -11,7 +13,6 @@ import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.roster.Seat;
-import org.tallystick.node.work.Statistics;
 import org.tallystick.node.work.Worker;
 import org.tallystick.storage.Store;
 import org.tallystick.storage.history.ScrubProgress;
@@ -33,23 +34,23 @@ public final class Scrubber implements RepairFetcher.Damaged {
     private final Worker worker;
     private final NodeObserver observer;
     private final RepairFetcher repairs;
-    private final LongAdder repaired;
+    private final Counter repaired;
     private volatile ScrubProgress progress = new ScrubProgress(0, 0, 0, 0);
     private volatile int damageWaiting;
     private long roundsBefore = -1;
 
-    Scrubber(Seat seat, Platform platform, NodeObserver observer, Statistics statistics) {
+    Scrubber(Seat seat, Platform platform, NodeObserver observer, MeterRegistry meters) {
         this.platform = platform;
         this.observer = observer;
         store = platform.store();
         worker = platform.worker(Platform.Job.SCRUBBING);
         repairs = new RepairFetcher(seat, this, platform.peers());
-        repaired = statistics.counter("scrub.repaired");
-        statistics.gauge("scrub.rounds", () -> progress.rounds());
-        statistics.gauge("scrub.partitions-done", () -> progress.partitionsDone());
-        statistics.gauge("scrub.partitions", () -> progress.partitions());
-        statistics.gauge("scrub.bytes-checked", () -> progress.bytesChecked());
-        statistics.gauge("scrub.damage-waiting", () -> damageWaiting);
+        repaired = meters.counter("scrub.repaired");
+        Gauge.builder("scrub.rounds", () -> progress.rounds()).register(meters);
+        Gauge.builder("scrub.partitions-done", () -> progress.partitionsDone()).register(meters);
+        Gauge.builder("scrub.partitions", () -> progress.partitions()).register(meters);
+        Gauge.builder("scrub.bytes-checked", () -> progress.bytesChecked()).register(meters);
+        Gauge.builder("scrub.damage-waiting", () -> damageWaiting).register(meters);
     }
 
     void start() {
@@ -63,7 +64,7 @@ public final class Scrubber implements RepairFetcher.Damaged {
             worker.execute(() -> {
                 int helped = repairs.apply(reply);
                 if (helped > 0) {
-                    repaired.add(helped);
+                    repaired.increment(helped);
                     observer.onRepaired();
                     askForRepairs();
                 }

@@ -70,7 +70,7 @@ final class ClientConnection implements ConnectionHandler {
 
     @Override
     public void onFrame(Connection from, ByteBuffer payload) {
-        port.bytesReceived.add(payload.remaining());
+        port.bytesReceived.increment(payload.remaining());
         requests.accept(ByteReader.decode(payload, ToNode::read));
     }
 
@@ -107,7 +107,7 @@ final class ClientConnection implements ConnectionHandler {
             this.port = port;
             this.connection = connection;
             this.app = app;
-            network = message -> port.bytesSent.add(connection.sendAndMeasure(message));
+            network = message -> port.bytesSent.increment(connection.sendAndMeasure(message));
             wired = port.interceptors.toClient(app, network);
         }
 
@@ -148,7 +148,7 @@ final class ClientConnection implements ConnectionHandler {
 
         private void write(WireFrame frame) {
             if (connection.send(frame)) {
-                port.bytesSent.add(frame.sizeBytes());
+                port.bytesSent.increment(frame.sizeBytes());
             }
         }
     }

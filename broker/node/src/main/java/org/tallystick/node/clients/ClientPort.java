@@ -1,16 +1,16 @@
 package org.tallystick.node.clients;
 
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.ledger.wire.ToNode;
 import org.tallystick.node.work.RejectedConnections;
-import org.tallystick.node.work.Statistics;
 import org.tallystick.serving.Serving;
 import org.tallystick.serving.ShardThread;
 import org.tallystick.transport.Acceptor;
@@ -34,8 +34,8 @@ public final class ClientPort implements Acceptor {
     final ClientInterceptors interceptors;
     final ConnectionQuotas shares;
     final RejectedConnections dropped;
-    final LongAdder bytesSent;
-    final LongAdder bytesReceived;
+    final Counter bytesSent;
+    final Counter bytesReceived;
     private final int maxConnections;
     private final Transport transport;
     private final Serving serving;
@@ -48,16 +48,16 @@ public final class ClientPort implements Acceptor {
             Transport transport,
             Serving serving,
             ClientInterceptors interceptors,
-            Statistics statistics) {
+            MeterRegistry meters) {
         this.maxConnections = maxClients + ConnectionQuotas.reserved(seat.size());
-        this.shares = new ConnectionQuotas(seat, maxClients, statistics);
+        this.shares = new ConnectionQuotas(seat, maxClients, meters);
         this.transport = transport;
         this.serving = serving;
         this.interceptors = interceptors;
-        rejectedConnections = new RejectedConnections(statistics, "clients.connections-refused");
-        dropped = new RejectedConnections(statistics, "clients.connections-dropped");
-        bytesSent = statistics.counter("clients.bytes-sent");
-        bytesReceived = statistics.counter("clients.bytes-received");
+        rejectedConnections = new RejectedConnections(meters, "clients.connections-refused");
+        dropped = new RejectedConnections(meters, "clients.connections-dropped");
+        bytesSent = meters.counter("clients.bytes-sent");
+        bytesReceived = meters.counter("clients.bytes-received");
     }
 
     public static List<ShardThread> shardThreads(Transport transport) {

@@ -1,12 +1,14 @@
 package org.tallystick.node.clients;
 
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.governance.Courier;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Seat;
-import org.tallystick.node.work.Statistics;
+import org.tallystick.node.work.Meters;
 
 /**
  * Shares out a node's client connections (P9). A member can invent any number of apps, so those of all the liars together get only
@@ -46,7 +48,7 @@ final class ConnectionQuotas {
     private final Share[][] shares;
     private int openForApps;
 
-    ConnectionQuotas(Seat seat, int maxClients, Statistics statistics) {
+    ConnectionQuotas(Seat seat, int maxClients, MeterRegistry meters) {
         this.maxClients = maxClients;
         shares = new Share[Kind.values().length][seat.size()];
         for (int member = 0; member < seat.size(); member++) {
@@ -55,8 +57,12 @@ final class ConnectionQuotas {
             shares[Kind.APPS.ordinal()][member] = apps;
             shares[Kind.AUTHORITY.ordinal()][member] = new Share(RESERVED_PER_MEMBER);
             shares[Kind.REVOKED.ordinal()][member] = new Share(RESERVED_PER_MEMBER);
-            statistics.gauge("shares.connections.used." + member, () -> openIn(apps));
-            statistics.gauge("shares.connections.limit." + member, () -> apps.limit);
+            Gauge.builder("shares.connections.used", () -> openIn(apps))
+                    .tags(Meters.about(seat, member))
+                    .register(meters);
+            Gauge.builder("shares.connections.limit", () -> apps.limit)
+                    .tags(Meters.about(seat, member))
+                    .register(meters);
         }
     }
 

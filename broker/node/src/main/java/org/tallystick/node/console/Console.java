@@ -2,6 +2,7 @@ package org.tallystick.node.console;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -10,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -24,8 +24,8 @@ import org.tallystick.ledger.wire.Standing;
 import org.tallystick.node.http.HttpRoutes;
 import org.tallystick.node.http.Response;
 import org.tallystick.node.monitor.HealthSampler;
+import org.tallystick.node.work.Meters;
 import org.tallystick.node.work.ReplicaInbox;
-import org.tallystick.node.work.Statistics;
 import org.tallystick.serving.Serving;
 
 /** Serves the console's page and answers its questions, to this machine only. docs/console.md lists the paths. */
@@ -49,7 +49,7 @@ public final class Console {
             ReplicaInbox replica,
             HealthSampler health,
             TrafficHistory traffic,
-            Statistics statistics,
+            MeterRegistry meters,
             Serving serving) {}
 
     /** Loaded at the first question, so that a node that nobody looks at does not pay for it. */
@@ -87,7 +87,7 @@ public final class Console {
     }
 
     private Response overview(URI uri) {
-        var counters = new TreeMap<>(sources.statistics.snapshot());
+        var counters = Meters.counters(sources.meters, seat);
         counters.putAll(sources.serving.counters());
         List<TrafficHistory.Second> seconds =
                 sources.traffic.since(number(uri, "since").orElse(0L));

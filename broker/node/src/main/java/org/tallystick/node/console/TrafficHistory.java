@@ -1,5 +1,7 @@
 package org.tallystick.node.console;
 
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -7,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.node.monitor.HealthSampler;
-import org.tallystick.node.work.Statistics;
 import org.tallystick.node.work.Worker;
 import org.tallystick.serving.Serving;
 
@@ -45,8 +46,9 @@ public final class TrafficHistory {
         this.healthSampler = healthSampler;
     }
 
-    public void start(Worker timer, Statistics statistics) {
-        statistics.total("messages.certified", () -> records);
+    public void start(Worker timer, MeterRegistry meters) {
+        FunctionCounter.builder("messages.certified", this, history -> history.records)
+                .register(meters);
         timer.every(Duration.ofSeconds(1), this::endSecond);
     }
 

@@ -6,6 +6,8 @@ import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.tallystick.ledger.proof.InvalidProofException.check;
 
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -22,7 +24,8 @@ import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.Roster;
-import org.tallystick.node.work.Statistics;
+import org.tallystick.ledger.roster.Seat;
+import org.tallystick.node.work.Meters;
 import org.tallystick.node.work.Worker;
 
 /** The evidence that this node holds: one file for each case, which {@code tally verify} checks anywhere. Thread-safe. */
@@ -36,13 +39,15 @@ public final class EvidenceStore {
     private final Worker writer;
     private final Map<String, ProvenOffence> byFileName = new ConcurrentSkipListMap<>();
 
-    public EvidenceStore(Path dataFolder, Supplier<Roster> rosters, Worker writer, Statistics statistics) {
+    public EvidenceStore(Seat self, Path dataFolder, Supplier<Roster> rosters, Worker writer, MeterRegistry meters) {
         this.folder = dataFolder.resolve(FOLDER);
         this.rosters = rosters;
         this.writer = writer;
         for (int member = 0; member < rosters.get().members().size(); member++) {
             int seat = member;
-            statistics.gauge("evidence.cases." + seat, () -> casesAgainst(seat));
+            Gauge.builder("evidence.cases", () -> casesAgainst(seat))
+                    .tags(Meters.about(self, seat))
+                    .register(meters);
         }
     }
 

@@ -1,9 +1,14 @@
 package org.tallystick.node.monitor;
 
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.TimeGauge;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -12,8 +17,8 @@ import org.tallystick.consensus.ReplicaStatus;
 import org.tallystick.consensus.health.MemberConduct;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.ledger.wire.Standing;
+import org.tallystick.node.work.Meters;
 import org.tallystick.node.work.ReplicaInbox;
-import org.tallystick.node.work.Statistics;
 import org.tallystick.node.work.Worker;
 
 /**
@@ -36,7 +41,7 @@ public final class HealthSampler {
     private final ReplicaInbox inbox;
     private final LongSupplier flushWaitingMicros;
     private final BooleanSupplier isLeaving;
-    private final Statistics statistics;
+    private final MeterRegistry meters;
     private volatile Sample last;
 
     public HealthSampler(
@@ -44,11 +49,11 @@ public final class HealthSampler {
             ReplicaInbox inbox,
             LongSupplier flushWaitingMicros,
             BooleanSupplier isLeaving,
-            Statistics statistics) {
+            MeterRegistry meters) {
         this.inbox = inbox;
         this.flushWaitingMicros = flushWaitingMicros;
         this.isLeaving = isLeaving;
-        this.statistics = statistics;
+        this.meters = meters;
         members = seat.size();
         quorum = seat.quorum();
         var starting = new ReplicaStatus(
@@ -64,16 +69,23 @@ public final class HealthSampler {
                 Collections.nCopies(members, false),
                 0);
         last = new Sample(System.nanoTime(), starting, Collections.nCopies(members, new MemberConduct(false, 0)), 0, 0);
-        statistics.gauge("recovery.awaited", () -> last.awaitedRecovery);
-        statistics.gauge("recovery.unlogged", () -> last.unloggedRecovery);
-        statistics.gauge("clock.millis", System::currentTimeMillis);
-        statistics.gauge("disk.flush-waiting-micros", flushWaitingMicros);
+        Gauge.builder("recovery.awaited", () -> last.awaitedRecovery).register(meters);
+        Gauge.builder("recovery.unlogged", () -> last.unloggedRecovery).register(meters);
+        TimeGauge.builder("clock", System::currentTimeMillis, TimeUnit.MILLISECONDS)
+                .register(meters);
+        TimeGauge.builder("disk.flush-waiting", flushWaitingMicros::getAsLong, TimeUnit.MICROSECONDS)
+                .register(meters);
         for (int member = 0; member < members; member++) {
             int peer = member;
-            statistics.gauge(
-                    "peers.shunned." + peer, () -> last.conduct.get(peer).isShunned() ? 1 : 0);
-            statistics.total(
-                    "peers.equivocations." + peer, () -> last.conduct.get(peer).equivocations());
+            Gauge.builder("peers.shunned", () -> last.conduct.get(peer).isShunned() ? 1 : 0)
+                    .tags(Meters.about(seat, peer))
+                    .register(meters);
+            FunctionCounter.builder(
+                            "peers.equivocations",
+                            this,
+                            sampler -> sampler.last.conduct.get(peer).equivocations())
+                    .tags(Meters.about(seat, peer))
+                    .register(meters);
         }
     }
 
@@ -134,7 +146,7 @@ public final class HealthSampler {
         if (status.abstaining() > 0) {
             return Optional.of("It does not vote yet in " + status.abstaining() + " of its partitions.");
         }
-        if (statistics.snapshot().getOrDefault("disk.refusing", 0L) != 0) {
+        if (meters.find("disk.refusing").gauges().stream().anyMatch(refusing -> refusing.value() != 0)) {
             return Optional.of("Its disk is nearly full.");
         }
         return Optional.empty();

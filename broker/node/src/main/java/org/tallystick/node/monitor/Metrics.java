@@ -1,102 +1,113 @@
 package org.tallystick.node.monitor;
 
+import io.micrometer.core.instrument.Clock;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.micrometer.core.instrument.config.MeterFilter;
+import io.micrometer.core.instrument.distribution.DistributionStatisticConfig;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.micrometer.prometheusmetrics.PrometheusNamingConvention;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
+import java.util.Objects;
 import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.ledger.wire.Standing;
-import org.tallystick.node.work.Statistics;
+import org.tallystick.node.work.Meters;
 
-/**
- * Shows Prometheus what the node counts anyway. Nothing is ever recorded here: every meter reads a number when it is
- * scraped. Only the roster's names become labels, so no number of topics, partitions or apps adds a series.
- */
-final class Metrics {
-    private static final String PREFIX = "tallystick.";
-    private static final Pattern ABOUT_A_MEMBER = Pattern.compile("(.+)\\.([0-9]{1,2})");
-
-    /** The rest of serving's counters only rise. */
-    private static final Set<String> SERVING_LEVELS = Set.of("clients.connections", "clients.subscriptions");
+/** What Prometheus sees: the node's meters, and besides them those that a status report shows in other ways or not at all. */
+public final class Metrics {
+    /** The upper bounds of every histogram's buckets. They are few, because each is a series. */
+    private static final double[] BUCKET_NANOS = {1e6, 3e6, 10e6, 30e6, 100e6, 300e6, 1e9, 3e9};
 
     /** A scraper in a tight loop gets the same text again. */
     private static final long FRESH_NANOS = 200_000_000;
 
-    private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    private final PrometheusMeterRegistry registry;
     private final Seat seat;
-    private final Statistics statistics;
-    private final Supplier<Map<String, Long>> servingCounters;
-    private final Set<String> registered = new HashSet<>();
-    private final TreeMap<String, Long> values = new TreeMap<>();
     private String text = "";
     private long scrapedAtNanos;
 
     Metrics(
             Seat seat,
             HealthSampler healthSampler,
-            Statistics statistics,
+            PrometheusMeterRegistry meters,
             Supplier<Map<String, Long>> servingCounters) {
         this.seat = seat;
-        this.statistics = statistics;
-        this.servingCounters = servingCounters;
-        registry.config().commonTags("member", seat.roster().memberName(seat.member()), "group", "" + seat.groupId());
+        // One scrape covers both registries, but a status report reads only the node's.
+        registry = configure(
+                new PrometheusMeterRegistry(PrometheusConfig.DEFAULT, meters.getPrometheusRegistry(), Clock.SYSTEM),
+                seat);
+        addServing(servingCounters);
         addReplica(healthSampler);
         addProcess();
+    }
+
+    /** The registry for all the meters of one node. */
+    public static PrometheusMeterRegistry newRegistry(Seat seat) {
+        return configure(new PrometheusMeterRegistry(PrometheusConfig.DEFAULT), seat);
+    }
+
+    private static PrometheusMeterRegistry configure(PrometheusMeterRegistry registry, Seat seat) {
+        registry.config()
+                .commonTags("member", seat.roster().memberName(seat.member()), "group", "" + seat.groupId())
+                .namingConvention(new PrometheusNamingConvention() {
+                    @Override
+                    public String name(String name, Meter.Type type, @Nullable String unit) {
+                        boolean isStandard = name.startsWith("jvm.") || name.startsWith("process.");
+                        return super.name(isStandard ? name : "tallystick." + name.replace('-', '.'), type, unit);
+                    }
+                })
+                .meterFilter(new MeterFilter() {
+                    @Override
+                    public Meter.Id map(Meter.Id id) {
+                        String help =
+                                Objects.requireNonNullElse(id.getDescription(), "See Metrics in docs/operations.md.");
+                        return new Meter.Id(id.getName(), Tags.of(id.getTags()), id.getBaseUnit(), help, id.getType());
+                    }
+
+                    @Override
+                    public DistributionStatisticConfig configure(Meter.Id id, DistributionStatisticConfig config) {
+                        return DistributionStatisticConfig.builder()
+                                .serviceLevelObjectives(BUCKET_NANOS)
+                                .build()
+                                .merge(config);
+                    }
+                });
+        return registry;
     }
 
     /** Not thread-safe. */
     String scrape() {
         if (text.isEmpty() || System.nanoTime() - scrapedAtNanos > FRESH_NANOS) {
-            Map<String, Long> ofServing = servingCounters.get();
-            values.putAll(statistics.snapshot());
-            values.putAll(ofServing);
-            for (String name : values.keySet()) {
-                if (registered.add(name)) {
-                    addStatistic(
-                            name,
-                            ofServing.containsKey(name) ? !SERVING_LEVELS.contains(name) : statistics.isTotal(name));
-                }
-            }
             text = registry.scrape();
             scrapedAtNanos = System.nanoTime();
         }
         return text;
     }
 
-    private void addStatistic(String name, boolean isTotal) {
-        // A sum over the members is Prometheus's to make.
-        if (values.containsKey(name + ".0") || values.containsKey(name + ".1")) {
-            return;
-        }
-        Matcher about = ABOUT_A_MEMBER.matcher(name);
-        boolean isAboutAMember = about.matches();
-        Tags tags = isAboutAMember ? peer(Integer.parseInt(about.group(2))) : Tags.empty();
-        String plain = isAboutAMember ? about.group(1) : name;
-        double perSecond = plain.endsWith("micros") ? 1e6 : plain.endsWith("millis") ? 1e3 : 1;
-        String metric =
-                PREFIX + plain.replaceFirst("(micros|millis)$", "seconds").replace('-', '.');
-        String help = "See " + plain + " in docs/node.md.";
-        DoubleSupplier reading = () -> values.getOrDefault(name, 0L) / perSecond;
-        if (isTotal) {
-            total(metric, help, tags, reading);
-        } else {
-            level(metric, help, tags, reading);
+    /** Serving is deterministic and depends on no library with a clock, so it keeps plain counts. */
+    private void addServing(Supplier<Map<String, Long>> counters) {
+        String help = "See Counters in docs/node.md.";
+        for (String name : counters.get().keySet()) {
+            DoubleSupplier reading = () -> counters.get().getOrDefault(name, 0L);
+            switch (name) {
+                case "clients.connections", "clients.subscriptions" -> level(name, help, reading);
+                case "clients.wait-micros" ->
+                    total("clients.wait.seconds", help, Tags.empty(), () -> reading.getAsDouble() / 1e6);
+                default -> total(name, help, Tags.empty(), reading);
+            }
         }
     }
 
@@ -139,19 +150,19 @@ final class Metrics {
                 "Batches in the governance log.",
                 () -> healthSampler.status().governanceHeight());
         total(
-                PREFIX + "leader.changes",
+                "leader.changes",
                 "Of all partitions.",
                 Tags.empty(),
                 () -> healthSampler.status().leaderChanges());
         total(
-                PREFIX + "batches.certified",
+                "batches.certified",
                 "Of all partitions.",
                 Tags.empty(),
                 () -> healthSampler.status().certifiedBatches());
         for (Standing standing : Standing.values()) {
             Tags tags = Tags.of("standing", standing.name().toLowerCase(Locale.ROOT));
             level(
-                    PREFIX + "standing",
+                    "standing",
                     "1 for the present one.",
                     tags,
                     () -> oneIf(healthSampler.status().standing() == standing));
@@ -159,14 +170,14 @@ final class Metrics {
         for (int i = 0; i < seat.size(); i++) {
             int member = i;
             level(
-                    PREFIX + "peers.alive",
+                    "peers.alive",
                     "1 if this node hears it.",
-                    peer(member),
+                    Meters.about(seat, member),
                     () -> oneIf(healthSampler.status().alive().get(member)));
             level(
-                    PREFIX + "partitions.led",
+                    "partitions.led",
                     "Partitions that it leads.",
-                    peer(member),
+                    Meters.about(seat, member),
                     () -> healthSampler.status().ledBy().get(member));
         }
     }
@@ -192,12 +203,8 @@ final class Metrics {
         }
     }
 
-    private Tags peer(int member) {
-        return Tags.of("peer", member < seat.size() ? seat.roster().memberName(member) : "member-" + member);
-    }
-
     private void level(String name, String help, DoubleSupplier reading) {
-        level(PREFIX + name, help, Tags.empty(), reading);
+        level(name, help, Tags.empty(), reading);
     }
 
     private void level(String metric, String help, Tags tags, DoubleSupplier reading) {

@@ -1,6 +1,7 @@
 package org.tallystick.node.monitor;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -9,26 +10,25 @@ import org.tallystick.ledger.roster.Seat;
 import org.tallystick.node.clients.OpenFiles;
 import org.tallystick.node.http.HttpRoutes;
 import org.tallystick.node.http.Response;
-import org.tallystick.node.work.Statistics;
 
 /** Answers {@code /metrics}, {@code /health} and {@code /ready}. docs/operations.md describes them. */
 public final class Monitoring {
     private final Seat seat;
     private final HealthSampler healthSampler;
-    private final Statistics statistics;
+    private final PrometheusMeterRegistry meters;
     private final Supplier<Map<String, Long>> servingCounters;
 
-    /** Made at the first scrape, so that a starting node does not load the library. */
+    /** Made at the first scrape, so that a starting node does not wait for the JVM's own meters. */
     private @Nullable Metrics metrics;
 
     public Monitoring(
             Seat seat,
             HealthSampler healthSampler,
-            Statistics statistics,
+            PrometheusMeterRegistry meters,
             Supplier<Map<String, Long>> servingCounters) {
         this.seat = seat;
         this.healthSampler = healthSampler;
-        this.statistics = statistics;
+        this.meters = meters;
         this.servingCounters = servingCounters;
     }
 
@@ -40,7 +40,7 @@ public final class Monitoring {
 
     private synchronized Response scrape() {
         if (metrics == null) {
-            metrics = new Metrics(seat, healthSampler, statistics, servingCounters);
+            metrics = new Metrics(seat, healthSampler, meters, servingCounters);
         }
         return Response.of(200, "text/plain; version=0.0.4; charset=utf-8", metrics.scrape());
     }

@@ -1,12 +1,13 @@
 package org.tallystick.node.peers;
 
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.node.assembly.NodeAssembly;
-import org.tallystick.node.work.Statistics;
 import org.tallystick.node.work.TaskScheduler;
 import org.tallystick.transport.Connection;
 import org.tallystick.transport.ConnectionHandler;
@@ -24,9 +25,9 @@ public final class ChildLinks implements AutoCloseable {
     /** A child has one question here at a time, however often it connects. */
     private final Set<RemoteIdentity> busy = ConcurrentHashMap.newKeySet();
 
-    public ChildLinks(NodeAssembly node, Statistics statistics) {
+    public ChildLinks(NodeAssembly node, MeterRegistry meters) {
         this.node = node;
-        statistics.gauge("governance.children", connections::size);
+        Gauge.builder("governance.children", connections::size).register(meters);
     }
 
     /** A child has one connection. The newer wins, because the older may be dead without our knowing. */

@@ -1,5 +1,7 @@
 package org.tallystick.node.peers;
 
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -11,7 +13,6 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -29,9 +30,9 @@ import org.tallystick.ledger.roster.GroupTree;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.node.assembly.NodeAssembly;
 import org.tallystick.node.logs.LogLimiter;
+import org.tallystick.node.work.Meters;
 import org.tallystick.node.work.RejectedConnections;
 import org.tallystick.node.work.ReplicaThread;
-import org.tallystick.node.work.Statistics;
 import org.tallystick.transport.Acceptor;
 import org.tallystick.transport.Connection;
 import org.tallystick.transport.ConnectionHandler;
@@ -60,7 +61,7 @@ public final class InboundPeers implements Acceptor {
      */
     private static final long PAUSE_PER_BAD_SIGNATURE_NANOS = 1_000_000;
 
-    private record Sender(Map<Lane, InboundLink> links, LongAdder rejected) {
+    private record Sender(Map<Lane, InboundLink> links, Counter rejected) {
         InboundLink link(Lane lane) {
             return Objects.requireNonNull(links.get(lane));
         }
@@ -75,7 +76,7 @@ public final class InboundPeers implements Acceptor {
     private final Map<Integer, Sender> senders = new TreeMap<>();
     private final PeerReceiver receiver;
     private final RejectedConnections rejectedConnections;
-    private final LongAdder bytesReceived;
+    private final Counter bytesReceived;
 
     /** Idle in steady state. Each link has at most one task here, which bounds the threads. */
     private final Executor signatureThreads = Executors.newCachedThreadPool(
@@ -89,7 +90,7 @@ public final class InboundPeers implements Acceptor {
             ChildLinks children,
             ReplicaThread replica,
             UnaryOperator<PeerReceiver> interceptor,
-            Statistics statistics) {
+            MeterRegistry meters) {
         this.seat = seat;
         this.assembly = assembly;
         inspector = assembly.inspector();
@@ -97,19 +98,14 @@ public final class InboundPeers implements Acceptor {
         this.outbound = outbound;
         this.children = children;
 
-        rejectedConnections = new RejectedConnections(statistics, "peers.connections-refused");
-        bytesReceived = statistics.counter("peers.bytes-received");
+        rejectedConnections = new RejectedConnections(meters, "peers.connections-refused");
+        bytesReceived = meters.counter("peers.bytes-received");
         for (int member = 0; member < seat.size(); member++) {
             if (member != seat.member()) {
-                LongAdder rejected = statistics.counter("peers.messages-rejected." + member);
+                Counter rejected = meters.counter("peers.messages-rejected", Meters.about(seat, member));
                 senders.put(member, new Sender(new EnumMap<>(Lane.class), rejected));
             }
         }
-        statistics.total(
-                "peers.messages-rejected",
-                () -> senders.values().stream()
-                        .mapToLong(sender -> sender.rejected.sum())
-                        .sum());
         for (Lane lane : LANES_IN_TURN) {
             senders.forEach((member, sender) ->
                     sender.links.put(lane, new InboundLink(loops.forReceiving(member, lane), replica)));
@@ -195,7 +191,7 @@ public final class InboundPeers implements Acceptor {
 
     private void decode(int member, Lane lane, ByteBuffer payload) {
         int frameBytes = payload.remaining();
-        bytesReceived.add(frameBytes);
+        bytesReceived.increment(frameBytes);
         try {
             PeerMessage message = ByteReader.decode(payload, PeerMessage::read);
             MalformedException.require(message.lane() == lane, "a message is in the wrong lane");

@@ -1,5 +1,7 @@
 package org.tallystick.node.peers;
 
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -7,7 +9,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -17,7 +18,6 @@ import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.node.assembly.PeerSender;
-import org.tallystick.node.work.Statistics;
 import org.tallystick.transport.ConnectionHandler;
 import org.tallystick.transport.LinkLimits;
 import org.tallystick.transport.LocalIdentity;
@@ -41,13 +41,13 @@ public final class OutboundPeers implements PeerSender {
     private record Route(Loop loop, Map<Integer, OutboundLink> links, AtomicInteger unencoded) {}
 
     private final List<Route> routes = new ArrayList<>();
-    private final LongAdder bytesSent;
-    private final LongAdder dropped;
+    private final Counter bytesSent;
+    private final Counter dropped;
     private volatile long absent;
 
-    public OutboundPeers(Seat seat, LocalIdentity self, PeerLoops loops, Directory directory, Statistics statistics) {
-        bytesSent = statistics.counter("peers.bytes-sent");
-        dropped = statistics.counter("peers.messages-dropped");
+    public OutboundPeers(Seat seat, LocalIdentity self, PeerLoops loops, Directory directory, MeterRegistry meters) {
+        bytesSent = meters.counter("peers.bytes-sent");
+        dropped = meters.counter("peers.messages-dropped");
         for (Lane lane : Lane.values()) {
             Transport transport = loops.forSending(lane);
             Loop loop = transport.nextLoop();
@@ -130,7 +130,7 @@ public final class OutboundPeers implements PeerSender {
 
     private void write(OutboundLink outboundLink, WireFrame frame) {
         if (outboundLink.send(frame)) {
-            bytesSent.add(frame.sizeBytes());
+            bytesSent.increment(frame.sizeBytes());
         } else {
             dropped.increment();
         }

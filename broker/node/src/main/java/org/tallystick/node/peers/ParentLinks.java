@@ -1,10 +1,11 @@
 package org.tallystick.node.peers;
 
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -20,7 +21,6 @@ import org.tallystick.ledger.roster.GroupTree;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.node.assembly.Platform;
 import org.tallystick.node.logs.LogLimiter;
-import org.tallystick.node.work.Statistics;
 import org.tallystick.transport.Connection;
 import org.tallystick.transport.ConnectionHandler;
 import org.tallystick.transport.LinkLimits;
@@ -49,19 +49,19 @@ public final class ParentLinks {
     private final Transport transport;
     private final Loop loop;
 
-    private final LongAdder bytes;
-    private final LongAdder rejected;
+    private final Counter bytes;
+    private final Counter rejected;
     private final List<Source> sources;
 
-    public ParentLinks(Seat seat, LocalIdentity self, PeerLoops loops, Statistics statistics) {
+    public ParentLinks(Seat seat, LocalIdentity self, PeerLoops loops, MeterRegistry meters) {
 
         this.seat = seat;
         this.self = self;
 
         transport = loops.forSending(Lane.HISTORY);
         loop = transport.nextLoop();
-        bytes = statistics.counter("governance.bytes-fetched");
-        rejected = statistics.counter("governance.messages-rejected");
+        bytes = meters.counter("governance.bytes-fetched");
+        rejected = meters.counter("governance.messages-rejected");
         sources = IntStream.range(0, seat.size()).mapToObj(Source::new).toList();
     }
 
@@ -98,7 +98,7 @@ public final class ParentLinks {
         public void onFrame(Connection from, ByteBuffer payload) {
             // One answer is read for each question, so the replica sets the pace and a liar cannot flood it.
             from.setReading(false);
-            bytes.add(payload.remaining());
+            bytes.increment(payload.remaining());
             try {
                 answers.accept(member, ByteReader.decode(payload, PeerMessage::read));
             } catch (MalformedException | InvalidProofException e) {

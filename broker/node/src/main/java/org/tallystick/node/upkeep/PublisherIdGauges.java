@@ -1,5 +1,7 @@
 package org.tallystick.node.upkeep;
 
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -7,8 +9,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tallystick.consensus.PublisherIdsInUse;
 import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.roster.Seat;
+import org.tallystick.node.work.Meters;
 import org.tallystick.node.work.ReplicaInbox;
-import org.tallystick.node.work.Statistics;
 import org.tallystick.node.work.Worker;
 
 /** Shows how many publisher IDs each member's apps have here, and warns if their budgets together would not fit the heap. */
@@ -22,19 +25,22 @@ public final class PublisherIdGauges {
     private volatile List<PublisherIdsInUse> latest = List.of();
     private boolean hasWarned;
 
-    public PublisherIdGauges(int members, ReplicaInbox inbox, Statistics statistics) {
+    public PublisherIdGauges(Seat seat, ReplicaInbox inbox, MeterRegistry meters) {
         this.inbox = inbox;
-        for (int member = 0; member < members; member++) {
-            show(statistics, "used", member, PublisherIdsInUse::rows);
-            show(statistics, "limit", member, PublisherIdsInUse::budget);
-            show(statistics, "fullest-percent", member, PublisherIdsInUse::fullestPercent);
+        for (int member = 0; member < seat.size(); member++) {
+            show(meters, seat, "used", member, PublisherIdsInUse::rows);
+            show(meters, seat, "limit", member, PublisherIdsInUse::budget);
+            show(meters, seat, "fullest-percent", member, PublisherIdsInUse::fullestPercent);
         }
     }
 
-    private void show(Statistics statistics, String name, int member, ToLongFunction<PublisherIdsInUse> value) {
-        statistics.gauge(
-                "shares.publisher-ids." + name + "." + member,
-                () -> latest.isEmpty() ? 0 : value.applyAsLong(latest.get(member)));
+    private void show(
+            MeterRegistry meters, Seat seat, String name, int member, ToLongFunction<PublisherIdsInUse> value) {
+        Gauge.builder(
+                        "shares.publisher-ids." + name,
+                        () -> latest.isEmpty() ? 0 : value.applyAsLong(latest.get(member)))
+                .tags(Meters.about(seat, member))
+                .register(meters);
     }
 
     public void start(Worker timer) {

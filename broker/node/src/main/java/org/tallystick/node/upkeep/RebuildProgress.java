@@ -1,5 +1,8 @@
 package org.tallystick.node.upkeep;
 
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -7,7 +10,6 @@ import org.tallystick.consensus.ReplicaStatus;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.node.work.ReplicaInbox;
-import org.tallystick.node.work.Statistics;
 import org.tallystick.node.work.Worker;
 
 /** Tells the operator how far a node has come in catching up, and in regaining its votes. */
@@ -22,10 +24,11 @@ public final class RebuildProgress {
     private long certifiedAtLastLine;
     private long nanosAtLastLine;
 
-    public RebuildProgress(ReplicaInbox inbox, Statistics statistics) {
+    public RebuildProgress(ReplicaInbox inbox, MeterRegistry meters) {
         this.inbox = inbox;
-        statistics.gauge("rebuild.batches-behind", () -> batchesBehind);
-        statistics.total("rebuild.bytes-fetched", () -> bytesFetched);
+        Gauge.builder("rebuild.batches-behind", () -> batchesBehind).register(meters);
+        FunctionCounter.builder("rebuild.bytes-fetched", this, progress -> progress.bytesFetched)
+                .register(meters);
     }
 
     public void start(Worker timer) {

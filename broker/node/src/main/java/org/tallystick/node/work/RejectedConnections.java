@@ -1,6 +1,7 @@
 package org.tallystick.node.work;
 
-import java.util.concurrent.atomic.LongAdder;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tallystick.node.logs.LogLimiter;
@@ -11,12 +12,12 @@ import org.tallystick.transport.TransportException.Reason;
 public final class RejectedConnections {
     private static final Logger LOG = LoggerFactory.getLogger(RejectedConnections.class);
 
-    private final LongAdder count;
+    private final Counter count;
     private final String name;
 
-    public RejectedConnections(Statistics statistics, String name) {
+    public RejectedConnections(MeterRegistry meters, String name) {
         this.name = name;
-        count = statistics.counter(name);
+        count = meters.counter(name);
     }
 
     public void record(String what, TransportException cause) {

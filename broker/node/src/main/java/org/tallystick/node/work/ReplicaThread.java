@@ -1,9 +1,10 @@
 package org.tallystick.node.work;
 
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -27,17 +28,17 @@ public final class ReplicaThread implements AutoCloseable {
     private final long startNanos = System.nanoTime();
     private final List<ReplicaInbox> inboxes = new ArrayList<>();
     private final Thread.UncaughtExceptionHandler onFailure;
-    private final LongAdder turns;
-    private final LongAdder busyMicros;
+    private final Counter turns;
+    private final Counter busySeconds;
     private volatile @Nullable Thread thread;
     private volatile boolean isAsleep;
     private volatile boolean isStopping;
     private boolean isBehind;
 
-    public ReplicaThread(Statistics statistics, Thread.UncaughtExceptionHandler onFailure) {
+    public ReplicaThread(MeterRegistry meters, Thread.UncaughtExceptionHandler onFailure) {
         this.onFailure = onFailure;
-        turns = statistics.counter("replica.turns");
-        busyMicros = statistics.counter("replica.busy-micros");
+        turns = meters.counter("replica.turns");
+        busySeconds = Counter.builder("replica.busy").baseUnit("seconds").register(meters);
     }
 
     /** Only before {@link #start}. Inboxes are served in the order of their making. */
@@ -81,7 +82,7 @@ public final class ReplicaThread implements AutoCloseable {
             long startMicros = nowMicros();
             long dueMicros = turn.take(this::takeShares);
             turns.increment();
-            busyMicros.add(nowMicros() - startMicros);
+            busySeconds.increment((nowMicros() - startMicros) / 1e6);
             if (!isBehind) {
                 letInputGather(dueMicros);
                 sleepUntil(dueMicros);

@@ -2,6 +2,7 @@ package org.tallystick.node.monitor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -10,20 +11,19 @@ import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.node.local.Founding;
 import org.tallystick.node.work.ReplicaThread;
-import org.tallystick.node.work.Statistics;
 
 class HealthSamplerTest {
     @Test
     void aNodeThatIsStartingOrStoppingIsHealthyButNotReadyAndOneWhoseDiskHangsIsNeither(@TempDir Path folder) {
-        var statistics = new Statistics();
+        var meters = new SimpleMeterRegistry();
         var waitingMicros = new AtomicLong();
         var isLeaving = new AtomicBoolean();
         var healthSampler = new HealthSampler(
                 new Seat(Founding.onLoopback(folder, 4).roster(), 0, 0),
-                new ReplicaThread(statistics, (_, _) -> {}).newInbox(),
+                new ReplicaThread(meters, (_, _) -> {}).newInbox(),
                 waitingMicros::get,
                 isLeaving::get,
-                statistics);
+                meters);
 
         assertThat(healthSampler.whyNotReady()).contains("It is catching up.");
         isLeaving.set(true);

@@ -2,6 +2,7 @@ package org.tallystick.node.work;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -24,7 +25,7 @@ class ReplicaThreadTest {
         var failure = new AtomicReference<Throwable>();
         var costlyDone = new AtomicInteger();
         var costlyDoneMeanwhile = new CompletableFuture<Integer>();
-        try (var thread = new ReplicaThread(new Statistics(), (_, e) -> failure.set(e))) {
+        try (var thread = new ReplicaThread(new SimpleMeterRegistry(), (_, e) -> failure.set(e))) {
             ReplicaInbox flooded = thread.newInbox();
             ReplicaInbox honest = thread.newInbox();
             for (int i = 0; i < 1000; i++) {

@@ -60,6 +60,8 @@ class OperationsTest {
         await(prometheus, "count(tallystick_partitions == 201) == 4");
         await(prometheus, "sum(tallystick_partitions_led{member='customs'}) == 201");
         await(prometheus, "sum(tallystick_clients_slices_acknowledged_total) > 0");
+        await(prometheus, "sum(tallystick_clients_certify_seconds_bucket{le='+Inf'}) > 0");
+        await(prometheus, "count(0.0001 < histogram_quantile(0.5, tallystick_disk_sync_seconds_bucket) < 3) == 4");
         await(prometheus, "abs(tallystick_clock_seconds - time()) < 60");
         assertThat(series(node)).isEqualTo(before).hasSizeLessThan(200);
     }

@@ -1,5 +1,6 @@
 package org.tallystick.simulator.machine;
 
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -29,7 +30,6 @@ import org.tallystick.node.assembly.PeerSender;
 import org.tallystick.node.assembly.Platform;
 import org.tallystick.node.assembly.Scrubber;
 import org.tallystick.node.work.ReplicaQueue;
-import org.tallystick.node.work.Statistics;
 import org.tallystick.node.work.Worker;
 import org.tallystick.serving.ClientLink;
 import org.tallystick.serving.DiskTask;
@@ -94,7 +94,7 @@ final class SimulatedNode implements Platform, PeerSender {
         boot = context.dice().nextLong();
         var settings = new NodeAssembly.Settings(
                 seat, keys, context.tuning(), machine.admissionSizes(), context.signatures(), boot);
-        assembly = new NodeAssembly(settings, this, audit, new Statistics());
+        assembly = new NodeAssembly(settings, this, audit, new SimpleMeterRegistry());
         assembly.start();
         loopTimer.ringWithin(0);
     }

@@ -1,0 +1,53 @@
+package org.tallystick.node.work;
+
+import io.micrometer.core.instrument.Meter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
+import io.micrometer.core.instrument.Timer;
+import java.util.Map;
+import java.util.TreeMap;
+import org.tallystick.ledger.roster.Seat;
+
+/**
+ * How a node's meters are tagged, and how they appear in a status report. Every report and every scrape returns all of them, so
+ * no name or tag may hold anything that a client chooses.
+ */
+public final class Meters {
+    private static final String PEER = "peer";
+
+    private Meters() {}
+
+    /** The tags of a meter that is about one member. */
+    public static Tags about(Seat seat, int member) {
+        return Tags.of(PEER, seat.roster().memberName(member));
+    }
+
+    /** The counters of docs/node.md: whole numbers, with the unit of time and the member's number in the name. Histograms are left out. */
+    public static Map<String, Long> counters(MeterRegistry meters, Seat seat) {
+        var counters = new TreeMap<String, Long>();
+        meters.forEachMeter(meter -> {
+            if (!(meter instanceof Timer)) {
+                add(meter.getId(), meter.measure().iterator().next().getValue(), seat, counters);
+            }
+        });
+        return counters;
+    }
+
+    private static void add(Meter.Id id, double value, Seat seat, Map<String, Long> counters) {
+        String name = id.getName();
+        String peer = id.getTag(PEER);
+        if (name.equals("clock")) {
+            counters.put("clock.millis", Math.round(value * 1e3));
+        } else if ("seconds".equals(id.getBaseUnit())) {
+            counters.put(name + "-micros", Math.round(value * 1e6));
+        } else if (peer == null || id.getType() == Meter.Type.COUNTER) {
+            // Counts about single members also show as their sum.
+            counters.merge(name, Math.round(value), Long::sum);
+        }
+        for (int member = 0; peer != null && member < seat.size(); member++) {
+            if (peer.equals(seat.roster().memberName(member))) {
+                counters.put(name + "." + member, Math.round(value));
+            }
+        }
+    }
+}
