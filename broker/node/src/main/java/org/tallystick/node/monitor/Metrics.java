@@ -29,7 +29,7 @@ import org.tallystick.node.work.Meters;
 /** What Prometheus sees: the node's meters, and besides them those that a status report shows in other ways or not at all. */
 public final class Metrics {
     /** The upper bounds of every histogram's buckets. They are few, because each is a series. */
-    private static final double[] BUCKET_NANOS = {1e6, 3e6, 10e6, 30e6, 100e6, 300e6, 1e9, 3e9};
+    private static final double[] BUCKET_NANOS = {3e6, 10e6, 30e6, 100e6, 1e9};
 
     /** A scraper in a tight loop gets the same text again. */
     private static final long FRESH_NANOS = 200_000_000;
