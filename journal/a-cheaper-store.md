@@ -60,7 +60,7 @@ A script with no broker in it shows this:
 
 No saving of a few per cent closes that gap. Leaving headers and publishers out of history files would save an estimated 13% of them, and make reads dearer. So a checkpoint can now
 keep its journal segments as history, by a hard link, and write only a list of places. It does so for large batches, and for small ones while the disk has no time
-to sort; those are sorted when it has. [storage.md](../docs/storage.md#large-batches-are-written-once) has the rules.
+to sort; those are sorted when it has. [storage.md](../docs/reference/storage.md#large-batches-are-written-once) has the rules.
 
 The store cannot find the limit by watching its syncs, because this disk shows nothing until it is too late. So it is a setting, `diskMibPerSecond`.
 

@@ -36,7 +36,7 @@ A share must be a function of the chain, and when a node archives is not. So we 
 | A block's start lists only the rows that changed | The table at the trim point needs a full copy that is still kept. The 2.5 KB would remain. |
 | **The store keeps a block open, in its state file, until its batches outweigh its start** | It would bound the cost at twice, for up to 15 KB of heap and state a partition. It changes how acknowledged data is kept, and needs its own crash tests. |
 
-We built [the last](../docs/storage.md#open-blocks). `OpenBlocksTest` sends one empty message to each of 40 partitions with 128 rows, in each of 100 rounds of archiving. History and index took
+We built [the last](../docs/reference/storage.md#open-blocks). `OpenBlocksTest` sends one empty message to each of 40 partitions with 128 rows, in each of 100 rounds of archiving. History and index took
 **36.5 times** the charge before, and **1.41 times** now. That is under 2 because the last block is still open. The state file reached 27.5 KB a partition, rows included, so the 15 KB above
 had forgotten the block's own start. Rows had 48 bytes in these runs. The run on real nodes was not repeated.
 

@@ -5,7 +5,7 @@ been all seven members for ever.
 
 **Decision.** Each member makes its keys where they will be used, and shares one public file. Anyone assembles the roster,
 each member compares its fingerprint with the others and signs it, and anyone joins the signatures to it.
-[docs/deploy.md](../docs/deploy.md) has the steps. `tally dev`, the tests and the benchmark call the same three functions.
+[docs/guides/deploy.md](../docs/guides/deploy.md) has the steps. `tally dev`, the tests and the benchmark call the same three functions.
 Nothing here was measured: none of it is on the way of a message.
 
 | Question | Chosen | Not chosen, and why |
@@ -25,4 +25,4 @@ hash and any keys at all was accepted, by `tally verify` too. Nothing made later
 folder for each machine, and moves only the files that the page says to send.
 
 **Still open.** People can skip the comparison, and paste the fingerprint from the draft itself. There is no support for
-keys in hardware. [Rotation](changing-the-roster.md) and [revocation](../docs/governance.md#credentials) came later.
+keys in hardware. [Rotation](changing-the-roster.md) and [revocation](../docs/guides/governance.md#credentials) came later.

@@ -6,7 +6,7 @@ they grew until leaders were deposed.
 
 **The design.** A slice is passed on only while the bytes between door and certificate fit a window. The window is what was lately
 certified in one target delay, plus a floor. So it needs no idea of the exchange's capacity, or of whether processors, links or disks
-are short. The rules are in [docs/client-protocol.md](../docs/client-protocol.md#admission). These choices were made by argument:
+are short. The rules are in [docs/reference/client-protocol.md](../docs/reference/client-protocol.md#admission). These choices were made by argument:
 
 - **Slices wait, and are not refused.** A refusal costs the node a read and a hash, and the client sends the same bytes again. A waiting
   slice is decoded once. Only a connection with 6 MiB waiting is no longer read, because its pings and credits wait too.

@@ -1,7 +1,7 @@
 # Long histories, measured
 
 Three targets were set for retention and catch-up. Each figure below is one run on one 32-core machine.
-[docs/benchmarks.md](../docs/benchmarks.md) has the commands, and [docs/sizing.md](../docs/sizing.md) what follows for 30 days.
+[docs/guides/benchmarks.md](../docs/guides/benchmarks.md) has the commands, and [docs/guides/sizing.md](../docs/guides/sizing.md) what follows for 30 days.
 
 ## Where they stand, after the work on speed
 

@@ -3,7 +3,7 @@
 ## The problem
 
 The formats named groups from the start, but only one had ever run. With a second, every group would have ordered a
-governance log of its own, because each replica hosted partition 0. The rules are in [docs/groups.md](../docs/groups.md).
+governance log of its own, because each replica hosted partition 0. The rules are in [docs/reference/groups.md](../docs/reference/groups.md).
 No alternative below was built: they were set aside by argument, and only the design chosen was measured.
 
 ## Spreading the log

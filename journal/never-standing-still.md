@@ -12,7 +12,7 @@ costs about the same however long its journal is.
 
 - **An append is one write and one sync.** Checkpoints, freeing space, applying a backlog of frames and naming the next segment are never
   done or awaited by that thread. A full segment simply grows until the next is ready.
-- **The backlog is bounded by taking less in**, in the steps of [storage.md](../docs/storage.md#when-the-disk-is-slow). A door holds only its own
+- **The backlog is bounded by taking less in**, in the steps of [storage.md](../docs/reference/storage.md#when-the-disk-is-slow). A door holds only its own
   node's clients, so it is enough only when all disks are slow. A node that is behind alone stops taking batches at 1,536 MiB, and catches up later.
 - **The disk is measured.** While most syncs are slow, background writes rest for two thirds of the time, and for 20 s afterwards nothing is sorted.
   `diskMibPerSecond` stays, because the test machines' disks show nothing until their host's cache is full.

@@ -3,7 +3,7 @@
 A partition remembered every publisher ID for ever, at about 600 bytes each, and a member could have 5,714 in every partition. So one app could exhaust every
 node's heap, also across restarts. A job that ran `tally publish` each minute locked its whole member out in four days, a stolen app did it in seconds, and revoking
 it gave nothing back. Each checkpoint also sorted and hashed the whole table on the replica's thread. The rules are now in
-[protocol.md](../docs/protocol.md#publisher-ids).
+[protocol.md](../docs/reference/protocol.md#publisher-ids).
 
 ## When a row may go
 

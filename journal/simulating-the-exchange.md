@@ -1,6 +1,6 @@
 # Simulating the exchange
 
-[docs/simulator.md](../docs/simulator.md) says what the simulator does. This page says why, and what it found.
+[docs/guides/simulator.md](../docs/guides/simulator.md) says what the simulator does. This page says why, and what it found.
 
 ## Decisions
 

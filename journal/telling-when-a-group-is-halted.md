@@ -37,7 +37,7 @@ tools then say "halted" although some publishes get through. The message gives t
 ## Readiness
 
 A halt makes `/ready` fail, because its use is to say that the next member may stop. `/health` stays 200. A node that was cut off was already
-unready, so routing by readiness could never have worked, and [operations.md](../docs/operations.md#the-http-port) now says so.
+unready, so routing by readiness could never have worked, and [operations.md](../docs/guides/operations.md#the-http-port) now says so.
 
 ## A test message, when counting cannot tell
 

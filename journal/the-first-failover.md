@@ -65,7 +65,7 @@ Hence every leader's partitions suffer alike (p99 153 to 161 ms). The load proce
 
 The collector's log showed a heap of 258 MB, where the shipped options ask for 1,344. `LocalNode` tells `LaunchOptions` that at least seven nodes share the machine, even when one has it alone.
 On 16 GiB that gives `-Xms256m -Xmn128m -Xmx764m -XX:ActiveProcessorCount=2`. In the first run, the heap of the member that returned grew from 270 to 510 MB as it caught up, with pauses of up to 131 ms, and stayed so.
-With [a lone node's options](../docs/benchmarks.md#several-machines) the largest node of the whole peak grew 1.07 times and not 1.5, but from 1,792 MB and not 667. The launcher is unchanged.
+With [a lone node's options](../docs/guides/benchmarks.md#several-machines) the largest node of the whole peak grew 1.07 times and not 1.5, but from 1,792 MB and not 667. The launcher is unchanged.
 
 ## What this does not show
 

@@ -23,6 +23,6 @@ checkpoint left that a reader would believe. A seal is now always a checkpoint.
 
 **Locks are different.** Counting is enough for attestations only. That f + 1 replicas prepared a leaf does not show that a quorum did, so a lock's proof needs
 all its signatures, and refusing retired ones outright would wedge a partition whose only lock has one. Hence the rule that they count until the seal, and the
-third assumption in [protocol.md](../docs/protocol.md#what-this-assumes).
+third assumption in [protocol.md](../docs/reference/protocol.md#what-this-assumes).
 
 **What is left.** A verifier that has not heard of the changes, and an offline receipt whose message has expired, cannot be helped by any proof.

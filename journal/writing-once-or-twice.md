@@ -5,7 +5,7 @@
 - **Once** (commit 8c93b89): batches stay where the journal put them, and RocksDB says where each lies. It was complete for ordering,
   serving and recovery, but never learned to trim. It could only have freed a whole segment, so one topic kept for 30 days
   would have pinned everything written beside it.
-- **Twice** (today, see [storage.md](../docs/storage.md)): a bounded journal, sorted into history files every 256 MiB.
+- **Twice** (today, see [storage.md](../docs/reference/storage.md)): a bounded journal, sorted into history files every 256 MiB.
 
 Since then the store has become cheaper, and writes once where sorting does not pay or has to wait: see [a-cheaper-store.md](a-cheaper-store.md).
 

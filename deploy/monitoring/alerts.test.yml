@@ -11,7 +11,7 @@ tests:
         alertname: TallystickNodeDown
         exp_alerts:
           - exp_labels: {severity: critical, instance: n1, job: tallystick}
-            exp_annotations: {summary: "The node at n1 does not answer.", runbook: "docs/operations.md#tallysticknodedown"}
+            exp_annotations: {summary: "The node at n1 does not answer.", runbook: "docs/guides/operations.md#tallysticknodedown"}
   - name: TallystickNodeDown stays quiet
     interval: 1m
     input_series:
@@ -29,7 +29,7 @@ tests:
         alertname: TallystickNodeStuck
         exp_alerts:
           - exp_labels: {severity: critical, member: a, group: "0"}
-            exp_annotations: {summary: "The node of a is running but stuck.", runbook: "docs/operations.md#tallysticknodestuck"}
+            exp_annotations: {summary: "The node of a is running but stuck.", runbook: "docs/guides/operations.md#tallysticknodestuck"}
   - name: TallystickNodeStuck stays quiet
     interval: 1m
     input_series:
@@ -46,7 +46,7 @@ tests:
         alertname: TallystickNodeCutOff
         exp_alerts:
           - exp_labels: {severity: critical, member: a, group: "0", standing: cut_off}
-            exp_annotations: {summary: "The node of a cannot reach a quorum.", runbook: "docs/operations.md#tallysticknodecutoff"}
+            exp_annotations: {summary: "The node of a cannot reach a quorum.", runbook: "docs/guides/operations.md#tallysticknodecutoff"}
   - name: TallystickNodeCutOff stays quiet
     interval: 1m
     input_series:
@@ -63,7 +63,7 @@ tests:
         alertname: TallystickGroupHalted
         exp_alerts:
           - exp_labels: {severity: critical, member: a, group: "1"}
-            exp_annotations: {summary: "a sees that group 1 does not certify what is published.", runbook: "docs/operations.md#tallystickgrouphalted"}
+            exp_annotations: {summary: "a sees that group 1 does not certify what is published.", runbook: "docs/guides/operations.md#tallystickgrouphalted"}
   - name: TallystickGroupHalted stays quiet
     interval: 1m
     input_series:
@@ -84,7 +84,7 @@ tests:
         alertname: TallystickNoMemberToSpare
         exp_alerts:
           - exp_labels: {severity: critical, member: a, group: "0"}
-            exp_annotations: {summary: "One more failure would stop group 0.", runbook: "docs/operations.md#tallysticknomembertospare"}
+            exp_annotations: {summary: "One more failure would stop group 0.", runbook: "docs/guides/operations.md#tallysticknomembertospare"}
   - name: TallystickNoMemberToSpare stays quiet
     interval: 1m
     input_series:
@@ -102,7 +102,7 @@ tests:
         alertname: TallystickPeerDown
         exp_alerts:
           - exp_labels: {severity: warning, member: a, group: "0", peer: b}
-            exp_annotations: {summary: "a does not hear b.", runbook: "docs/operations.md#tallystickpeerdown"}
+            exp_annotations: {summary: "a does not hear b.", runbook: "docs/guides/operations.md#tallystickpeerdown"}
   - name: TallystickPeerDown stays quiet
     interval: 1m
     input_series:
@@ -121,7 +121,7 @@ tests:
         alertname: TallystickPeerMisbehaving
         exp_alerts:
           - exp_labels: {severity: critical, member: a, group: "0", peer: b}
-            exp_annotations: {summary: "b has sent a what no honest node sends.", runbook: "docs/operations.md#tallystickpeermisbehaving"}
+            exp_annotations: {summary: "b has sent a what no honest node sends.", runbook: "docs/guides/operations.md#tallystickpeermisbehaving"}
   - name: TallystickPeerMisbehaving fires on tallystick_peers_equivocations_total
     interval: 1m
     input_series:
@@ -132,7 +132,7 @@ tests:
         alertname: TallystickPeerMisbehaving
         exp_alerts:
           - exp_labels: {severity: critical, member: a, group: "0", peer: b}
-            exp_annotations: {summary: "b has sent a what no honest node sends.", runbook: "docs/operations.md#tallystickpeermisbehaving"}
+            exp_annotations: {summary: "b has sent a what no honest node sends.", runbook: "docs/guides/operations.md#tallystickpeermisbehaving"}
   - name: TallystickPeerMisbehaving stays quiet
     interval: 1m
     input_series:
@@ -151,7 +151,7 @@ tests:
         alertname: TallystickMemberProvenFaulty
         exp_alerts:
           - exp_labels: {severity: critical, member: a, group: "0", peer: b}
-            exp_annotations: {summary: "a holds evidence that b signed two conflicting votes.", runbook: "docs/operations.md#tallystickmemberprovenfaulty"}
+            exp_annotations: {summary: "a holds evidence that b signed two conflicting votes.", runbook: "docs/guides/operations.md#tallystickmemberprovenfaulty"}
   - name: TallystickMemberProvenFaulty stays quiet once the key is replaced
     interval: 1m
     input_series:
@@ -168,7 +168,7 @@ tests:
         alertname: TallystickAppAbusingTags
         exp_alerts:
           - exp_labels: {severity: warning, member: a, group: "0"}
-            exp_annotations: {summary: "a has caught an app sending bad signatures.", runbook: "docs/operations.md#tallystickappabusingtags"}
+            exp_annotations: {summary: "a has caught an app sending bad signatures.", runbook: "docs/guides/operations.md#tallystickappabusingtags"}
   - name: TallystickAppAbusingTags stays quiet
     interval: 1m
     input_series:
@@ -186,7 +186,7 @@ tests:
         alertname: TallystickNodeShunned
         exp_alerts:
           - exp_labels: {severity: warning, member: a, group: "0", peer: b}
-            exp_annotations: {summary: "b is up, but the others let it lead nothing.", runbook: "docs/operations.md#tallysticknodeshunned"}
+            exp_annotations: {summary: "b is up, but the others let it lead nothing.", runbook: "docs/guides/operations.md#tallysticknodeshunned"}
   - name: TallystickNodeShunned stays quiet
     interval: 1m
     input_series:
@@ -206,7 +206,7 @@ tests:
         alertname: TallystickNodeBehind
         exp_alerts:
           - exp_labels: {severity: warning, member: a, group: "0"}
-            exp_annotations: {summary: "The node of a has not caught up for ten minutes.", runbook: "docs/operations.md#tallysticknodebehind"}
+            exp_annotations: {summary: "The node of a has not caught up for ten minutes.", runbook: "docs/guides/operations.md#tallysticknodebehind"}
   - name: TallystickNodeBehind fires on tallystick_partitions_abstaining
     interval: 1m
     input_series:
@@ -218,7 +218,7 @@ tests:
         alertname: TallystickNodeBehind
         exp_alerts:
           - exp_labels: {severity: warning, member: a, group: "0"}
-            exp_annotations: {summary: "The node of a has not caught up for ten minutes.", runbook: "docs/operations.md#tallysticknodebehind"}
+            exp_annotations: {summary: "The node of a has not caught up for ten minutes.", runbook: "docs/guides/operations.md#tallysticknodebehind"}
   - name: TallystickNodeBehind fires on tallystick_standing
     interval: 1m
     input_series:
@@ -230,7 +230,7 @@ tests:
         alertname: TallystickNodeBehind
         exp_alerts:
           - exp_labels: {severity: warning, member: a, group: "0", standing: catching_up}
-            exp_annotations: {summary: "The node of a has not caught up for ten minutes.", runbook: "docs/operations.md#tallysticknodebehind"}
+            exp_annotations: {summary: "The node of a has not caught up for ten minutes.", runbook: "docs/guides/operations.md#tallysticknodebehind"}
   - name: TallystickNodeBehind stays quiet
     interval: 1m
     input_series:
@@ -251,7 +251,7 @@ tests:
         alertname: TallystickPartitionsLeaderless
         exp_alerts:
           - exp_labels: {severity: critical, member: a, group: "0"}
-            exp_annotations: {summary: "Partitions of group 0 are waiting for a leader.", runbook: "docs/operations.md#tallystickpartitionsleaderless"}
+            exp_annotations: {summary: "Partitions of group 0 are waiting for a leader.", runbook: "docs/guides/operations.md#tallystickpartitionsleaderless"}
   - name: TallystickPartitionsLeaderless stays quiet
     interval: 1m
     input_series:
@@ -271,7 +271,7 @@ tests:
         alertname: TallystickLeadersChanging
         exp_alerts:
           - exp_labels: {severity: warning, member: a, group: "0"}
-            exp_annotations: {summary: "Leaders keep changing in group 0.", runbook: "docs/operations.md#tallystickleaderschanging"}
+            exp_annotations: {summary: "Leaders keep changing in group 0.", runbook: "docs/guides/operations.md#tallystickleaderschanging"}
   - name: TallystickLeadersChanging stays quiet
     interval: 1m
     input_series:
@@ -290,7 +290,7 @@ tests:
         alertname: TallystickDiskFull
         exp_alerts:
           - exp_labels: {severity: critical, member: a, group: "0"}
-            exp_annotations: {summary: "The node of a refuses publishes for lack of room.", runbook: "docs/operations.md#tallystickdiskfull"}
+            exp_annotations: {summary: "The node of a refuses publishes for lack of room.", runbook: "docs/guides/operations.md#tallystickdiskfull"}
   - name: TallystickDiskFull stays quiet
     interval: 1m
     input_series:
@@ -307,7 +307,7 @@ tests:
         alertname: TallystickDiskFilling
         exp_alerts:
           - exp_labels: {severity: warning, member: a, group: "0"}
-            exp_annotations: {summary: "The disk of a will be full within six hours.", runbook: "docs/operations.md#tallystickdiskfilling"}
+            exp_annotations: {summary: "The disk of a will be full within six hours.", runbook: "docs/guides/operations.md#tallystickdiskfilling"}
   - name: TallystickDiskFilling stays quiet
     interval: 1m
     input_series:
@@ -326,7 +326,7 @@ tests:
         alertname: TallystickDiskSlow
         exp_alerts:
           - exp_labels: {severity: warning, member: a, group: "0"}
-            exp_annotations: {summary: "The disk of a does not keep up.", runbook: "docs/operations.md#tallystickdiskslow"}
+            exp_annotations: {summary: "The disk of a does not keep up.", runbook: "docs/guides/operations.md#tallystickdiskslow"}
   - name: TallystickDiskSlow fires on tallystick_disk_unsaved_bytes
     interval: 1m
     input_series:
@@ -338,7 +338,7 @@ tests:
         alertname: TallystickDiskSlow
         exp_alerts:
           - exp_labels: {severity: warning, member: a, group: "0"}
-            exp_annotations: {summary: "The disk of a does not keep up.", runbook: "docs/operations.md#tallystickdiskslow"}
+            exp_annotations: {summary: "The disk of a does not keep up.", runbook: "docs/guides/operations.md#tallystickdiskslow"}
   - name: TallystickDiskSlow stays quiet
     interval: 1m
     input_series:
@@ -359,7 +359,7 @@ tests:
         alertname: TallystickDiskDamaged
         exp_alerts:
           - exp_labels: {severity: warning, member: a, group: "0"}
-            exp_annotations: {summary: "The node of a has found damage on its disk.", runbook: "docs/operations.md#tallystickdiskdamaged"}
+            exp_annotations: {summary: "The node of a has found damage on its disk.", runbook: "docs/guides/operations.md#tallystickdiskdamaged"}
   - name: TallystickDiskDamaged fires on tallystick_scrub_damage_waiting
     interval: 1m
     input_series:
@@ -371,7 +371,7 @@ tests:
         alertname: TallystickDiskDamaged
         exp_alerts:
           - exp_labels: {severity: warning, member: a, group: "0"}
-            exp_annotations: {summary: "The node of a has found damage on its disk.", runbook: "docs/operations.md#tallystickdiskdamaged"}
+            exp_annotations: {summary: "The node of a has found damage on its disk.", runbook: "docs/guides/operations.md#tallystickdiskdamaged"}
   - name: TallystickDiskDamaged fires on tallystick_disk_damaged_reads_total
     interval: 1m
     input_series:
@@ -383,7 +383,7 @@ tests:
         alertname: TallystickDiskDamaged
         exp_alerts:
           - exp_labels: {severity: warning, member: a, group: "0"}
-            exp_annotations: {summary: "The node of a has found damage on its disk.", runbook: "docs/operations.md#tallystickdiskdamaged"}
+            exp_annotations: {summary: "The node of a has found damage on its disk.", runbook: "docs/guides/operations.md#tallystickdiskdamaged"}
   - name: TallystickDiskDamaged stays quiet
     interval: 1m
     input_series:
@@ -404,7 +404,7 @@ tests:
         alertname: TallystickOverloaded
         exp_alerts:
           - exp_labels: {severity: warning, member: a, group: "0"}
-            exp_annotations: {summary: "The node of a is offered more than it can take.", runbook: "docs/operations.md#tallystickoverloaded"}
+            exp_annotations: {summary: "The node of a is offered more than it can take.", runbook: "docs/guides/operations.md#tallystickoverloaded"}
   - name: TallystickOverloaded fires on tallystick_replica_busy_seconds_total
     interval: 1m
     input_series:
@@ -416,7 +416,7 @@ tests:
         alertname: TallystickOverloaded
         exp_alerts:
           - exp_labels: {severity: warning, member: a, group: "0"}
-            exp_annotations: {summary: "The node of a is offered more than it can take.", runbook: "docs/operations.md#tallystickoverloaded"}
+            exp_annotations: {summary: "The node of a is offered more than it can take.", runbook: "docs/guides/operations.md#tallystickoverloaded"}
   - name: TallystickOverloaded stays quiet
     interval: 1m
     input_series:
@@ -436,7 +436,7 @@ tests:
         alertname: TallystickOpenFilesRunningOut
         exp_alerts:
           - exp_labels: {severity: warning, member: a, group: "0", job: tallystick}
-            exp_annotations: {summary: "The node of a is near its limit on open files.", runbook: "docs/operations.md#tallystickopenfilesrunningout"}
+            exp_annotations: {summary: "The node of a is near its limit on open files.", runbook: "docs/guides/operations.md#tallystickopenfilesrunningout"}
   - name: TallystickOpenFilesRunningOut stays quiet
     interval: 1m
     input_series:
@@ -454,7 +454,7 @@ tests:
         alertname: TallystickClockWrong
         exp_alerts:
           - exp_labels: {severity: warning, member: a, group: "0"}
-            exp_annotations: {summary: "The clock of a differs from that of Prometheus.", runbook: "docs/operations.md#tallystickclockwrong"}
+            exp_annotations: {summary: "The clock of a differs from that of Prometheus.", runbook: "docs/guides/operations.md#tallystickclockwrong"}
   - name: TallystickClockWrong stays quiet
     interval: 1m
     input_series:

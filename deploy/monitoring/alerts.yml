@@ -1,5 +1,5 @@
 # Prometheus alert rules for one member's nodes, which must be scraped as job "tallystick".
-# Each has an entry in docs/operations.md, and cases in alerts.test.yml.
+# Each has an entry in docs/guides/operations.md, and cases in alerts.test.yml.
 groups:
   - name: tallystick
     rules:
@@ -9,7 +9,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The node at {{ $labels.instance }} does not answer."
-          runbook: docs/operations.md#tallysticknodedown
+          runbook: docs/guides/operations.md#tallysticknodedown
 
       - alert: TallystickNodeStuck
         expr: tallystick_healthy == 0
@@ -17,7 +17,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The node of {{ $labels.member }} is running but stuck."
-          runbook: docs/operations.md#tallysticknodestuck
+          runbook: docs/guides/operations.md#tallysticknodestuck
 
       - alert: TallystickNodeCutOff
         expr: tallystick_standing{standing="cut_off"} == 1
@@ -25,7 +25,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The node of {{ $labels.member }} cannot reach a quorum."
-          runbook: docs/operations.md#tallysticknodecutoff
+          runbook: docs/guides/operations.md#tallysticknodecutoff
 
       - alert: TallystickGroupHalted
         expr: tallystick_halted == 1
@@ -33,7 +33,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.member }} sees that group {{ $labels.group }} does not certify what is published."
-          runbook: docs/operations.md#tallystickgrouphalted
+          runbook: docs/guides/operations.md#tallystickgrouphalted
 
       - alert: TallystickNoMemberToSpare
         expr: tallystick_voters == tallystick_quorum
@@ -41,7 +41,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "One more failure would stop group {{ $labels.group }}."
-          runbook: docs/operations.md#tallysticknomembertospare
+          runbook: docs/guides/operations.md#tallysticknomembertospare
 
       - alert: TallystickPeerDown
         expr: tallystick_peers_alive == 0
@@ -49,7 +49,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.member }} does not hear {{ $labels.peer }}."
-          runbook: docs/operations.md#tallystickpeerdown
+          runbook: docs/guides/operations.md#tallystickpeerdown
 
       - alert: TallystickPeerMisbehaving
         expr: >-
@@ -58,21 +58,21 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.peer }} has sent {{ $labels.member }} what no honest node sends."
-          runbook: docs/operations.md#tallystickpeermisbehaving
+          runbook: docs/guides/operations.md#tallystickpeermisbehaving
 
       - alert: TallystickMemberProvenFaulty
         expr: tallystick_evidence_cases > 0
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.member }} holds evidence that {{ $labels.peer }} signed two conflicting votes."
-          runbook: docs/operations.md#tallystickmemberprovenfaulty
+          runbook: docs/guides/operations.md#tallystickmemberprovenfaulty
 
       - alert: TallystickAppAbusingTags
         expr: tallystick_signatures_members_suspected > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.member }} has caught an app sending bad signatures."
-          runbook: docs/operations.md#tallystickappabusingtags
+          runbook: docs/guides/operations.md#tallystickappabusingtags
 
       - alert: TallystickNodeShunned
         expr: tallystick_peers_shunned == 1 and tallystick_peers_alive == 1
@@ -80,7 +80,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.peer }} is up, but the others let it lead nothing."
-          runbook: docs/operations.md#tallysticknodeshunned
+          runbook: docs/guides/operations.md#tallysticknodeshunned
 
       - alert: TallystickNodeBehind
         expr: >-
@@ -91,7 +91,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The node of {{ $labels.member }} has not caught up for ten minutes."
-          runbook: docs/operations.md#tallysticknodebehind
+          runbook: docs/guides/operations.md#tallysticknodebehind
 
       - alert: TallystickPartitionsLeaderless
         expr: tallystick_partitions_leaderless > 0 and ignoring (standing) tallystick_standing{standing="current"} == 1
@@ -99,7 +99,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Partitions of group {{ $labels.group }} are waiting for a leader."
-          runbook: docs/operations.md#tallystickpartitionsleaderless
+          runbook: docs/guides/operations.md#tallystickpartitionsleaderless
 
       - alert: TallystickLeadersChanging
         expr: increase(tallystick_leader_changes_total[5m]) > tallystick_partitions / 10
@@ -107,7 +107,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Leaders keep changing in group {{ $labels.group }}."
-          runbook: docs/operations.md#tallystickleaderschanging
+          runbook: docs/guides/operations.md#tallystickleaderschanging
 
       - alert: TallystickDiskFull
         expr: tallystick_disk_refusing == 1
@@ -115,7 +115,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The node of {{ $labels.member }} refuses publishes for lack of room."
-          runbook: docs/operations.md#tallystickdiskfull
+          runbook: docs/guides/operations.md#tallystickdiskfull
 
       - alert: TallystickDiskFilling
         expr: predict_linear(tallystick_disk_free_bytes[1h], 6 * 3600) < 0
@@ -123,7 +123,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The disk of {{ $labels.member }} will be full within six hours."
-          runbook: docs/operations.md#tallystickdiskfilling
+          runbook: docs/guides/operations.md#tallystickdiskfilling
 
       - alert: TallystickDiskSlow
         expr: >-
@@ -133,7 +133,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The disk of {{ $labels.member }} does not keep up."
-          runbook: docs/operations.md#tallystickdiskslow
+          runbook: docs/guides/operations.md#tallystickdiskslow
 
       - alert: TallystickDiskDamaged
         expr: >-
@@ -142,7 +142,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The node of {{ $labels.member }} has found damage on its disk."
-          runbook: docs/operations.md#tallystickdiskdamaged
+          runbook: docs/guides/operations.md#tallystickdiskdamaged
 
       - alert: TallystickOverloaded
         expr: >-
@@ -152,7 +152,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The node of {{ $labels.member }} is offered more than it can take."
-          runbook: docs/operations.md#tallystickoverloaded
+          runbook: docs/guides/operations.md#tallystickoverloaded
 
       - alert: TallystickOpenFilesRunningOut
         expr: process_files_open_files{job="tallystick"} / process_files_max_files > 0.8
@@ -160,7 +160,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The node of {{ $labels.member }} is near its limit on open files."
-          runbook: docs/operations.md#tallystickopenfilesrunningout
+          runbook: docs/guides/operations.md#tallystickopenfilesrunningout
 
       - alert: TallystickClockWrong
         expr: abs(tallystick_clock_seconds - timestamp(tallystick_clock_seconds)) > 5
@@ -168,4 +168,4 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The clock of {{ $labels.member }} differs from that of Prometheus."
-          runbook: docs/operations.md#tallystickclockwrong
+          runbook: docs/guides/operations.md#tallystickclockwrong

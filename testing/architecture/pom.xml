@@ -8,5 +8,14 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>tallystick-architecture</artifactId>
-  <description>Test code: the rules for packages and names. It reads the sources and needs no other module, so it runs first.</description>
+  <description>Test code: the rules for packages, names and links. It reads the sources and needs no other module, so it runs first.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.commonmark</groupId>
+      <artifactId>commonmark-ext-gfm-tables</artifactId>
+      <version>0.29.0</version>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
 </project>

@@ -1,5 +1,5 @@
 /*
- * What must hold after every step, and what must happen in some run. docs/protocol.md proves the former in "Why it is safe".
+ * What must hold after every step, and what must happen in some run. docs/reference/protocol.md proves the former in "Why it is safe".
  * With FORKS_ONLY just the first property is checked, so that a planted bug has to fork the log and not merely break a lemma.
  */
 

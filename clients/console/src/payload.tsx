@@ -22,7 +22,7 @@ function asText(value: Uint8Array, isCut: boolean): string {
   }
 }
 
-/** The fields of an uncompressed record (docs/client.md), if `start` reaches its value and its length is right. */
+/** The fields of an uncompressed record (docs/guides/client.md), if `start` reaches its value and its length is right. */
 function fieldsOf(start: Uint8Array, length: number) {
   const view = new DataView(start.buffer, start.byteOffset, start.length);
   let at = 0;

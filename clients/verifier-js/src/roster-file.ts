@@ -1,4 +1,4 @@
-// "The roster file" in docs/protocol.md.
+// "The roster file" in docs/reference/protocol.md.
 
 import { hexToBytes } from "@noble/hashes/utils.js";
 import { MOST_MEMBERS } from "./certificate.js";

@@ -1,4 +1,4 @@
-// The notation of docs/protocol.md, part 1.
+// The notation of docs/reference/protocol.md, part 1.
 
 import { bytesToHex, concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 

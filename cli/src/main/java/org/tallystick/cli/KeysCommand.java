@@ -15,7 +15,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "keys",
-        description = "Make secret keys, on the machine that will use them. See docs/deploy.md.",
+        description = "Make secret keys, on the machine that will use them. See docs/guides/deploy.md.",
         synopsisSubcommandLabel = "COMMAND")
 final class KeysCommand {
     private static final String OUT = "The secret key file to write. Default: ${DEFAULT-VALUE}.";

@@ -13,7 +13,8 @@ import picocli.CommandLine.Parameters;
 final class NodeCommand implements Runnable {
     @Parameters(
             paramLabel = "CONFIG",
-            description = "The node's configuration: see docs/node.md. `tally dev` writes DIR/MEMBER/node.json.")
+            description =
+                    "The node's configuration: see docs/reference/node.md. `tally dev` writes DIR/MEMBER/node.json.")
     private Path config = Path.of("");
 
     @Option(

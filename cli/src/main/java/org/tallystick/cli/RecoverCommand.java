@@ -22,7 +22,7 @@ import picocli.CommandLine.Parameters;
         name = "recover",
         description = {
             "Resume publishing after too many nodes of one group have lost or restored their disks.",
-            "The members pass one folder around, and a quorum of their authorities signs. Read docs/recovery.md first."
+            "The members pass one folder around, and a quorum of their authorities signs. Read docs/guides/recovery.md first."
         },
         synopsisSubcommandLabel = "STEP",
         subcommands = RecoverSignCommand.class)

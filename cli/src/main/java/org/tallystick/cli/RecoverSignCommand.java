@@ -142,7 +142,7 @@ final class RecoverSignCommand implements Callable<Integer> {
                     "Nothing was signed, because the nodes of these hold batches that an earlier"
                             + " recovery gave up, and could not enact this one: "
                             + SafeText.memberNames(roster, strayed)
-                            + ". Each must move its data folder aside, keep it, and report again from an empty one. See docs/recovery.md.");
+                            + ". Each must move its data folder aside, keep it, and report again from an empty one. See docs/guides/recovery.md.");
         }
         if (review.shortcomings().containsKey(signer)) {
             throw new CommandException(
@@ -163,7 +163,7 @@ final class RecoverSignCommand implements Callable<Integer> {
             throw new CommandException(
                     "Nothing was signed, because the plan may lose acknowledged messages that these hold: " + names
                             + ". Ask each for its `tally recover report`, or for `tally recover supply` if it has reported. A report"
-                            + " that is not valid mostly comes of an old roster, yours or theirs, or of another number: see docs/recovery.md. Only if"
+                            + " that is not valid mostly comes of an old roster, yours or theirs, or of another number: see docs/guides/recovery.md. Only if"
                             + " theirs cannot be had, add --without " + names.replace(" ", "") + ".");
         }
     }

@@ -196,7 +196,7 @@ public final class Replica {
         if (awaitedRecovery() > 0) {
             effects.note("This node has reported for recovery " + awaitedRecovery()
                     + ". It serves what it holds, and takes no other part until `tally recover enact` has been run on its"
-                    + " data. See docs/recovery.md.");
+                    + " data. See docs/guides/recovery.md.");
         }
     }
 

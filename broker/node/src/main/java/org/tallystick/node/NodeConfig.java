@@ -26,7 +26,7 @@ import org.tallystick.node.console.ConsoleAccess;
 import org.tallystick.storage.archive.KeepPolicy;
 
 /**
- * A node's one configuration file, read and checked. docs/node.md lists the settings.
+ * A node's one configuration file, read and checked. docs/reference/node.md lists the settings.
  *
  * @param peerListen where to listen, if that differs from where the roster tells others to connect
  * @param httpListen where metrics and health are served, or null for nowhere

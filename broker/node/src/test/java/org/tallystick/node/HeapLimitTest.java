@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.node.local.LaunchOptions;
 
-/** The figures are those of docs/sizing.md. */
+/** The figures are those of docs/guides/sizing.md. */
 class HeapLimitTest {
     private static final long BYTES_PER_ABUSED_PARTITION = 75_000;
     private static final long OTHER_BYTES = 1_100_000_000;

@@ -119,7 +119,7 @@ class StartupTest {
         String[] settings = error.replaceAll(".*The settings are |\\.$", "").split(", ", -1);
 
         assertThat(settings).contains("roster", "handOverSeconds");
-        assertThat(Files.readString(Path.of("../../docs/node.md")))
+        assertThat(Files.readString(Path.of("../../docs/reference/node.md")))
                 .contains(Stream.of(settings).map(name -> "`" + name + "`").toList());
     }
 

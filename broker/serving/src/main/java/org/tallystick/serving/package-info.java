@@ -1,5 +1,5 @@
 /**
- * The node's side of docs/client-protocol.md. Its host provides threads, clock and sockets, so the simulator runs it too.
+ * The node's side of docs/reference/client-protocol.md. Its host provides threads, clock and sockets, so the simulator runs it too.
  *
  * <p>{@link org.tallystick.serving.Serving} lives on the replica's thread and only collects what the replica announces.
  * Each {@link org.tallystick.serving.Shard} owns some connections, on a thread of its own, and does the rest. Slices go

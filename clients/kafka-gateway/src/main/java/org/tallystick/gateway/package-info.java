@@ -1,2 +1,2 @@
-/** A Kafka broker on one side and the verifying client on the other. See docs/gateway.md. */
+/** A Kafka broker on one side and the verifying client on the other. See docs/guides/gateway.md. */
 package org.tallystick.gateway;

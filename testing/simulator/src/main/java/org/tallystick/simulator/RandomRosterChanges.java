@@ -27,7 +27,7 @@ import org.tallystick.simulator.world.SimulatedMembers;
 import org.tallystick.simulator.world.World;
 
 /**
- * The members, as they change the roster. They keep to what docs/protocol.md assumes and to no more: a change follows as
+ * The members, as they change the roster. They keep to what docs/reference/protocol.md assumes and to no more: a change follows as
  * soon as the last is complete, and retired keys leak as soon as every honest node is done with them.
  */
 public final class RandomRosterChanges {

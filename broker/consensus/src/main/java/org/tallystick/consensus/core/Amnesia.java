@@ -12,7 +12,7 @@ import org.tallystick.ledger.roster.Seat;
 
 /**
  * Finds out whether this node's disk has forgotten votes, and if so keeps it silent in each partition until nothing that
- * it forgot can matter there (P7). It also keeps the counters by which peers find that out. docs/protocol.md has the argument.
+ * it forgot can matter there (P7). It also keeps the counters by which peers find that out. docs/reference/protocol.md has the argument.
  */
 public final class Amnesia {
     private final Seat seat;

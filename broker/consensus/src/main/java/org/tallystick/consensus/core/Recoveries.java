@@ -8,7 +8,7 @@ import org.tallystick.consensus.message.RecoveryBases;
 
 /**
  * A running replica's part in a recovery beyond f. The operator enacts one on the stopped node. From then on the replica is in
- * the recovery's views, and stays silent in each partition until it holds the base. docs/protocol.md has the argument.
+ * the recovery's views, and stays silent in each partition until it holds the base. docs/reference/protocol.md has the argument.
  */
 final class Recoveries {
     private final Partitions partitions;

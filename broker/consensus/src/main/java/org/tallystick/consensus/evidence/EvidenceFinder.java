@@ -35,7 +35,7 @@ import org.tallystick.ledger.rate.TokenBucket;
 
 /**
  * Finds the two halves of a lie, which a careful liar never shows to one member, and passes the evidence on. It is called
- * only where something has gone wrong already, and all that it sends and checks is paced. See docs/evidence.md.
+ * only where something has gone wrong already, and all that it sends and checks is paced. See docs/guides/evidence.md.
  */
 public final class EvidenceFinder {
     private static final long STEP_MICROS = 500_000;

@@ -260,7 +260,7 @@ public final class RecoveryPlanner {
                 versions.isEmpty(),
                 "the reports disagree about what recovery " + recovery
                         + " kept, so some of them are false. The sides are " + versions.values()
-                        + ". See docs/recovery.md");
+                        + ". See docs/guides/recovery.md");
         return null;
     }
 

@@ -28,7 +28,7 @@ import org.tallystick.node.work.ReplicaInbox;
 import org.tallystick.node.work.Statistics;
 import org.tallystick.serving.Serving;
 
-/** Serves the console's page and answers its questions, to this machine only. docs/console.md lists the paths. */
+/** Serves the console's page and answers its questions, to this machine only. docs/guides/console.md lists the paths. */
 public final class Console {
     private static final String JSON = "application/json";
     private static final String DOWNLOAD = "application/octet-stream";

@@ -45,7 +45,7 @@ record RunningNode(boolean isReady, boolean isHalted, String problem, long openF
             return Finding.problem(
                     "node",
                     "It is running, but not ready. " + problem,
-                    "Restarting it does not help. See `tally status`, and TallystickGroupHalted in docs/operations.md.");
+                    "Restarting it does not help. See `tally status`, and TallystickGroupHalted in docs/guides/operations.md.");
         }
         return isReady
                 ? Finding.ok("node", "It is running, and ready.")

@@ -22,7 +22,7 @@ import org.tallystick.ledger.roster.Roster;
 import org.tallystick.storage.archive.KeepPolicy;
 
 /**
- * Plays every member's part in founding an exchange, with the steps that docs/deploy.md spreads over their machines.
+ * Plays every member's part in founding an exchange, with the steps that docs/guides/deploy.md spreads over their machines.
  * Whoever runs it has seen every member's secrets, so it is for exchanges that one party runs alone.
  */
 public final class Founding {

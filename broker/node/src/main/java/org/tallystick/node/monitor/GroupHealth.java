@@ -12,7 +12,7 @@ import org.tallystick.ledger.wire.Standing;
  * Whether a group certifies batches, from what its nodes answer. It does if a quorum of them can vote, and see nothing wait.
  *
  * <p>A quorum of honest nodes outweighs f liars that say that all is broken. Liars that say that all is well are too few to hide
- * a publish that waits, because every honest node is shown it. docs/operations.md says what this cannot see.
+ * a publish that waits, because every honest node is shown it. docs/guides/operations.md says what this cannot see.
  *
  * @param answers at most one from each member
  */
@@ -21,7 +21,7 @@ public record GroupHealth(Group group, List<NodeStatus> answers) {
     public static final long HALTED_MILLIS = 10_000;
 
     static final String IF_DISKS_ARE_LOST =
-            "If members have lost or restored their disks and do not rejoin, it takes `tally recover`: see docs/recovery.md.";
+            "If members have lost or restored their disks and do not rejoin, it takes `tally recover`: see docs/guides/recovery.md.";
 
     public boolean isCertifying() {
         return isCertifyingWithin(HALTED_MILLIS);
@@ -75,7 +75,7 @@ public record GroupHealth(Group group, List<NodeStatus> answers) {
         if (nodesWith("recovery.awaited") > 0) {
             return Optional.of(
                     "Members that say that they have reported for a recovery, and wait for `tally recover enact`: "
-                            + nodesWith("recovery.awaited") + ". See docs/recovery.md.");
+                            + nodesWith("recovery.awaited") + ". See docs/guides/recovery.md.");
         }
         long forgetful = answers.stream()
                 .filter(node -> node.standing() == Standing.CURRENT && node.abstaining() > 0)
@@ -85,7 +85,8 @@ public record GroupHealth(Group group, List<NodeStatus> answers) {
                     + IF_DISKS_ARE_LOST);
         }
         if (voters().size() >= group.quorum()) {
-            return Optional.of("No acknowledged message is lost. See TallystickGroupHalted in docs/operations.md.");
+            return Optional.of(
+                    "No acknowledged message is lost. See TallystickGroupHalted in docs/guides/operations.md.");
         }
         return Optional.of(
                 voters().size() < able().size()

@@ -91,7 +91,7 @@ final class Metrics {
         double perSecond = plain.endsWith("micros") ? 1e6 : plain.endsWith("millis") ? 1e3 : 1;
         String metric =
                 PREFIX + plain.replaceFirst("(micros|millis)$", "seconds").replace('-', '.');
-        String help = "See " + plain + " in docs/node.md.";
+        String help = "See " + plain + " in docs/reference/node.md.";
         DoubleSupplier reading = () -> values.getOrDefault(name, 0L) / perSecond;
         if (isTotal) {
             total(metric, help, tags, reading);

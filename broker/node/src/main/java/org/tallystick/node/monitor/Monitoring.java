@@ -11,7 +11,7 @@ import org.tallystick.node.http.HttpRoutes;
 import org.tallystick.node.http.Response;
 import org.tallystick.node.work.Statistics;
 
-/** Answers {@code /metrics}, {@code /health} and {@code /ready}. docs/operations.md describes them. */
+/** Answers {@code /metrics}, {@code /health} and {@code /ready}. docs/guides/operations.md describes them. */
 public final class Monitoring {
     private final Seat seat;
     private final HealthSampler healthSampler;

@@ -1,2 +1,2 @@
-/** The files of a recovery beyond f, and its steps on a real data folder. docs/recovery.md is the guide. */
+/** The files of a recovery beyond f, and its steps on a real data folder. docs/guides/recovery.md is the guide. */
 package org.tallystick.node.recovery;

@@ -15,7 +15,7 @@ import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.roster.Roster;
 
 /**
- * What the authorities sign to restart a group in which more than f nodes have forgotten their votes. See docs/recovery.md.
+ * What the authorities sign to restart a group in which more than f nodes have forgotten their votes. See docs/guides/recovery.md.
  *
  * @param number above that of every earlier recovery of the group, whether it was enacted or abandoned
  * @param reporters by rising member. The other members are named as missing by their absence here

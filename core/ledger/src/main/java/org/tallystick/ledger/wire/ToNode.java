@@ -10,7 +10,7 @@ import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Submission;
 
-/** What a client sends a node, one to a frame. docs/client-protocol.md has the rules. */
+/** What a client sends a node, one to a frame. docs/reference/client-protocol.md has the rules. */
 public sealed interface ToNode extends Encodable {
     /** The largest frame that a node takes from a client. */
     int MAX_FRAME_BYTES = 4 * Limits.MIB;

@@ -1,2 +1,2 @@
-/** The messages between a client and a node. docs/client-protocol.md describes the conversation. */
+/** The messages between a client and a node. docs/reference/client-protocol.md describes the conversation. */
 package org.tallystick.ledger.wire;

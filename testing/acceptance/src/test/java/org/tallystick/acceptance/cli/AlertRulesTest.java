@@ -36,9 +36,9 @@ class AlertRulesTest {
         assertThat(find(CASES, "alertname: (\\w+)\\s+exp_alerts:\\s+- exp_labels"))
                 .hasSameElementsAs(alerts);
         assertThat(find(CASES, "alertname: (\\w+), exp_alerts: \\[]")).hasSameElementsAs(alerts);
-        assertThat(find(TallyProcess.ROOT.resolve("docs/operations.md"), "### (\\w+)"))
+        assertThat(find(TallyProcess.ROOT.resolve("docs/guides/operations.md"), "### (\\w+)"))
                 .isEqualTo(alerts);
-        assertThat(find(RULES, "runbook: docs/operations.md#(\\w+)"))
+        assertThat(find(RULES, "runbook: docs/guides/operations.md#(\\w+)"))
                 .isEqualTo(alerts.stream()
                         .map(alert -> alert.toLowerCase(Locale.ROOT))
                         .toList());

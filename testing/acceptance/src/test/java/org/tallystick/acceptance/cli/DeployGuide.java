@@ -5,7 +5,7 @@ import java.nio.file.Files;
 import java.util.List;
 import java.util.regex.Pattern;
 
-/** The blocks of commands in docs/deploy.md that say where they run. */
+/** The blocks of commands in docs/guides/deploy.md that say where they run. */
 final class DeployGuide {
     private static final Pattern BLOCK =
             Pattern.compile("```sh\n# On (each|one) (\\w+)(, until it is stopped)?\n(.*?)```", Pattern.DOTALL);
@@ -28,7 +28,7 @@ final class DeployGuide {
     private DeployGuide() {}
 
     static List<Block> blocks() throws IOException {
-        return BLOCK.matcher(Files.readString(TallyProcess.ROOT.resolve("docs/deploy.md")))
+        return BLOCK.matcher(Files.readString(TallyProcess.ROOT.resolve("docs/guides/deploy.md")))
                 .results()
                 .map(block ->
                         new Block(new Place(block.group(1), block.group(2)), block.group(3) != null, block.group(4)))

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.acceptance.cli.TallyProcess.Result;
 import org.tallystick.node.local.FreePorts;
 
-/** Four organizations follow docs/deploy.md word for word, from the release archive. Each machine is a folder. */
+/** Four organizations follow docs/guides/deploy.md word for word, from the release archive. Each machine is a folder. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class DeployGuideTest {
     private static final List<String> MEMBERS = List.of("customs", "bank", "port", "line");

@@ -43,7 +43,7 @@ class HaltedGroupTest {
             restoreBackups(exchange, List.of(4, 5, 6));
             ActiveFault lie = exchange.begin(Fault.FEIGN_HEALTH, LIARS, 0);
 
-            tally("status").failedSaying("HALTED. 4 of 7 members can vote", "tally recover", "docs/recovery.md");
+            tally("status").failedSaying("HALTED. 4 of 7 members can vote", "tally recover", "docs/guides/recovery.md");
             assertThat(lie.fired()).isPositive();
             everyOtherToolSays("Only 4 of 7 members can vote", node, prometheus);
             assertThat(Chromium.awaitText(node, "overview", "[data-member=insurer]", "does not vote"))

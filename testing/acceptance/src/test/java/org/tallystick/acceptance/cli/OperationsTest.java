@@ -29,7 +29,7 @@ import org.tallystick.node.NodeConfig;
 import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.Founding;
 
-/** What docs/operations.md says, on real nodes watched by a real Prometheus. */
+/** What docs/guides/operations.md says, on real nodes watched by a real Prometheus. */
 class OperationsTest {
     private static final int MEMBERS = 4;
     private static final int LIAR = 3;

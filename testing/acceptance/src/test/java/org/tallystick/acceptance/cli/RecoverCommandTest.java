@@ -36,7 +36,7 @@ import org.tallystick.node.local.LocalExchange;
 import org.tallystick.node.recovery.RecoveryFolder;
 import org.tallystick.node.recovery.RecoveryReview;
 
-/** Recovery beyond f as docs/recovery.md tells it, through {@code ./tally} and on the shipped node alone. */
+/** Recovery beyond f as docs/guides/recovery.md tells it, through {@code ./tally} and on the shipped node alone. */
 @Timeout(900)
 class RecoverCommandTest {
     private static final List<Integer> ALL = List.of(0, 1, 2, 3, 4, 5, 6);

@@ -29,7 +29,7 @@ import org.tallystick.client.model.TopicPartition;
 final class ExpiringLoad implements AutoCloseable {
     static final Duration ID_LIFE = Duration.ofMinutes(5);
 
-    /** From docs/client-protocol.md. */
+    /** From docs/reference/client-protocol.md. */
     private static final Duration PROOF_WAIT = Duration.ofMinutes(2);
 
     private static final int TICK_MILLIS = 100;
@@ -88,7 +88,7 @@ final class ExpiringLoad implements AutoCloseable {
         }
     }
 
-    /** A publisher that the story steers. It may lose track of a message, as docs/client.md allows in an idle partition. */
+    /** A publisher that the story steers. It may lose track of a message, as docs/guides/client.md allows in an idle partition. */
     LabelledPublisher forIdlePartitions() {
         return publisher(
                 apps.getFirst(), PublisherOptions.DEFAULT.withIdLife(ID_LIFE), Failure.OUTCOME_UNKNOWN::equals);

@@ -18,7 +18,7 @@ import org.tallystick.ledger.wire.NodeStatus;
 import org.tallystick.node.local.ExchangeFolder;
 
 /**
- * Follows docs/recovery.md twice while the same clients go on publishing and reading. First three members lose their
+ * Follows docs/guides/recovery.md twice while the same clients go on publishing and reading. First three members lose their
  * disks at once, and some restore old backups. Then one does, while two liars withhold their votes and their reports. Two
  * members that hold each acknowledged message report both times, so nothing may be lost. {@code tools/storm} runs it.
  */

@@ -26,7 +26,7 @@ import org.tallystick.transport.Transport;
 import org.tallystick.transport.TransportException;
 
 /**
- * Asks what the {@link StalenessProbe} asks, but speaks docs/client-protocol.md itself. No library covers for the node here,
+ * Asks what the {@link StalenessProbe} asks, but speaks docs/reference/client-protocol.md itself. No library covers for the node here,
  * and hundreds of questions are always waiting, so some are sure to straddle a change of standing.
  */
 final class WireStalenessProbe implements ConnectionHandler, AutoCloseable {

@@ -11,7 +11,7 @@ import org.tallystick.bench.folder.LoadResult;
 import org.tallystick.checker.HistoryVerdict;
 
 /**
- * The contents of {@code report.json}, which {@code docs/benchmarks.md} describes. A latency is infinite if too many
+ * The contents of {@code report.json}, which {@code docs/guides/benchmarks.md} describes. A latency is infinite if too many
  * messages never arrived, and NaN if there were none to measure.
  *
  * @param floor null unless the workload has distances

@@ -19,7 +19,7 @@ import picocli.CommandLine.Parameters;
         sortOptions = false,
         subcommands = {BacklogCommand.class, TargetsCommand.class},
         description = "Starts an exchange, runs a workload, checks the history, reports and cleans up.",
-        commandListHeading = "%nThe parts of a run, for several machines (see docs/benchmarks.md):%n",
+        commandListHeading = "%nThe parts of a run, for several machines (see docs/guides/benchmarks.md):%n",
         footer = "%nExit code: 0 if the promises held, 1 on a violation, 2 if the run could not be completed.")
 public final class BenchCommand extends RunSteps implements Callable<Integer> {
     private static final int NOT_COMPLETED = 2;

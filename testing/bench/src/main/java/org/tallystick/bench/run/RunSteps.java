@@ -32,7 +32,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The parts of a run, in the order in which they are used. {@code docs/benchmarks.md} shows them on several machines. */
+/** The parts of a run, in the order in which they are used. {@code docs/guides/benchmarks.md} shows them on several machines. */
 abstract class RunSteps {
     /** The option that every part takes. */
     static final class Dir {

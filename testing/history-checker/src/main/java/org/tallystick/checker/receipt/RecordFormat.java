@@ -9,7 +9,7 @@ import net.jpountz.lz4.LZ4Factory;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.checker.history.Fingerprint;
 
-/** Finds the key and value in a record, as docs/client.md lays it out. */
+/** Finds the key and value in a record, as docs/guides/client.md lays it out. */
 final class RecordFormat {
     private static final int MAX_BODY_BYTES = (1024 + 64) * 1024;
 

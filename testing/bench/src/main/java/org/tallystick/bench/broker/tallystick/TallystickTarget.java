@@ -23,7 +23,7 @@ public final class TallystickTarget implements BenchTarget {
     /** And this much higher in each further group. */
     private static final int PORTS_PER_GROUP = 200;
 
-    /** The node of docs/sizing.md. Every limit is then in force as it would be for our users, whatever machine runs the workload. */
+    /** The node of docs/guides/sizing.md. Every limit is then in force as it would be for our users, whatever machine runs the workload. */
     private static final int DISK_GIB = 32 * 1024;
 
     @Override

@@ -1,0 +1,66 @@
+package org.tallystick.architecture;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A reader who follows the documents never comes to a dead end, and can find every page from an index. */
+class DocumentsTest {
+    private static MarkdownPages repository;
+
+    @BeforeAll
+    static void readTheRepository() throws IOException {
+        repository = MarkdownPages.under(Path.of("../.."));
+    }
+
+    @Test
+    void everyRelativeLinkAndAnchorResolves() {
+        assertThat(repository.brokenLinks()).as("links that lead nowhere").isEmpty();
+    }
+
+    @Test
+    void everyJournalPageIsInTheJournalsIndex() {
+        assertThat(repository.missingFrom("journal/README.md"))
+                .as("pages that need a line in journal/README.md")
+                .isEmpty();
+    }
+
+    @Test
+    void everyDocumentIsInTheIndexOfDocuments() {
+        assertThat(repository.missingFrom("docs/README.md"))
+                .as("pages that need a line in docs/README.md")
+                .isEmpty();
+    }
+
+    @Test
+    void missingFilesHeadingsAndIndexLinesAreFound(@TempDir Path root) throws IOException {
+        Files.createDirectory(root.resolve("notes"));
+        Files.writeString(root.resolve("notes/listed.md"), "# 1. The `log`, again\n## Why\n## Why\n```\n# Code\n```\n");
+        Files.writeString(root.resolve("notes/unlisted.md"), "[up](../notes) [web](https://example.org/#top)\n");
+        Files.writeString(root.resolve("notes/README.md"), """
+                # Index
+                [a](listed.md#1-the-log-again) [b](listed.md#why-1) [c](#index) `[not a link](nowhere.md)`
+                [d](listed.md#why-2) [e](listed.md#code) [f](#why) ![g](gone.svg)
+
+                | Page |
+                |---|
+                | [h](gone.md) |
+                """);
+
+        var pages = MarkdownPages.under(root);
+
+        assertThat(pages.brokenLinks())
+                .containsExactly(
+                        "notes/README.md: listed.md#why-2",
+                        "notes/README.md: listed.md#code",
+                        "notes/README.md: #why",
+                        "notes/README.md: gone.svg",
+                        "notes/README.md: gone.md");
+        assertThat(pages.missingFrom("notes/README.md")).containsExactly("notes/unlisted.md");
+    }
+}
