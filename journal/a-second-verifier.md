@@ -1,6 +1,6 @@
 # A second verifier
 
-**The problem.** An auditor who trusts no member should not have to trust our Java either. So docs/reference/protocol.md claims to be enough to write
+**The problem.** An auditor who trusts no member should not have to trust our Java either. So the specification, now [formats.md](../docs/reference/formats.md), claims to be enough to write
 a verifier from. The only test of such a claim is to do it.
 
 `clients/verifier-js/` was written from parts 1 and 8, before the vectors or any Java source had been read. At its first run it gave the expected verdict

@@ -1,6 +1,6 @@
 # Attacking the vetoes
 
-After [every veto was given a release](every-veto-lets-go.md), we listed them all for the [proof of progress](../docs/reference/protocol.md#progress), and asked of each whether two liars could keep it set.
+After [every veto was given a release](every-veto-lets-go.md), we listed them all for the [proof of progress](../docs/reference/tuning.md#progress), and asked of each whether two liars could keep it set.
 They could keep six. Random seeds had found none of these, because each needs a liar that prepares over several views, or that times its answers. The figures are from `ProgressTest` and
 `ViewChangeLimitsTest`, on simulated time.
 

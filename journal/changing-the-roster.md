@@ -1,6 +1,6 @@
 # Changing the roster
 
-**Problem.** Keys leak, machines die and members leave. The rules are in [protocol.md](../docs/reference/protocol.md#9-changing-the-roster). None of
+**Problem.** Keys leak, machines die and members leave. The rules are in [protocol.md](../docs/reference/protocol.md#changing-the-roster). None of
 the rejected options below was built: each fell to a counter-example on paper.
 
 **A seat is one replica through all its keys.** The starting design had the old roster certify a barrier in every partition, and the new one

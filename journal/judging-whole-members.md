@@ -14,7 +14,7 @@ that stays inside it. A member leads 857 partitions.
 | Opinions travel in heartbeats, and f + 1 make a member unfit | Chosen. It takes one honest accuser, as a view change does, and all replicas reach the verdict within a heartbeat. |
 
 "Unfit" already meant that a partition changes view as soon as it has work, and that the succession skips the member. The rules are in
-[protocol.md](../docs/reference/protocol.md), section 4. Three things keep honest members safe from them:
+[tuning.md](../docs/reference/tuning.md#judging-a-member). Three things keep honest members safe from them:
 
 - A leader's *mean* is compared with the median leader's *worst*, so a busy exchange accuses nobody.
 - The measured round trip is allowed for. It includes queues, so an overloaded node counts as a distant one. A liar can pose as

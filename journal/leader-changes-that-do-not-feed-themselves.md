@@ -2,7 +2,7 @@
 
 **Problem.** Every wait for a view had a ceiling, and a replica started any number of view changes at once. On slow nodes with thousands of busy
 partitions, each view was given up before it started. `SlowViewsTest` shows it on simulated time: after a power cut, nodes that need 0.4 ms for a statement
-had acknowledged none of 2,100 messages after 42 s, and sent 20,000 complaints a second. The rules are now in [protocol.md](../docs/reference/protocol.md#4-changing-the-view).
+had acknowledged none of 2,100 messages after 42 s, and sent 20,000 complaints a second. The rules are now in [tuning.md](../docs/reference/tuning.md#timeouts).
 
 ## What was tried, on that story
 

@@ -26,7 +26,7 @@ A bucket at the door is the usual place, but a member owns its door, and its app
 partition of thousands. Every replica already sees all that its group logs, so each keeps the whole account itself, with no message added.
 
 Their accounts differ a little, and a leader that drops what a follower still times is deposed. Hence the ladder of 1, 2, 3 and 6 seconds in
-[protocol.md](../docs/reference/protocol.md#rates). In `RateQuotasTest` a member floods at ten times its rate for 40 s, through honest homes, a lying home and a lying leader.
+[tuning.md](../docs/reference/tuning.md#rates). In `RateQuotasTest` a member floods at ten times its rate for 40 s, through honest homes, a lying home and a lying leader.
 Without the voters' check, the lying leader logs 401 seconds' worth; the test allows 80.
 
 **Cost.** In two profiled runs the accounts took 0.04 and 0.06 of the seven replica threads' 1.5 cores, half of it for the voters' look at each slice.

@@ -8,7 +8,7 @@ afford about 220. Followers already checked an HMAC tag instead.
 
 A tag convinces only the node that it is for. Once home and leader take tags too, an app can put a bad signature under
 tags that only they accept (Aardvark's attack). The leader's batch then finds no quorum, and an honest leader looks dead.
-The rules that deal with this are under "Tags and doubts" in [protocol.md](../docs/reference/protocol.md).
+The rules that deal with this are under "Bad signatures" in [tuning.md](../docs/reference/tuning.md#bad-signatures).
 
 ## Who checks signatures
 

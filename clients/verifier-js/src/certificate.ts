@@ -1,4 +1,4 @@
-// "Votes and certificates" in docs/reference/protocol.md, as part 8 extends it to changed rosters and anchors.
+// "Votes and certificates" in docs/reference/formats.md, as "Roster changes" extends it to changed rosters and anchors.
 
 import { type Checkpoint, type Header, readCheckpoint, readHeader, requireChain } from "./log.js";
 import type { Roster, Tenure } from "./roster.js";

@@ -1,4 +1,4 @@
-// "Roster changes" in docs/reference/protocol.md: the proofs that lead from one epoch to the next, and charters.
+// "Roster changes" in docs/reference/formats.md: the proofs that lead from one epoch to the next, and charters.
 
 import { checkCertificate, MOST_MEMBERS, type QuorumProof, readQuorumProof } from "./certificate.js";
 import { type Batch, readBatch } from "./log.js";

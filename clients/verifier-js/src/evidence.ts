@@ -1,4 +1,4 @@
-// "Evidence" in docs/reference/protocol.md.
+// "Evidence" in docs/reference/formats.md.
 
 import { ATTEST, checkEntry, isFor, MOST_HEADERS, type QuorumProof, readQuorumProof } from "./certificate.js";
 import { applySetting, readSetting } from "./changes.js";

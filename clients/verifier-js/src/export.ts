@@ -1,4 +1,4 @@
-// "Exports" in docs/reference/protocol.md. One part is in memory at a time.
+// "Exports" in docs/reference/formats.md. One part is in memory at a time.
 
 import { checkCertificate, MOST_HEADERS, readQuorumProof } from "./certificate.js";
 import { type Header, isSignedByItsApp, nextOffset, readBatch, requireChain } from "./log.js";

@@ -1,4 +1,4 @@
-// Checks the files that stand alone: receipts, exports and evidence. See docs/reference/protocol.md, part 8.
+// Checks the files that stand alone: receipts, exports and evidence. See docs/reference/formats.md.
 
 import { checkEvidence } from "./evidence.js";
 import { checkExport } from "./export.js";

@@ -1,4 +1,4 @@
-// Slices, batches and checkpoints: "The log" and "Checkpoints" in docs/reference/protocol.md.
+// Slices, batches and checkpoints: "The log" and "Checkpoints" in docs/reference/formats.md.
 
 import { signedBytes, verifyEd25519 } from "./signature.js";
 import { climb, Domain, H, leafHash, type Path, readPath, rootOf } from "./tree.js";

@@ -1,4 +1,4 @@
-// "Placements" and "Where a record is, and whose" in docs/reference/protocol.md.
+// "Placements" and "Where a record is, and whose" in docs/reference/formats.md.
 import { checkCertifiedHeader, readCertifiedHeader } from "./certificate.js";
 import { applySetting, readSetting } from "./changes.js";
 import { type Header, readCheckpoint, type SignedSlice } from "./log.js";

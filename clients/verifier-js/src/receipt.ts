@@ -1,4 +1,4 @@
-// "Receipts" in docs/reference/protocol.md.
+// "Receipts" in docs/reference/formats.md.
 
 import { checkCertifiedHeader, readCertifiedHeader, signersOf } from "./certificate.js";
 import { isSignedByItsApp, MOST_RECORD_BYTES, readSignedSlice, sliceLeaf } from "./log.js";

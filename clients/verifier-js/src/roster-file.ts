@@ -1,4 +1,4 @@
-// "The roster file" in docs/reference/protocol.md.
+// "The roster file" in docs/reference/formats.md.
 
 import { hexToBytes } from "@noble/hashes/utils.js";
 import { MOST_MEMBERS } from "./certificate.js";

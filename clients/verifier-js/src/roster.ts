@@ -1,4 +1,4 @@
-// Who the members are, and which keys their nodes have had: "The roster file" in docs/reference/protocol.md.
+// Who the members are, and which keys their nodes have had: "The roster file" in docs/reference/formats.md.
 
 import { type Bytes, hex, must, same } from "./wire.js";
 

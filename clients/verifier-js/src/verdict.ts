@@ -1,4 +1,4 @@
-// "Verdicts" in docs/reference/protocol.md. Numbers that may pass 2^53 are strings of decimal digits.
+// "Verdicts" in docs/reference/formats.md. Numbers that may pass 2^53 are strings of decimal digits.
 
 interface Valid {
   valid: true;

@@ -1,4 +1,4 @@
-// The notation of docs/reference/protocol.md, part 1.
+// The notation of docs/reference/formats.md.
 
 import { bytesToHex, concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 

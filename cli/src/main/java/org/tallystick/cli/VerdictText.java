@@ -37,7 +37,7 @@ final class VerdictText {
         return print(file, roster, false);
     }
 
-    /** @param asJson one object on one line, with the fields that docs/reference/protocol.md gives */
+    /** @param asJson one object on one line, with the fields that docs/reference/formats.md gives */
     static boolean print(Path file, Roster roster, boolean asJson) {
         FileVerdict fileVerdict;
         try {

@@ -7,7 +7,7 @@ import org.tallystick.ledger.log.Batch;
 
 /**
  * The ways in which the heuristics may hold the core back. Every answer is safe, because it can only withhold a vote. For progress
- * each veto needs a release that needs no vote (P8), and docs/reference/protocol.md lists them.
+ * each veto needs a release that needs no vote (P8), and docs/reference/tuning.md lists them.
  */
 public interface Vetoes {
     /** Whether there is room for a new batch of this leader's. The core asks again when the partition next changes. */

@@ -1,2 +1,2 @@
-/** What nodes send each other. docs/reference/protocol.md gives the byte formats. */
+/** What nodes send each other. docs/reference/formats.md gives the byte formats. */
 package org.tallystick.consensus.message;

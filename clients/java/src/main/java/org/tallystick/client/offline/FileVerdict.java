@@ -13,7 +13,7 @@ import org.tallystick.ledger.roster.Roster;
 
 /** What a file proves. */
 public sealed interface FileVerdict {
-    /** As docs/reference/protocol.md gives them, for comparing verifiers. */
+    /** As docs/reference/formats.md gives them, for comparing verifiers. */
     Map<String, Object> fields();
 
     default String toJson() {

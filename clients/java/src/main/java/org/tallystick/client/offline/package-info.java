@@ -1,2 +1,2 @@
-/** Checks receipts, exports and evidence with nothing but the roster, by the rules of docs/reference/protocol.md, part 8. */
+/** Checks receipts, exports and evidence with nothing but the roster, by the rules of docs/reference/formats.md. */
 package org.tallystick.client.offline;

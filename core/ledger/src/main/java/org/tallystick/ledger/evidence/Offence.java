@@ -14,7 +14,7 @@ public enum Offence {
         this.deed = deed;
     }
 
-    /** As in docs/reference/protocol.md. */
+    /** As in docs/reference/formats.md. */
     public String label() {
         return label;
     }

@@ -6,7 +6,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The `Placement` of docs/reference/protocol.md: a run of one topic's partitions, and the groups that take them in turn. */
+/** The `Placement` of docs/reference/formats.md: a run of one topic's partitions, and the groups that take them in turn. */
 record PlacedRun(String topic, int firstIndex, int firstPartition, int partitionCount, List<Integer> groups) {
     static PlacedRun read(WireInput in) throws InvalidReceiptException {
         String topic = new String(in.raw(in.u16()), StandardCharsets.UTF_8);

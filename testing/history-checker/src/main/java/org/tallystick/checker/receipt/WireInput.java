@@ -4,7 +4,7 @@ import static org.tallystick.checker.receipt.InvalidReceiptException.require;
 
 import java.util.Arrays;
 
-/** Reads the notation of docs/reference/protocol.md. */
+/** Reads the notation of docs/reference/formats.md. */
 final class WireInput {
     private final byte[] bytes;
     private int position;
