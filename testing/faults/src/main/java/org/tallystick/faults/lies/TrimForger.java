@@ -76,7 +76,7 @@ final class TrimForger {
     /** Claims that a slice was logged long ago, and has been trimmed since. */
     SequenceProof inventExpiry(SliceHeader slice) {
         var entry = new SequenceEntry(slice.publisher(), slice.session(), slice.nextSequence());
-        var head = new ChainHead(slice.partition(), 1, slice.nextSequence(), 0, 0, slice.recordsRoot());
+        var head = new ChainHead(slice.partition(), 1, slice.count(), 0, 0, slice.recordsRoot());
         Snapshot state = snapshot(head, List.of(entry));
         return new SequenceProof(
                 entry,
