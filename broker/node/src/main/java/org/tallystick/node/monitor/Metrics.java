@@ -72,8 +72,8 @@ public final class Metrics {
                 .meterFilter(new MeterFilter() {
                     @Override
                     public Meter.Id map(Meter.Id id) {
-                        String help =
-                                Objects.requireNonNullElse(id.getDescription(), "See Metrics in docs/operations.md.");
+                        String help = Objects.requireNonNullElse(
+                                id.getDescription(), "See Metrics in docs/guides/operations.md.");
                         return new Meter.Id(id.getName(), Tags.of(id.getTags()), id.getBaseUnit(), help, id.getType());
                     }
 
@@ -99,7 +99,7 @@ public final class Metrics {
 
     /** Serving is deterministic and depends on no library with a clock, so it keeps plain counts. */
     private void addServing(Supplier<Map<String, Long>> counters) {
-        String help = "See Counters in docs/node.md.";
+        String help = "See Counters in docs/reference/node.md.";
         for (String name : counters.get().keySet()) {
             DoubleSupplier reading = () -> counters.get().getOrDefault(name, 0L);
             switch (name) {
