@@ -211,7 +211,7 @@ public final class Partition {
     }
 
     void announce(List<Statement.Echo> echoes) {
-        check(maySpeak(), "a replica that must be silent reports no lock");
+        check(maySpeak(), "a replica that must be silent announces no view change");
         shared.groupCommit.say(new Statement.ViewChange(view, lock().leaf(), echoes));
     }
 

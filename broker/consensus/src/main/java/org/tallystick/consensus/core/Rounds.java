@@ -18,7 +18,7 @@ import org.tallystick.ledger.proof.SignedVote;
 
 /**
  * The rounds under way, and votes that came before their proposal. Each peer has its own allowance, so none can push out
- * another's. Forgetting either is always safe: catch-up or a view change makes up for it.
+ * another's (P9). Forgetting either is always safe: catch-up or a view change makes up for it.
  */
 public final class Rounds {
     public static final int MAX_ROUNDS_PER_PROPOSER = 4096;

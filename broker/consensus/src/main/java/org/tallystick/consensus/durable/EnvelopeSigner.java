@@ -6,7 +6,7 @@ import org.tallystick.consensus.message.Envelope;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.roster.Seat;
 
-/** The only way from a {@link Flush} to an envelope, so no statement can leave before its sync. Runs on the disk thread. */
+/** The only way from a {@link Flush} to an envelope, so no statement can leave before its sync (P1). Runs on the disk thread. */
 public final class EnvelopeSigner {
     private final Seat seat;
     private final SigningKey key;

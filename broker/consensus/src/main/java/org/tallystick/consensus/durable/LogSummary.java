@@ -43,41 +43,18 @@ public final class LogSummary implements Encodable {
     private long checkpointedUnder;
 
     /** The times of the last checkpoint's removal, without its rows. */
-    private RowRemoval lastRemoval;
+    private RowRemoval lastRemoval = RowRemoval.NONE;
 
-    private LogSummary(
-            Accumulator history,
-            TrimPoints trimPoints,
-            RetainedBytes retained,
-            long totalBytes,
-            long unsealedBytes,
-            long unsealedSinceMillis,
-            long lastCheckpointMillis,
-            long checkpointedUnder,
-            RowRemoval lastRemoval) {
-        this.lastRemoval = lastRemoval;
-        this.checkpointedUnder = checkpointedUnder;
+    private LogSummary(Accumulator history, TrimPoints trimPoints, RetainedBytes retained, long totalBytes) {
         this.history = history;
         this.trimPoints = trimPoints;
         this.retained = retained;
-        onMarksChanged();
         this.totalBytes = totalBytes;
-        this.uncoveredBytes = unsealedBytes;
-        this.uncoveredSinceMillis = unsealedSinceMillis;
-        this.lastCheckpointMillis = lastCheckpointMillis;
+        onMarksChanged();
     }
 
     public static LogSummary empty(ChainHead genesis) {
-        return new LogSummary(
-                new Accumulator(),
-                new TrimPoints(Snapshot.empty(genesis)),
-                new RetainedBytes(),
-                0,
-                0,
-                0,
-                0,
-                0,
-                RowRemoval.NONE);
+        return new LogSummary(new Accumulator(), new TrimPoints(Snapshot.empty(genesis)), new RetainedBytes(), 0);
     }
 
     /** The summary at a trim point. Once it has been given the batches up to the proving checkpoint, it is like any. */
@@ -86,25 +63,17 @@ public final class LogSummary implements Encodable {
                 logStart.history().copy(),
                 new TrimPoints(logStart.snapshot()),
                 new RetainedBytes(),
-                logStart.snapshot().totalBytes(),
-                0,
-                0,
-                0,
-                0,
-                RowRemoval.NONE);
+                logStart.snapshot().totalBytes());
     }
 
     public LogSummary copy() {
-        return new LogSummary(
-                history.copy(),
-                trimPoints.copy(),
-                retained.copy(),
-                totalBytes,
-                uncoveredBytes,
-                uncoveredSinceMillis,
-                lastCheckpointMillis,
-                checkpointedUnder,
-                lastRemoval);
+        var copy = new LogSummary(history.copy(), trimPoints.copy(), retained.copy(), totalBytes);
+        copy.uncoveredBytes = uncoveredBytes;
+        copy.uncoveredSinceMillis = uncoveredSinceMillis;
+        copy.lastCheckpointMillis = lastCheckpointMillis;
+        copy.checkpointedUnder = checkpointedUnder;
+        copy.lastRemoval = lastRemoval;
+        return copy;
     }
 
     /** The trim point. */
@@ -187,7 +156,7 @@ public final class LogSummary implements Encodable {
                 && trimPoints.totalBytes(last) / bytes == bytesSoFar / bytes;
     }
 
-    /** The earliest time that the next checkpoint may bear. It is never, if there is nothing to seal or to trim. */
+    /** The earliest time that the next checkpoint may bear. It is never, if there is nothing to cover or to trim. */
     public long checkpointDueAtMillis(Retention retention) {
         long dueAt = Long.MAX_VALUE;
         if (uncoveredBytes > 0) {
@@ -228,16 +197,13 @@ public final class LogSummary implements Encodable {
     }
 
     public static LogSummary read(ByteReader in) {
-        return new LogSummary(
-                Accumulator.read(in),
-                TrimPoints.read(in),
-                RetainedBytes.read(in),
-                in.u64(),
-                in.u64(),
-                in.u64(),
-                in.u64(),
-                in.u64(),
-                RowRemoval.read(in));
+        var summary = new LogSummary(Accumulator.read(in), TrimPoints.read(in), RetainedBytes.read(in), in.u64());
+        summary.uncoveredBytes = in.u64();
+        summary.uncoveredSinceMillis = in.u64();
+        summary.lastCheckpointMillis = in.u64();
+        summary.checkpointedUnder = in.u64();
+        summary.lastRemoval = RowRemoval.read(in);
+        return summary;
     }
 
     @Override

@@ -8,7 +8,7 @@ import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.log.Snapshot;
 
 /**
- * A partition's trim point, and the checkpoints that may become it, oldest first. Every record before a mark was written by about
+ * A partition's trim point, and its <i>marks</i>: the checkpoints that may become it, oldest first. Every record before a mark was written by about
  * its time. They lie in one array that is written over: as objects they would be much of what each collection has to copy.
  */
 final class TrimPoints implements Encodable {

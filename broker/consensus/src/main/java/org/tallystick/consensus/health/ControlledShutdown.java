@@ -21,7 +21,7 @@ public final class ControlledShutdown {
     private static final int LEAST_PER_STEP = 8;
 
     /** After this the node calls itself unfit, and its peers take what it has not been able to give. */
-    private static final long PATIENCE_MICROS = 5_000_000;
+    private static final long GIVE_UP_MICROS = 5_000_000;
 
     private final Environment env;
     private final Partitions partitions;
@@ -56,7 +56,7 @@ public final class ControlledShutdown {
             return ShutdownProgress.POINTLESS;
         }
         boolean isGivenUpByAll =
-                env.since(begunAt) >= PATIENCE_MICROS + env.tuning().silenceMicros();
+                env.since(begunAt) >= GIVE_UP_MICROS + env.tuning().silenceMicros();
         int led = led();
         if (!isDone && (led == 0 || isGivenUpByAll)) {
             isDone = true;
@@ -74,7 +74,7 @@ public final class ControlledShutdown {
         if (!peers.isLeaving || env.since(begunAt) < NOTICE_MICROS || !mayQuorumStay()) {
             return;
         }
-        peers.refusesToLead = env.since(begunAt) >= PATIENCE_MICROS;
+        peers.refusesToLead = env.since(begunAt) >= GIVE_UP_MICROS;
         List<Partition> all = partitions.all();
         for (int looked = 0, handed = 0; looked < all.size() && handed < perStep; looked++) {
             cursor = (cursor + 1) % all.size();

@@ -14,7 +14,7 @@ import org.tallystick.ledger.wire.Standing;
 
 /** Decides when to ask for another view, and for which. The core counts the asks, and enters the view. */
 public final class Pacemaker {
-    /** An ask lapses after this many periods of least patience, if the partition has had a certificate since. */
+    /** An ask lapses after this many periods ({@link LeaderTimeout#leastMicros}), if the partition has had a certificate since. */
     private static final int ASK_LIFETIME_PERIODS = 6;
 
     /** An ask is said again after one period, and the gap grows by a period after each so many repeats. */

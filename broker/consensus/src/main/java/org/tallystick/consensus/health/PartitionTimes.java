@@ -47,7 +47,7 @@ public final class PartitionTimes {
      * A planned change buys no time, or a leader could stall for ever by asking for one after another.
      *
      * <p>Once more than f leaders in a row have failed, one was honest, and the fault may be in the timeout. So each further
-     * one gets one more timeout than the last, without a ceiling. Doubling would make the wait after an outage as long as
+     * one gets one more timeout than the last, without a ceiling (P8). Doubling would make the wait after an outage as long as
      * the outage. A leader that was given up early does not count, so only waiting makes a timeout long.
      */
     void onNewView(Environment env, boolean leaderFailed) {

@@ -282,7 +282,10 @@ public final class Peers {
         }
     }
 
-    /** A liar that overstates what it holds is never caught up with, but the honest members are enough without it. */
+    /**
+     * A node is current, and answers clients, only once it holds what the rest of a quorum had (P7). Without a quorum in reach it is
+     * cut off (P5). A liar that overstates what it holds is never caught up with, but the honest members are enough without it.
+     */
     private Standing judge() {
         int inTouch = 1;
         int caughtUpWith = 1;

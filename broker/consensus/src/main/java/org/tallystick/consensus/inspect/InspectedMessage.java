@@ -66,12 +66,12 @@ public final class InspectedMessage {
         return doubts;
     }
 
-    /** For a doubt: true if it has just made this node suspect the apps of the slice's member. */
+    /** For a {@link BadSignature}: true if it has just made this node suspect the apps of the slice's member. */
     public boolean isProofOfMalice() {
         return isProofOfMalice;
     }
 
-    /** For a charge: what it proves. */
+    /** For an {@code EvidenceNotice}: what it proves. */
     public ProvenOffence proven() {
         return Objects.requireNonNull(proven);
     }
@@ -80,7 +80,7 @@ public final class InspectedMessage {
         doubts.add(badSignature);
     }
 
-    boolean hasDoubtAbout(int issuer) {
+    boolean hasBadSignatureOf(int issuer) {
         return doubts.stream().anyMatch(badSignature -> badSignature.issuer() == issuer);
     }
 }

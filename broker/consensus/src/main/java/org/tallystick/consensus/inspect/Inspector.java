@@ -254,7 +254,7 @@ public final class Inspector {
 
     /**
      * Whatever was committed in an earlier view is locked by a quorum, and so by an honest member among any quorum of
-     * reports. A real lock that none of the reports outranks therefore extends it.
+     * view changes. A real lock that none of those outranks therefore extends it (P1, P2).
      */
     private int verifyNewView(Verifier verifier, int sender, NewView start) throws InvalidProofException {
         Leaf base = start.base();
@@ -262,7 +262,7 @@ public final class Inspector {
                 LeaderSchedule.leader(start.partition(), start.view(), seat.size()) == sender,
                 "a new view is not its leader's");
         check(base.view() < start.view(), "a view starts from a lock that is not earlier");
-        check(start.reports().size() >= seat.quorum(), "a new view has too few reports");
+        check(start.reports().size() >= seat.quorum(), "a new view has too few view changes");
         var signers = new BitSet();
         int vouching = 0;
         int keysThrough = verifier.roster().epoch();
@@ -272,7 +272,7 @@ public final class Inspector {
             signers.set(signed.signer());
             check(
                     viewChange.view() == start.view() && viewChange.partition() == start.partition(),
-                    "a report is for another view");
+                    "a view change is for another view");
             check(!viewChange.lock().outranks(base), "a new view ignores a lock");
             KeyPeriod key = verifier.verifyStatement(seat.groupId(), viewChange, signed.statementProof());
             keysThrough = Math.min(keysThrough, key.through());

@@ -29,7 +29,7 @@ import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.Seat;
 
 /**
- * Decides whether a slice comes from its publisher: by this node's tag if that will do, and else by the signature. Only
+ * Decides whether a slice comes from its publisher (P6): by this node's tag if that will do, and else by the signature. Only
  * the app and this node know the tag's key, so it proves as much, but to this node alone. Thread-safe.
  */
 final class SliceAuthenticator {
@@ -159,7 +159,7 @@ final class SliceAuthenticator {
             boolean isTagged = isVouchedByTag(app, slice, submission.authenticator());
             if (isTagged && !relay.isLate() && !suspects(app.issuer)) {
                 slices.add(new AuthenticSlice(this, submission, epoch, false));
-            } else if (isSignedOrDoubt(app, slice, submission.authenticator(), result)) {
+            } else if (isSignedElseNote(app, slice, submission.authenticator(), result)) {
                 slices.add(new AuthenticSlice(this, submission, epoch, isTagged, true));
             }
         }
@@ -176,7 +176,7 @@ final class SliceAuthenticator {
             App app = appOf(slice);
             if (!countsIn(entry.batch(), app)
                     || (!isVouchedByTag(app, slice, authenticator)
-                            && !isSignedOrDoubt(app, slice, authenticator, result))) {
+                            && !isSignedElseNote(app, slice, authenticator, result))) {
                 return false;
             }
         }
@@ -185,7 +185,7 @@ final class SliceAuthenticator {
 
     /**
      * Readers name the member that held the seat in the batch's epoch. So a credential must be of that epoch as well as of
-     * this one, or a leader could log a successor's message under the name of the member that it replaced.
+     * this one, or a leader could log a successor's message under the name of the member that it replaced (P10).
      */
     private boolean countsIn(Batch batch, App app) {
         return app.firstEpoch <= batch.header().epoch() && !apps.isVoid(app);
@@ -199,7 +199,7 @@ final class SliceAuthenticator {
         App app = apps.find(
                 badSignature.header().publisher(), badSignature.authorship().issuerSignature());
         if (app == null) {
-            throw new InvalidProofException("a doubted slice has no valid credential");
+            throw new InvalidProofException("a slice that is called badly signed has no valid credential");
         }
         Digest slice = Slice.digestOf(badSignature.header(), badSignature.authorship());
         if (apps.isVoid(app)
@@ -207,7 +207,9 @@ final class SliceAuthenticator {
                 || !app.hasTagged(slice, badSignature.authenticator(), seat.member())) {
             return false;
         }
-        check(!isSigned(app, badSignature.header(), badSignature.authorship()), "a doubted slice is well signed");
+        check(
+                !isSigned(app, badSignature.header(), badSignature.authorship()),
+                "a slice that is called badly signed is well signed");
         suspectedUntil.set(app.issuer, clockMicros.getAsLong() + SUSPICION_MICROS);
         return true;
     }
@@ -258,8 +260,8 @@ final class SliceAuthenticator {
      * The sender may be honest, and have been misled by a tag that was good for it. One bad signature settles the matter for
      * that member's apps in this message: an honest sender will learn of it, and send their good slices again.
      */
-    private boolean isSignedOrDoubt(App app, Slice slice, Authenticator authenticator, InspectedMessage result) {
-        if (result.hasDoubtAbout(app.issuer)) {
+    private boolean isSignedElseNote(App app, Slice slice, Authenticator authenticator, InspectedMessage result) {
+        if (result.hasBadSignatureOf(app.issuer)) {
             return false;
         }
         if (isSigned(app, slice.header(), slice.authorship())) {

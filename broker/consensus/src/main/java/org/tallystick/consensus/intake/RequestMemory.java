@@ -6,7 +6,7 @@ import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.roster.Seat;
 
-/** Bounds the memory that waiting slices take: for this node's clients, for each of their apps, and for each peer. */
+/** Bounds the memory that waiting slices take: for this node's clients, for each of their apps, and for each peer (P9). */
 final class RequestMemory {
     private static final long LOCAL_BYTES = 32L * Limits.MIB;
     private static final long PUBLISHER_BYTES = 6L * Limits.MIB;

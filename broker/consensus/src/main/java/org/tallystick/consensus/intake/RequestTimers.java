@@ -17,7 +17,7 @@ import org.tallystick.consensus.health.Peers;
 import org.tallystick.consensus.health.PerPartition;
 import org.tallystick.ledger.wire.Standing;
 
-/** Times the leaders of the partitions that have work. Only a certificate stops a timer. */
+/** Times the leaders of the partitions that have work. Only a certificate stops a timer, so no leader can keep a slice out (P6). */
 public final class RequestTimers {
     /** An overloaded replica has the most to look at, and the least need to look often. */
     private static final int STEPS_PER_PATIENCE = 25;

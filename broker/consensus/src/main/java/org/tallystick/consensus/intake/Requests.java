@@ -445,7 +445,7 @@ public final class Requests {
         }
     }
 
-    /** The caller removes the backlog from its partition. */
+    /** The caller removes the queue from its backlog. */
     void giveUp(Partition partition, PublisherQueue queue) {
         for (PublisherQueue.Request request : queue.byFirstSequence.values()) {
             release(request);

@@ -21,12 +21,6 @@ public record BadSignature(SliceHeader header, Authorship authorship, Authentica
         return header.publisher().app().member();
     }
 
-    /** It may call for a new view, and must not wait behind the slices that it is to stop. */
-    @Override
-    public Lane lane() {
-        return Lane.VIEWS;
-    }
-
     static BadSignature readBody(ByteReader in) {
         return new BadSignature(SliceHeader.read(in), Authorship.read(in), Authenticator.read(in));
     }

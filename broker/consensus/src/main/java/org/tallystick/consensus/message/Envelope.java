@@ -29,7 +29,7 @@ public final class Envelope implements PeerMessage {
         this.signature = signature;
     }
 
-    /** Within the node only the notary may call this, because only it knows that the disk backs the statements. */
+    /** Within the node only the {@code EnvelopeSigner} may call this, because only it knows that the disk backs the statements. */
     public static Envelope sign(Roster roster, int group, int signer, SigningKey key, List<Statement> statements) {
         MerkleTree tree = treeOf(statements);
         Signature signature = key.sign(StatementProof.message(roster, group, signer, tree.size(), tree.root()));
@@ -60,11 +60,6 @@ public final class Envelope implements PeerMessage {
 
     public StatementProof endorsementOf(int index) {
         return new StatementProof(signer, tree.path(index), signature);
-    }
-
-    @Override
-    public Lane lane() {
-        return Lane.VOTES;
     }
 
     static Envelope readBody(ByteReader in) {

@@ -8,11 +8,6 @@ import org.tallystick.ledger.evidence.Evidence;
 public record EvidenceNotice(Evidence evidence) implements PeerMessage {
     static final int TYPE = 14;
 
-    @Override
-    public Lane lane() {
-        return Lane.VIEWS;
-    }
-
     static EvidenceNotice readBody(ByteReader in) {
         return new EvidenceNotice(Evidence.read(in));
     }

@@ -82,11 +82,6 @@ public record Heartbeat(
         requireAtMost(Catalog.MAX_PARTITIONS_PER_GROUP + 1, heights);
     }
 
-    @Override
-    public Lane lane() {
-        return Lane.VOTES;
-    }
-
     static Heartbeat readBody(ByteReader in) {
         return new Heartbeat(
                 in.i64(),

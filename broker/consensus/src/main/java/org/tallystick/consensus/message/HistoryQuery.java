@@ -19,11 +19,6 @@ public record HistoryQuery(long id, List<Height> after) implements PeerMessage {
         requireAtMost(MAX_PARTITIONS, after);
     }
 
-    @Override
-    public Lane lane() {
-        return Lane.HISTORY;
-    }
-
     static HistoryQuery readBody(ByteReader in) {
         return new HistoryQuery(in.i64(), in.list(MAX_PARTITIONS, Height::read));
     }

@@ -33,11 +33,6 @@ public record HistoryReply(long id, List<CertifiedRange> ranges, List<LogStart> 
         return byPartition;
     }
 
-    @Override
-    public Lane lane() {
-        return Lane.HISTORY;
-    }
-
     static HistoryReply readBody(ByteReader in) {
         return new HistoryReply(
                 in.i64(),

@@ -11,12 +11,7 @@ public record LeaderVote(QuorumProof vote) implements PeerMessage {
     static final int TYPE = 15;
 
     public LeaderVote {
-        require(vote.votes().size() == 1 && vote.anchor() == null, "an exhibit must be one vote");
-    }
-
-    @Override
-    public Lane lane() {
-        return Lane.VIEWS;
+        require(vote.votes().size() == 1 && vote.anchor() == null, "a leader's vote comes with others");
     }
 
     static LeaderVote readBody(ByteReader in) {

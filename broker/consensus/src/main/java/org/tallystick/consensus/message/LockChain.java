@@ -21,11 +21,6 @@ public record LockChain(QuorumProof proof, List<Batch> batches) implements PeerM
         return batches.stream().mapToLong(Batch::sizeBytes).sum();
     }
 
-    @Override
-    public Lane lane() {
-        return Lane.VIEWS;
-    }
-
     static LockChain readBody(ByteReader in) {
         return new LockChain(QuorumProof.read(in), in.list(Limits.MAX_RANGE_BATCHES, Batch::read));
     }

@@ -7,11 +7,6 @@ import org.tallystick.ledger.codec.ByteWriter;
 public record LockQuery(Height certified) implements PeerMessage {
     static final int TYPE = 6;
 
-    @Override
-    public Lane lane() {
-        return Lane.VIEWS;
-    }
-
     static LockQuery readBody(ByteReader in) {
         return new LockQuery(Height.read(in));
     }

@@ -13,9 +13,9 @@ import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.roster.Group;
 
 /**
- * A leader's proof that one partition's view may start from {@code base}: a quorum of reports, none with a higher lock.
+ * A leader's proof that one partition's view may start from {@code base}: a quorum of view changes, none with a higher lock.
  *
- * @param proof that the base is a real lock; left out when more than f of the reports name it
+ * @param proof that the base is a real lock; left out when more than f of the view changes name it
  */
 public record NewView(long view, Leaf base, @Nullable QuorumProof proof, List<Signed<Statement.ViewChange>> reports)
         implements Encodable {

@@ -16,11 +16,6 @@ public record NewViews(List<NewView> views) implements PeerMessage {
         requireAtMost(MAX_VIEWS, views);
     }
 
-    @Override
-    public Lane lane() {
-        return Lane.VIEWS;
-    }
-
     static NewViews readBody(ByteReader in) {
         return new NewViews(in.list(MAX_VIEWS, NewView::read));
     }

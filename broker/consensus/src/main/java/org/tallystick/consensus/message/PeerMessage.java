@@ -21,7 +21,24 @@ public sealed interface PeerMessage extends Encodable
                 EvidenceNotice,
                 LeaderVote,
                 WaitNotice {
-    Lane lane();
+    default Lane lane() {
+        return switch (this) {
+            case Envelope _, Heartbeat _ -> Lane.VOTES;
+            case Proposal _ -> Lane.PROPOSALS;
+            case Relay _ -> Lane.REQUESTS;
+            // A bad signature may call for a new view, and must not wait behind the slices that it is to stop.
+            case BadSignature _,
+                    EvidenceNotice _,
+                    LeaderVote _,
+                    LockChain _,
+                    LockQuery _,
+                    NewViews _,
+                    Rejoin _,
+                    ViewQuery _,
+                    WaitNotice _ -> Lane.VIEWS;
+            case HistoryQuery _, HistoryReply _ -> Lane.HISTORY;
+        };
+    }
 
     /** True if it is of use only to a member that is keeping up. */
     default boolean isPerishable() {

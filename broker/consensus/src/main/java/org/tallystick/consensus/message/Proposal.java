@@ -62,11 +62,6 @@ public final class Proposal implements PeerMessage {
         return bundle;
     }
 
-    @Override
-    public Lane lane() {
-        return Lane.PROPOSALS;
-    }
-
     static Proposal readBody(ByteReader in) {
         return new Proposal(in.list(Limits.MAX_BUNDLE_LEAVES, Entry::read));
     }

@@ -18,11 +18,6 @@ public record Rejoin(long boot, List<Integer> partitions) implements PeerMessage
         partitions.forEach(MalformedException::requireU32);
     }
 
-    @Override
-    public Lane lane() {
-        return Lane.VIEWS;
-    }
-
     static Rejoin readBody(ByteReader in) {
         return new Rejoin(in.i64(), in.list(MAX_PARTITIONS, ByteReader::u32));
     }

@@ -25,11 +25,6 @@ public record Relay(List<Submission> submissions, boolean isLate) implements Pee
         this(submissions, false);
     }
 
-    @Override
-    public Lane lane() {
-        return Lane.REQUESTS;
-    }
-
     static Relay readBody(ByteReader in) {
         return new Relay(in.list(MAX_SUBMISSIONS, Submission::read), in.bool());
     }

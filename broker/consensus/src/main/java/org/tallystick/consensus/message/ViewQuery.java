@@ -13,11 +13,6 @@ public record ViewQuery(int partition) implements PeerMessage {
         requireU32(partition);
     }
 
-    @Override
-    public Lane lane() {
-        return Lane.VIEWS;
-    }
-
     static ViewQuery readBody(ByteReader in) {
         return new ViewQuery(in.u32());
     }

@@ -15,11 +15,6 @@ public record WaitNotice(WaitReport report) implements PeerMessage {
                 WaitReport.sign(seat.roster(), seat.groupId(), seat.member(), key, timeMillis, waitMillis));
     }
 
-    @Override
-    public Lane lane() {
-        return Lane.VIEWS;
-    }
-
     static WaitNotice readBody(ByteReader in) {
         return new WaitNotice(WaitReport.read(in));
     }

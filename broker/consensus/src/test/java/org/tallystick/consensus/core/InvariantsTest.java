@@ -110,7 +110,7 @@ class InvariantsTest {
                         t -> t.partition.attest(t.voted(t.second, Phase.COMMIT, 5))),
                 bug("silent attests nothing", t -> t.forgotten().attest(t.voted(t.first, Phase.COMMIT, 5))),
                 bug("silent asks for nothing", t -> t.forgotten().ask(1, true)),
-                bug("silent reports no lock", t -> t.forgotten().announce(List.of())),
+                bug("silent announces no view change", t -> t.forgotten().announce(List.of())),
                 bug("the certified log is one chain", t -> t.certify(t.second, t.second)),
                 bug("the certified log ends in its certificate", t -> t.certify(t.first, t.second)),
                 bug("starts only a view that it has entered since its restart", t -> {
