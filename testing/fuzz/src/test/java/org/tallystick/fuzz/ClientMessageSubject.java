@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.consensus.inspect.AuthenticSlice;
 import org.tallystick.consensus.inspect.Inspector;
+import org.tallystick.fuzz.subject.Subject;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
@@ -71,7 +72,10 @@ final class ClientMessageSubject implements Subject {
             publish.submissions().stream()
                     .filter(submission -> inspector.inspect(submission, false) instanceof AuthenticSlice)
                     .forEach(submission -> Subject.require(
-                            truth.messageRecord.admissionOf(submission.slice()).isPresent(), "a forged slice passed"));
+                            truth.messageRecord
+                                    .authenticatorOf(submission.slice())
+                                    .isPresent(),
+                            "a forged slice passed"));
         }
     }
 
