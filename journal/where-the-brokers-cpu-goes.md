@@ -90,5 +90,5 @@ bundle's votes sent once to a busy subscriber (0.4); finding a resent slice with
 
 ## One token bucket
 
-`TokenBucket` now also serves the inspector's budgets, `AnswerLimiter` and `WriteCoalescer`. The classes named for a pace stay apart: the two called `Pace` choose an interval,
+`TokenBucket` now also serves the inspector's budgets, the answers of `LockExchange` and `WriteCoalescer`. The classes named for a pace stay apart: the two called `Pace` choose an interval,
 and `CatchUpThrottle` and `BacklogThrottle` earn by the live traffic and not by time alone.

@@ -36,7 +36,6 @@ import org.tallystick.consensus.health.Lag;
 import org.tallystick.consensus.health.LeaderTimeout;
 import org.tallystick.consensus.health.MemberConduct;
 import org.tallystick.consensus.health.Pacemaker;
-import org.tallystick.consensus.health.PartitionTimes;
 import org.tallystick.consensus.health.Peer;
 import org.tallystick.consensus.health.Peers;
 import org.tallystick.consensus.health.PerPartition;
@@ -101,11 +100,11 @@ public final class Replica {
     private final EvidenceFinder evidence;
 
     // Health.
-    private final PerPartition<PartitionTimes> times = new PerPartition<>(PartitionTimes::new);
     private final SendInterval sendInterval;
     private final DiskState disk;
     private final FlushTimer flushes;
     private final Accusations accusations;
+    private final LeaderTimeout timeout;
     private final Peers peers;
     private final Heartbeats heartbeats;
     private final Lag lag;
@@ -157,7 +156,7 @@ public final class Replica {
         disk = new DiskState(seat.size(), core.groupCommit());
         flushes = new FlushTimer(clock, core, disk, sendInterval);
         accusations = new Accusations(env, core.epochs());
-        var timeout = new LeaderTimeout(env, accusations, flushes, times, recovered.counter() > 0);
+        timeout = new LeaderTimeout(env, accusations, flushes, recovered.counter() > 0);
         peers = new Peers(env, timeout, accusations);
         var heights = new HeightTable();
         heartbeats = new Heartbeats(env, core, heights, peers, flushes);
@@ -167,27 +166,23 @@ public final class Replica {
         diskShares = new DiskShares(core.holdings(), seat.size());
         quotas = new RateQuotas(env, partitions.catalog());
         relays = new RelaySender(env, sendInterval);
-        requests = new Requests(
-                env, partitions, core.epochs(), backlogs, times, timeout, disk, diskShares, quotas, relays);
+        requests = new Requests(env, partitions, core.epochs(), backlogs, timeout, disk, diskShares, quotas, relays);
 
-        pacemaker =
-                new Pacemaker(env, core, peers, timeout, times, requests::hasBlamedSlices, evidence::onBlamingLeader);
-        checkpointTimers =
-                new CheckpointTimers(env, partitions, core.checkpoints(), peers, timeout, times, lag, pacemaker);
+        pacemaker = new Pacemaker(env, core, peers, timeout, requests::hasBlamedSlices, evidence::onBlamingLeader);
+        checkpointTimers = new CheckpointTimers(env, partitions, core.checkpoints(), peers, timeout, lag, pacemaker);
         preferredLeaders = new PreferredLeaders(env, partitions, peers, pacemaker);
         shutdown = new ControlledShutdown(env, partitions, peers, pacemaker);
         rejoins = new Rejoins(env, core, peers, pacemaker);
 
-        requestTimers =
-                new RequestTimers(env, backlogs, times, peers, timeout, lag, disk, diskShares, requests, pacemaker);
+        requestTimers = new RequestTimers(env, backlogs, peers, timeout, lag, disk, diskShares, requests, pacemaker);
         proposer = new Proposer(env, core, backlogs, requests, checkpointTimers, pacemaker, disk, sendInterval);
         deferred = new DeferredProposals(seat.size(), core, disk);
         badSignatures = new BadSignatures(env, core, requests, proposer);
 
         catchUp = new CatchUp(env, core, peers, disk);
         uncertifiedBytes = new UncertifiedBytes(core.holdings(), seat.size(), tuning.uncertifiedBytes());
-        locks = new LockExchange(env, core, disk, uncertifiedBytes, times);
-        abandoned = new AbandonedBatches(env, core, times);
+        locks = new LockExchange(env, core, disk, uncertifiedBytes, timeout);
+        abandoned = new AbandonedBatches(env, core, timeout);
         recoveryBases = new RecoveryBaseFetcher(env, peers);
         governanceFetcher = seat.ordersGovernance() ? null : new GovernanceFetcher(env, core, peers, disk);
 
@@ -558,7 +553,7 @@ public final class Replica {
         public void onCertified(Partition partition, List<Batch> batches) {
             certifiedBatches += batches.size();
             requests.onCertified(partition, batches);
-            times.of(partition).onCertificate(clock.now, batches);
+            timeout.timesOf(partition).onCertificate(clock.now, batches);
             heartbeats.announce(partition);
         }
 

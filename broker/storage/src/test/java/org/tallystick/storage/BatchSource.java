@@ -99,7 +99,7 @@ final class BatchSource {
 
     private Batch add(Log log, Batch batch) {
         log.head = batch.head();
-        log.summary.add(batch, _ -> {});
+        log.summary.add(batch);
         return batch;
     }
 

@@ -75,7 +75,7 @@ final class ModelLog {
         LogSummary summary = base != null
                 ? LogSummary.at(base)
                 : LogSummary.empty(ChainHead.genesis(SampleRecords.ROSTER.exchange(), partition));
-        upTo(height).forEach(batch -> summary.add(batch, _ -> {}));
+        upTo(height).forEach(summary::add);
         return summary;
     }
 

@@ -8,8 +8,7 @@ import org.tallystick.consensus.core.Partition;
 import org.tallystick.consensus.core.Rounds;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Environment;
-import org.tallystick.consensus.health.PartitionTimes;
-import org.tallystick.consensus.health.PerPartition;
+import org.tallystick.consensus.health.LeaderTimeout;
 import org.tallystick.consensus.message.LockChain;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.rate.TokenBucket;
@@ -29,15 +28,15 @@ public final class AbandonedBatches {
 
     private final Environment env;
     private final Core core;
-    private final PerPartition<PartitionTimes> partitionTimes;
+    private final LeaderTimeout timeout;
     private final TokenBucket showing = new TokenBucket(() -> 1, 1);
     private final Map<Partition, Long> lockShownAt = new HashMap<>();
     private int cursor;
 
-    public AbandonedBatches(Environment env, Core core, PerPartition<PartitionTimes> partitionTimes) {
+    public AbandonedBatches(Environment env, Core core, LeaderTimeout timeout) {
         this.env = env;
         this.core = core;
-        this.partitionTimes = partitionTimes;
+        this.timeout = timeout;
     }
 
     public void tick() {
@@ -57,11 +56,11 @@ public final class AbandonedBatches {
     /** A view's base is kept for its first proposal as long as a round would be. */
     private boolean awaitsProposal(Partition partition) {
         return partition.awaitsFirstProposal()
-                && env.since(partitionTimes.of(partition).viewEnteredAt()) <= Rounds.LIFETIME_MICROS;
+                && env.since(timeout.timesOf(partition).viewEnteredAt()) <= Rounds.LIFETIME_MICROS;
     }
 
     private void showLockIfStuck(Partition partition) {
-        long since = partitionTimes.of(partition).unfinishedSince();
+        long since = timeout.timesOf(partition).unfinishedSince();
         if (since == Clock.NEVER
                 || env.since(Math.max(since, lockShownAt.getOrDefault(partition, Clock.NEVER))) < Rounds.LIFETIME_MICROS
                 || env.now() < showing.nextAt()) {

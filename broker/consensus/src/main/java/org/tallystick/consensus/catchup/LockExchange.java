@@ -10,62 +10,74 @@ import org.tallystick.consensus.core.Partition;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Environment;
 import org.tallystick.consensus.health.DiskState;
-import org.tallystick.consensus.health.PartitionTimes;
-import org.tallystick.consensus.health.PerPartition;
+import org.tallystick.consensus.health.LeaderTimeout;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.LockChain;
 import org.tallystick.consensus.message.LockQuery;
 import org.tallystick.consensus.message.NewView;
 import org.tallystick.consensus.message.NewViews;
+import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Signed;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.message.ViewQuery;
+import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.rate.TokenBucket;
 
 /** Fetches the locks and the new view messages that a view needs in order to start here, and gives peers this replica's. */
 public final class LockExchange {
     private static final long QUERY_INTERVAL_MICROS = 250_000;
     private static final long ECHO_WAIT_MICROS = 200_000;
     private static final long GIVE_UP_MICROS = 30_000_000;
+    private static final long ANSWER_BYTES_PER_MICRO = 32;
+    private static final int SAVED_UP_MICROS = 1_000_000;
+    /** The least that an answer costs: its proofs, and its place in a queue. */
+    private static final int ANSWER_BYTES = 8 * Limits.KIB;
 
     private final Environment env;
     private final Core core;
     private final DiskState disk;
     private final UncertifiedBytes uncertifiedBytes;
-    private final PerPartition<PartitionTimes> partitionTimes;
-    private final AnswerLimiter limiter;
+    private final LeaderTimeout timeout;
+    /** By peer. It limits what each can draw with questions, so that a flood of them cannot hold up a change of leader. */
+    private final TokenBucket[] answers;
+
     private final Map<Partition, Long> queriedAt = new HashMap<>();
     private final Set<Partition> waiting = new LinkedHashSet<>();
 
     public LockExchange(
-            Environment env,
-            Core core,
-            DiskState disk,
-            UncertifiedBytes uncertifiedBytes,
-            PerPartition<PartitionTimes> partitionTimes) {
+            Environment env, Core core, DiskState disk, UncertifiedBytes uncertifiedBytes, LeaderTimeout timeout) {
         this.env = env;
         this.core = core;
         this.disk = disk;
         this.uncertifiedBytes = uncertifiedBytes;
-        this.partitionTimes = partitionTimes;
-        this.limiter = new AnswerLimiter(env);
+        this.timeout = timeout;
+        answers = TokenBucket.several(env.seat().size(), 1, SAVED_UP_MICROS);
     }
 
     public void onViewQuery(int member, Partition partition) {
         NewView start = partition.isLeader() ? partition.viewVotes().start() : null;
-        if (start != null && limiter.allows(member)) {
-            limiter.spend(member, 0);
-            env.effects().send(member, new NewViews(List.of(start)));
+        if (start != null && mayAnswer(member)) {
+            answer(member, new NewViews(List.of(start)), 0);
         }
     }
 
     public void onLockQuery(int member, Partition partition, long askerHeight) {
-        LockChain lock = limiter.allows(member) ? partition.lockChainAbove(askerHeight) : null;
+        LockChain lock = mayAnswer(member) ? partition.lockChainAbove(askerHeight) : null;
         if (lock != null) {
-            limiter.spend(member, lock.batchBytes());
-            env.effects().send(member, lock);
+            answer(member, lock, lock.batchBytes());
         }
+    }
+
+    /** An honest peer that is refused asks again. */
+    private boolean mayAnswer(int member) {
+        return answers[member].nextAt() <= env.now();
+    }
+
+    private void answer(int member, PeerMessage answer, long batchBytes) {
+        answers[member].spend(env.now(), (ANSWER_BYTES + batchBytes) / ANSWER_BYTES_PER_MICRO);
+        env.effects().send(member, answer);
     }
 
     /**
@@ -108,7 +120,7 @@ public final class LockExchange {
                 .count();
         if (echoing > env.seat().maxFaulty()
                 && echoing < env.seat().quorum()
-                && env.since(partitionTimes.of(partition).viewEnteredAt()) < ECHO_WAIT_MICROS) {
+                && env.since(timeout.timesOf(partition).viewEnteredAt()) < ECHO_WAIT_MICROS) {
             waiting.add(partition);
             return true;
         }
@@ -116,7 +128,7 @@ public final class LockExchange {
     }
 
     public void queryLocks(Partition partition, List<Integer> members) {
-        if (env.since(partitionTimes.of(partition).viewEnteredAt()) < GIVE_UP_MICROS) {
+        if (env.since(timeout.timesOf(partition).viewEnteredAt()) < GIVE_UP_MICROS) {
             waiting.add(partition);
         }
         if (env.since(queriedAt.getOrDefault(partition, Clock.NEVER)) >= QUERY_INTERVAL_MICROS) {

@@ -229,8 +229,8 @@ public final class Partition {
                 isLeader() && stage == Stage.ENTERED && maySpeak() && start.view() == view,
                 "a leader starts only a view that it has entered since its restart");
         check(
-                start.reports().size() >= shared.seat.quorum()
-                        && start.reports().stream()
+                start.viewChanges().size() >= shared.seat.quorum()
+                        && start.viewChanges().stream()
                                 .noneMatch(signed -> signed.statement().lock().outranks(start.base())),
                 "a view's base covers the locks of a quorum");
         if (startFrom(start.base())) {

@@ -1,7 +1,6 @@
 package org.tallystick.consensus.durable;
 
 import java.util.Arrays;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
@@ -107,16 +106,6 @@ public final class LogSummary implements Encodable {
 
     public void add(Batch batch) {
         history.append(batch.hash());
-        count(batch);
-    }
-
-    /** Adds the next batch, and shows {@code completed} the subtrees of the history that it fills. */
-    public void add(Batch batch, Consumer<Accumulator.Subtree> completed) {
-        history.append(batch.hash(), completed);
-        count(batch);
-    }
-
-    private void count(Batch batch) {
         totalBytes += batch.sizeBytes();
         long time = batch.header().timeMillis();
         Checkpoint checkpoint = batch.checkpoint();

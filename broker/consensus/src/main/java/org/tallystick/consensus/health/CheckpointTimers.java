@@ -23,7 +23,6 @@ public final class CheckpointTimers {
     private final Checkpoints checkpoints;
     private final Peers peers;
     private final LeaderTimeout timeout;
-    private final PerPartition<PartitionTimes> partitionTimes;
     private final Lag lag;
     private final Pacemaker pacemaker;
     private int cursor;
@@ -34,7 +33,6 @@ public final class CheckpointTimers {
             Checkpoints checkpoints,
             Peers peers,
             LeaderTimeout timeout,
-            PerPartition<PartitionTimes> partitionTimes,
             Lag lag,
             Pacemaker pacemaker) {
         this.env = env;
@@ -42,7 +40,6 @@ public final class CheckpointTimers {
         this.checkpoints = checkpoints;
         this.peers = peers;
         this.timeout = timeout;
-        this.partitionTimes = partitionTimes;
         this.lag = lag;
         this.pacemaker = pacemaker;
     }
@@ -53,8 +50,8 @@ public final class CheckpointTimers {
                 && env.wallMillis() >= chain.tip().timeMillis()
                 && !chain.backsCheckpoint()
                 && (checkpoints.hasUnstatedRecovery(partition)
-                        || env.since(partitionTimes.of(partition).leaderSince)
-                                >= partitionTimes.of(partition).backOff(QUIET_MICROS));
+                        || env.since(timeout.timesOf(partition).leaderSince)
+                                >= timeout.timesOf(partition).backOff(QUIET_MICROS));
     }
 
     public void tick() {
@@ -65,7 +62,7 @@ public final class CheckpointTimers {
             if (!checkpoints.mayBeDue(partition, env.wallMillis(), partitions.governanceHeightToPropose())
                     || peers.standing() != Standing.CURRENT
                     || lag.isBehind(partition)) {
-                partitionTimes.of(partition).checkpointDueSince = Clock.NEVER;
+                timeout.timesOf(partition).checkpointDueSince = Clock.NEVER;
             } else {
                 onDue(partition);
             }
@@ -73,7 +70,7 @@ public final class CheckpointTimers {
     }
 
     private void onDue(Partition partition) {
-        PartitionTimes times = partitionTimes.of(partition);
+        PartitionTimes times = timeout.timesOf(partition);
         if (times.checkpointDueSince == Clock.NEVER) {
             times.checkpointDueSince = env.now();
         }
@@ -101,6 +98,6 @@ public final class CheckpointTimers {
             }
             marginMicros = Math.min(marginMicros, CALLED_FOR_MICROS);
         }
-        return partitionTimes.of(partition).backOff(marginMicros) + 2 * timeout.microsFor(partition);
+        return timeout.timesOf(partition).backOff(marginMicros) + 2 * timeout.microsFor(partition);
     }
 }

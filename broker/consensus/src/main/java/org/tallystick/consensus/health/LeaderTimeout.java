@@ -40,7 +40,7 @@ public final class LeaderTimeout {
     private final Environment env;
     private final Accusations accusations;
     private final FlushTimer flushes;
-    private final PerPartition<PartitionTimes> partitionTimes;
+    private final PerPartition<PartitionTimes> partitionTimes = new PerPartition<>(PartitionTimes::new);
     private final List<Leader> leaders;
     private long windowStartedAt = Clock.NEVER;
     private long micros;
@@ -54,16 +54,10 @@ public final class LeaderTimeout {
 
     private long diskStallBefore;
 
-    public LeaderTimeout(
-            Environment env,
-            Accusations accusations,
-            FlushTimer flushes,
-            PerPartition<PartitionTimes> partitionTimes,
-            boolean isRestart) {
+    public LeaderTimeout(Environment env, Accusations accusations, FlushTimer flushes, boolean isRestart) {
         this.env = env;
         this.accusations = accusations;
         this.flushes = flushes;
-        this.partitionTimes = partitionTimes;
         graceUntil = isRestart ? Long.MAX_VALUE : Clock.NEVER;
         leaders = IntStream.range(0, env.seat().size())
                 .mapToObj(_ -> new Leader())
@@ -77,7 +71,7 @@ public final class LeaderTimeout {
         leader.certifiedAt = env.now();
         // A wait for a planned change counts, as it does for the leader's timer.
         // Capped, so that one outage does not make the replica patient for long after it.
-        long since = Math.max(waitingSince, Math.max(partitionTimes.of(partition).leaderSince, currentSince));
+        long since = Math.max(waitingSince, Math.max(timesOf(partition).leaderSince, currentSince));
         long took = Math.min(env.since(since), micros);
         leader.worst = Math.max(leader.worst, took);
         if (isTimedFromTheStart) {
@@ -155,6 +149,10 @@ public final class LeaderTimeout {
         return sorted[(sorted.length - 1) / 2];
     }
 
+    public PartitionTimes timesOf(Partition partition) {
+        return partitionTimes.of(partition);
+    }
+
     void onCurrent() {
         currentSince = env.now();
     }
@@ -180,7 +178,7 @@ public final class LeaderTimeout {
 
     public long microsFor(Partition partition) {
         long least = isInGrace() ? MAX_TIMES_MINIMUM * env.tuning().minPatienceMicros() : 0;
-        return partitionTimes.of(partition).backOff(Math.max(micros(), least));
+        return timesOf(partition).backOff(Math.max(micros(), least));
     }
 
     /** When every leader is slow, so are heartbeats. */

@@ -24,7 +24,6 @@ public final class Pacemaker {
     private final Core core;
     private final Peers peers;
     private final LeaderTimeout timeout;
-    private final PerPartition<PartitionTimes> partitionTimes;
     private final Predicate<Partition> hasBlamedSlices;
     private final Consumer<Partition> onBlame;
     private final ViewChangeQueue queue;
@@ -38,22 +37,20 @@ public final class Pacemaker {
             Core core,
             Peers peers,
             LeaderTimeout timeout,
-            PerPartition<PartitionTimes> partitionTimes,
             Predicate<Partition> hasBlamedSlices,
             Consumer<Partition> onBlame) {
         this.env = env;
         this.core = core;
         this.peers = peers;
         this.timeout = timeout;
-        this.partitionTimes = partitionTimes;
         this.hasBlamedSlices = hasBlamedSlices;
         this.onBlame = onBlame;
-        this.queue = new ViewChangeQueue(env, timeout, partitionTimes);
+        this.queue = new ViewChangeQueue(env, timeout);
     }
 
     /** The leader has failed. Never asking for less than before lets replicas that have drifted apart meet again. */
     public void complain(Partition partition) {
-        ViewVotes.Ask own = partitionTimes.of(partition).ownAsk;
+        ViewVotes.Ask own = timeout.timesOf(partition).ownAsk;
         if (own == null || !own.blames() || env.since(own.at()) >= timeout.leastMicros()) {
             long from = Math.max(partition.view() + 1, partition.askedView());
             want(partition, nextFitView(partition, from, partition.leader()), true);
@@ -116,7 +113,7 @@ public final class Pacemaker {
     }
 
     private boolean mayHurry(Partition partition) {
-        return !isInTrouble(partition) && partitionTimes.of(partition).tryHurry(env.now(), partition.view());
+        return !isInTrouble(partition) && timeout.timesOf(partition).tryHurry(env.now(), partition.view());
     }
 
     /** Asks for a view without blaming anyone, unless the partition has only just changed view or is in trouble. */
@@ -135,7 +132,7 @@ public final class Pacemaker {
      * liars could use each such ask to pass over the honest leaders before it, and keep the partition between them for ever.
      */
     private boolean isInTrouble(Partition partition) {
-        PartitionTimes times = partitionTimes.of(partition);
+        PartitionTimes times = timeout.timesOf(partition);
         return isComplaining(partition)
                 || times.isFromBeforeLastBlame(times.unfinishedSince)
                 || times.isFromBeforeLastBlame(times.checkpointDueSince)
@@ -143,8 +140,8 @@ public final class Pacemaker {
     }
 
     private boolean isViewNew(Partition partition) {
-        return env.since(partitionTimes.of(partition).viewEnteredAt)
-                < 2 * partitionTimes.of(partition).backOff(timeout.leastMicros());
+        return env.since(timeout.timesOf(partition).viewEnteredAt)
+                < 2 * timeout.timesOf(partition).backOff(timeout.leastMicros());
     }
 
     /** The first view from {@code from} on whose leader is fit and not {@code excluded}. */
@@ -184,7 +181,7 @@ public final class Pacemaker {
     }
 
     public void onEntered(Partition partition, int formerLeader, CoreListener.Cause cause) {
-        PartitionTimes times = partitionTimes.of(partition);
+        PartitionTimes times = timeout.timesOf(partition);
         boolean leaderFailed = partition.leader() != formerLeader && !times.wasPlanned(partition.view());
         if (cause == CoreListener.Cause.QUORUM_ASKED && leaderFailed) {
             peers.onDeposed(formerLeader, times.timedOutAt > oldestLiveAsk(partition));
@@ -201,7 +198,7 @@ public final class Pacemaker {
 
     /** Tells a member that asks for a view long past where the others are. */
     private void remind(Partition partition, long askedFor, boolean blames) {
-        PartitionTimes times = partitionTimes.of(partition);
+        PartitionTimes times = timeout.timesOf(partition);
         boolean mayBeReminder = blames && askedFor == partition.view();
         long quietSince = Math.max(times.remindedAt, times.viewEnteredAt);
         if (partition.maySpeak()
@@ -215,7 +212,7 @@ public final class Pacemaker {
 
     private void ask(Partition partition, long view, boolean blames) {
         if (maySay(partition, view, blames)) {
-            PartitionTimes times = partitionTimes.of(partition);
+            PartitionTimes times = timeout.timesOf(partition);
             times.repeats = isFutile(partition) ? times.repeats + 1 : 0;
             times.ownAsk = new ViewVotes.Ask(view, blames, env.now());
             core.ask(partition, view, blames);
@@ -228,7 +225,7 @@ public final class Pacemaker {
 
     /** Within a gap an ask only gets stronger. Two plans that took turns would each set off the other, for ever. */
     private boolean maySay(Partition partition, long view, boolean blames) {
-        ViewVotes.Ask own = partitionTimes.of(partition).ownAsk;
+        ViewVotes.Ask own = timeout.timesOf(partition).ownAsk;
         boolean isSaid = own != null
                 && (own.blames() == blames ? own.view() >= view : own.blames())
                 && env.since(own.at()) < gapMicros(partition);
@@ -238,7 +235,7 @@ public final class Pacemaker {
     /** Repeats that change nothing grow rarer, so that they cannot be what keeps slow nodes busy. */
     private long gapMicros(Partition partition) {
         return timeout.leastMicros()
-                * (1 + (isFutile(partition) ? partitionTimes.of(partition).repeats / REPEATS_PER_GAP : 0));
+                * (1 + (isFutile(partition) ? timeout.timesOf(partition).repeats / REPEATS_PER_GAP : 0));
     }
 
     /**
@@ -246,18 +243,18 @@ public final class Pacemaker {
      * comes and goes can bring the gap down to one period, and no further.
      */
     private boolean isFutile(Partition partition) {
-        ViewVotes.Ask own = partitionTimes.of(partition).ownAsk;
-        return own != null && own.at() > Math.max(partitionTimes.of(partition).certifiedAt, peers.lastBackInTouchAt());
+        ViewVotes.Ask own = timeout.timesOf(partition).ownAsk;
+        return own != null && own.at() > Math.max(timeout.timesOf(partition).certifiedAt, peers.lastBackInTouchAt());
     }
 
     private boolean isComplaining(Partition partition) {
-        ViewVotes.Ask own = partitionTimes.of(partition).ownAsk;
+        ViewVotes.Ask own = timeout.timesOf(partition).ownAsk;
         return own != null && own.blames() && env.since(own.at()) < 2 * gapMicros(partition);
     }
 
     /** While a partition stands still its asks stand too, however far apart they come. */
     public long oldestLiveAsk(Partition partition) {
         return Math.min(
-                env.now() - ASK_LIFETIME_PERIODS * timeout.leastMicros(), partitionTimes.of(partition).certifiedAt);
+                env.now() - ASK_LIFETIME_PERIODS * timeout.leastMicros(), timeout.timesOf(partition).certifiedAt);
     }
 }

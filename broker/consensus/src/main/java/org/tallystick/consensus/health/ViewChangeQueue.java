@@ -65,16 +65,14 @@ final class ViewChangeQueue {
 
     private final Environment env;
     private final LeaderTimeout timeout;
-    private final PerPartition<PartitionTimes> partitionTimes;
     private final List<SortedSet<Change>> byLeader;
     private final Map<Partition, Change> byPartition = new HashMap<>();
 
     private boolean isServiceDue;
 
-    ViewChangeQueue(Environment env, LeaderTimeout timeout, PerPartition<PartitionTimes> partitionTimes) {
+    ViewChangeQueue(Environment env, LeaderTimeout timeout) {
         this.env = env;
         this.timeout = timeout;
-        this.partitionTimes = partitionTimes;
         byLeader = Stream.<SortedSet<Change>>generate(() -> new TreeSet<>(ORDER))
                 .limit(env.seat().size())
                 .toList();
@@ -94,7 +92,7 @@ final class ViewChangeQueue {
             if (change != null) {
                 queueOf(change).remove(change);
             }
-            change = new Change(partition, partitionTimes.of(partition), view, blames);
+            change = new Change(partition, timeout.timesOf(partition), view, blames);
             byPartition.put(partition, change);
             queueOf(change).add(change);
             isServiceDue = true;
@@ -140,7 +138,7 @@ final class ViewChangeQueue {
             return true;
         }
         return partition.view() == change.fromView
-                ? change.blames && partitionTimes.of(partition).certifiedAt > change.wantedAt
+                ? change.blames && timeout.timesOf(partition).certifiedAt > change.wantedAt
                 : partition.isStarted() || partition.view() != change.view;
     }
 

@@ -25,7 +25,7 @@ public final class InspectedMessage {
     ProvenOffence proven;
 
     List<Integer> keysThrough = List.of();
-    private final List<BadSignature> doubts = new ArrayList<>(0);
+    private final List<BadSignature> badSignatures = new ArrayList<>(0);
 
     InspectedMessage(int sender, PeerMessage message, Roster roster) {
         this.roster = roster;
@@ -62,8 +62,8 @@ public final class InspectedMessage {
     }
 
     /** For a proposal or a relay: slices that could not be accepted, at most one of each member's apps. */
-    public List<BadSignature> doubts() {
-        return doubts;
+    public List<BadSignature> badSignatures() {
+        return badSignatures;
     }
 
     /** For a {@link BadSignature}: true if it has just made this node suspect the apps of the slice's member. */
@@ -77,10 +77,10 @@ public final class InspectedMessage {
     }
 
     void add(BadSignature badSignature) {
-        doubts.add(badSignature);
+        badSignatures.add(badSignature);
     }
 
     boolean hasBadSignatureOf(int issuer) {
-        return doubts.stream().anyMatch(badSignature -> badSignature.issuer() == issuer);
+        return badSignatures.stream().anyMatch(badSignature -> badSignature.issuer() == issuer);
     }
 }

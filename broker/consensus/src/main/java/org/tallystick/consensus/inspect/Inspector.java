@@ -262,11 +262,11 @@ public final class Inspector {
                 LeaderSchedule.leader(start.partition(), start.view(), seat.size()) == sender,
                 "a new view is not its leader's");
         check(base.view() < start.view(), "a view starts from a lock that is not earlier");
-        check(start.reports().size() >= seat.quorum(), "a new view has too few view changes");
+        check(start.viewChanges().size() >= seat.quorum(), "a new view has too few view changes");
         var signers = new BitSet();
         int vouching = 0;
         int keysThrough = verifier.roster().epoch();
-        for (Signed<Statement.ViewChange> signed : start.reports()) {
+        for (Signed<Statement.ViewChange> signed : start.viewChanges()) {
             Statement.ViewChange viewChange = signed.statement();
             check(!signers.get(signed.signer()), "a member is counted twice");
             signers.set(signed.signer());

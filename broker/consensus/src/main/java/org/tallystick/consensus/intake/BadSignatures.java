@@ -35,7 +35,7 @@ public final class BadSignatures {
     }
 
     public void raise(InspectedMessage inspected) {
-        for (BadSignature badSignature : inspected.doubts()) {
+        for (BadSignature badSignature : inspected.badSignatures()) {
             long[] byIssuer = sentAt[inspected.sender()];
             if (env.since(byIssuer[badSignature.issuer()]) >= REPEAT_MICROS) {
                 byIssuer[badSignature.issuer()] = env.now();

@@ -30,7 +30,6 @@ public final class RequestTimers {
 
     private final Environment env;
     private final PerPartition<Backlog> backlogs;
-    private final PerPartition<PartitionTimes> partitionTimes;
     private final Peers peers;
     private final LeaderTimeout timeout;
     private final Lag lag;
@@ -53,7 +52,6 @@ public final class RequestTimers {
     public RequestTimers(
             Environment env,
             PerPartition<Backlog> backlogs,
-            PerPartition<PartitionTimes> partitionTimes,
             Peers peers,
             LeaderTimeout timeout,
             Lag lag,
@@ -63,7 +61,6 @@ public final class RequestTimers {
             Pacemaker pacemaker) {
         this.env = env;
         this.backlogs = backlogs;
-        this.partitionTimes = partitionTimes;
         this.peers = peers;
         this.timeout = timeout;
         this.lag = lag;
@@ -76,7 +73,7 @@ public final class RequestTimers {
 
     /** Call after each change to the partition. */
     public void watch(Partition partition) {
-        PartitionTimes times = partitionTimes.of(partition);
+        PartitionTimes times = timeout.timesOf(partition);
         Backlog backlog = backlogs.of(partition);
         if (!partition.hasUnfinishedBatches()) {
             times.setUnfinishedSince(Clock.NEVER);
@@ -156,7 +153,7 @@ public final class RequestTimers {
      * did, a liar could save up a timeout of any length by losing an idle partition again and again.
      */
     private boolean hasOverdueWork(Partition partition) {
-        PartitionTimes times = partitionTimes.of(partition);
+        PartitionTimes times = timeout.timesOf(partition);
         return times.hasOverdueBatches()
                 || backlogs.of(partition).queues.values().stream()
                         .anyMatch(queue -> times.isFromBeforeThisLeader(queue.since)
@@ -212,14 +209,14 @@ public final class RequestTimers {
         }
         // Only a slice counts against the member. A liar can show a lock that the leader's view has started without.
         if (isOverdue && !isLeaderDown && !peers.isQuiet(partition.leader()) && !timeout.isInGrace()) {
-            partitionTimes.of(partition).onTimedOut(env.now());
+            timeout.timesOf(partition).onTimedOut(env.now());
         }
         if (partition.hasUnfinishedBatches()) {
-            if (partitionTimes.of(partition).unfinishedSince() == Clock.NEVER) {
-                partitionTimes.of(partition).setUnfinishedSince(env.now());
+            if (timeout.timesOf(partition).unfinishedSince() == Clock.NEVER) {
+                timeout.timesOf(partition).setUnfinishedSince(env.now());
             }
             isOverdue |= (isLeaderDown
-                            || waited(partition, partitionTimes.of(partition).unfinishedSince()) >= 2 * allowed)
+                            || waited(partition, timeout.timesOf(partition).unfinishedSince()) >= 2 * allowed)
                     && !lag.isBehind(partition);
         }
         if (isOverdue) {
@@ -257,13 +254,13 @@ public final class RequestTimers {
 
     /** Its uncertified batches may hold what a slice seems to skip, and a power cut may have lost only their certificate. */
     private boolean isStuck(Partition partition) {
-        long since = partitionTimes.of(partition).unfinishedSince();
+        long since = timeout.timesOf(partition).unfinishedSince();
         return partition.hasUnfinishedBatches()
                 && since != Clock.NEVER
                 && env.since(since) >= env.tuning().minPatienceMicros();
     }
 
     private long waited(Partition partition, long since) {
-        return env.since(Math.max(since, Math.max(partitionTimes.of(partition).leaderSince(), timeout.currentSince())));
+        return env.since(Math.max(since, Math.max(timeout.timesOf(partition).leaderSince(), timeout.currentSince())));
     }
 }

@@ -35,7 +35,6 @@ public final class Requests {
     private final Partitions partitions;
     private final Epochs epochs;
     private final PerPartition<Backlog> backlogs;
-    private final PerPartition<PartitionTimes> partitionTimes;
     private final LeaderTimeout timeout;
     private final DiskState disk;
     private final DiskShares diskShares;
@@ -54,7 +53,6 @@ public final class Requests {
             Partitions partitions,
             Epochs epochs,
             PerPartition<Backlog> backlogs,
-            PerPartition<PartitionTimes> partitionTimes,
             LeaderTimeout timeout,
             DiskState disk,
             DiskShares diskShares,
@@ -64,7 +62,6 @@ public final class Requests {
         this.partitions = partitions;
         this.epochs = epochs;
         this.backlogs = backlogs;
-        this.partitionTimes = partitionTimes;
         this.timeout = timeout;
         this.disk = disk;
         this.diskShares = diskShares;
@@ -384,7 +381,7 @@ public final class Requests {
 
     /** True if a slice still waits that was waiting when this replica last blamed a leader, or saw one replaced. */
     public boolean hasBlamedSlices(Partition partition) {
-        PartitionTimes times = partitionTimes.of(partition);
+        PartitionTimes times = timeout.timesOf(partition);
         return backlogs.of(partition).queues.values().stream()
                 .anyMatch(queue -> times.isFromBeforeLastBlame(queue.since));
     }
@@ -428,7 +425,7 @@ public final class Requests {
         if (isLocal(first)
                 || partition.isLeader()
                 || (!first.isSigned() && !isLeaderDown)
-                || env.since(Math.max(queue.since, partitionTimes.of(partition).leaderSince())) >= SHOW_TO_ALL_MICROS) {
+                || env.since(Math.max(queue.since, timeout.timesOf(partition).leaderSince())) >= SHOW_TO_ALL_MICROS) {
             for (int member = 0; member < env.seat().size(); member++) {
                 if (member != partition.leader()) {
                     relays.send(member, first.submission(), !isLeaderDown);

@@ -17,11 +17,11 @@ import org.tallystick.ledger.roster.Group;
  *
  * @param proof that the base is a real lock; left out when more than f of the view changes name it
  */
-public record NewView(long view, Leaf base, @Nullable QuorumProof proof, List<Signed<Statement.ViewChange>> reports)
+public record NewView(long view, Leaf base, @Nullable QuorumProof proof, List<Signed<Statement.ViewChange>> viewChanges)
         implements Encodable {
     public NewView {
         requireU64(view);
-        requireAtMost(Group.MAX_SIZE, reports);
+        requireAtMost(Group.MAX_SIZE, viewChanges);
     }
 
     public int partition() {
@@ -38,6 +38,6 @@ public record NewView(long view, Leaf base, @Nullable QuorumProof proof, List<Si
 
     @Override
     public void write(ByteWriter out) {
-        out.i64(view).put(base).optional(proof).list(reports);
+        out.i64(view).put(base).optional(proof).list(viewChanges);
     }
 }

@@ -203,7 +203,7 @@ class LogSummaryTest {
 
     private void add(Batch batch) {
         assertThat(batch.encode()).hasSize(batch.sizeBytes());
-        summary.add(batch, _ -> {});
+        summary.add(batch);
         batches.add(batch);
         histories.add(summary.history());
         head = batch.head();

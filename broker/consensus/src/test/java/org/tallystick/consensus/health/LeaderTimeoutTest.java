@@ -7,22 +7,22 @@ import org.tallystick.consensus.BareCore;
 import org.tallystick.consensus.core.Partition;
 
 class LeaderTimeoutTest {
-    static LeaderTimeout timeoutOf(BareCore bare, PerPartition<PartitionTimes> times) {
+    static LeaderTimeout timeoutOf(BareCore bare) {
         var flushes = new FlushTimer(bare, bare.core, new DiskState(7, bare.core.groupCommit()), new SendInterval(0));
-        return new LeaderTimeout(bare.env, new Accusations(bare.env, bare.core.epochs()), flushes, times, false);
+        return new LeaderTimeout(bare.env, new Accusations(bare.env, bare.core.epochs()), flushes, false);
     }
 
     @Test
     void theTimeThatSlicesWaitForRenewalsCountsAsTheUsualDelay() {
         var bare = new BareCore(7, true);
-        var times = new PerPartition<>(PartitionTimes::new);
-        LeaderTimeout leaderTimeout = timeoutOf(bare, times);
+
+        LeaderTimeout leaderTimeout = timeoutOf(bare);
         leaderTimeout.update();
 
         bare.now = 450_000;
         for (Partition partition : bare.core.partitions().all()) {
             bare.enter(partition, 7);
-            times.of(partition).onNewView(bare.env, false);
+            leaderTimeout.timesOf(partition).onNewView(bare.env, false);
             leaderTimeout.onCertified(partition, 0, false);
         }
         leaderTimeout.update();

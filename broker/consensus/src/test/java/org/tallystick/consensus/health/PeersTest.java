@@ -9,8 +9,7 @@ import org.tallystick.ledger.wire.Standing;
 
 class PeersTest {
     private final BareCore bare = new BareCore(1, false);
-    private final LeaderTimeout leaderTimeout =
-            LeaderTimeoutTest.timeoutOf(bare, new PerPartition<>(PartitionTimes::new));
+    private final LeaderTimeout leaderTimeout = LeaderTimeoutTest.timeoutOf(bare);
     private final Peers peers = new Peers(bare.env, leaderTimeout, new Accusations(bare.env, bare.core.epochs()));
 
     @Test

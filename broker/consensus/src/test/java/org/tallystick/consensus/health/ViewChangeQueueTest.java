@@ -16,7 +16,7 @@ class ViewChangeQueueTest {
     private static final long TIMEOUT_MICROS = 1_000_000;
 
     private final BareCore bare = new BareCore(7 * 2 * LIMIT, true);
-    private final PerPartition<PartitionTimes> times = new PerPartition<>(PartitionTimes::new);
+    private final LeaderTimeout timeout = LeaderTimeoutTest.timeoutOf(bare);
     private final ViewChangeQueue queue;
     private final Partition governance;
     /** Twice as many as may be under way, by rising ID. */
@@ -29,12 +29,12 @@ class ViewChangeQueueTest {
                 .skip(1)
                 .filter(partition -> partition.leaderOf(0) == 0)
                 .toList();
-        queue = new ViewChangeQueue(bare.env, LeaderTimeoutTest.timeoutOf(bare, times), times);
+        queue = new ViewChangeQueue(bare.env, timeout);
     }
 
     private void renew(Partition partition) {
         bare.enter(partition, 7);
-        times.of(partition).onNewView(bare.env, false);
+        timeout.timesOf(partition).onNewView(bare.env, false);
     }
 
     private void complainOf(List<Partition> partitions) {
@@ -46,7 +46,7 @@ class ViewChangeQueueTest {
         var asked = new ArrayList<Partition>();
         queue.onTick();
         queue.serveIfDue((partition, view, blames) -> {
-            times.of(partition).ownAsk = new ViewVotes.Ask(view, blames, bare.now);
+            timeout.timesOf(partition).ownAsk = new ViewVotes.Ask(view, blames, bare.now);
             asked.add(partition);
         });
         return asked;
@@ -96,7 +96,7 @@ class ViewChangeQueueTest {
     void aComplaintThatACertificateHasAnsweredIsNotMade() {
         complainOf(busy);
 
-        busy.forEach(partition -> times.of(partition).onCertificate(bare.now + 1, List.of()));
+        busy.forEach(partition -> timeout.timesOf(partition).onCertificate(bare.now + 1, List.of()));
 
         assertThat(askedAfter(1)).isEmpty();
     }
@@ -117,6 +117,6 @@ class ViewChangeQueueTest {
 
         askedAfter(0);
 
-        assertThat(times.of(partition).ownAsk).isEqualTo(new ViewVotes.Ask(1, true, bare.now));
+        assertThat(timeout.timesOf(partition).ownAsk).isEqualTo(new ViewVotes.Ask(1, true, bare.now));
     }
 }

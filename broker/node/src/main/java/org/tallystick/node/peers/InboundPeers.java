@@ -223,7 +223,7 @@ public final class InboundPeers implements Acceptor {
         try {
             InspectedMessage inspected = inspector.inspect(member, message);
             deliver(inspected);
-            LockSupport.parkNanos(inspected.doubts().size() * PAUSE_PER_BAD_SIGNATURE_NANOS);
+            LockSupport.parkNanos(inspected.badSignatures().size() * PAUSE_PER_BAD_SIGNATURE_NANOS);
         } catch (InvalidProofException e) {
             onInvalid(member, message, e);
         } catch (RuntimeException e) {

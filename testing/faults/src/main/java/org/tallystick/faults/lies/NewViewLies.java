@@ -100,7 +100,7 @@ final class NewViewLies extends LieFamily {
         }
         QuorumProof lower = proofOfParent(base, start.view());
         if (lower != null && liar.tells(Lie.NEW_VIEW_IGNORES_A_LOCK)) {
-            return new Plot(new NewView(start.view(), lower.leaf(), lower, start.reports()), rivalOf(base, start));
+            return new Plot(new NewView(start.view(), lower.leaf(), lower, start.viewChanges()), rivalOf(base, start));
         }
         if (lower != null && liar.tells(Lie.NEW_VIEW_WITH_TOO_FEW_REPORTS)) {
             List<Signed<Statement.ViewChange>> reports = reportsUpTo(lower.leaf(), start);

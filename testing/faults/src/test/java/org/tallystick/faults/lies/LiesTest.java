@@ -166,7 +166,7 @@ class LiesTest {
                 InspectedMessage inspected =
                         members.inspector(0).inspect(1, ByteReader.decode(message.encode(), PeerMessage::read));
                 // An honest peer too can pass on a bad slice, so only the slice is rejected.
-                if (!inspected.doubts().isEmpty()
+                if (!inspected.badSignatures().isEmpty()
                         && inspected.slices().isEmpty()
                         && inspected.admitted().isEmpty()) {
                     rejectedOn.add(message.lane());

@@ -126,7 +126,8 @@ public final class TraceFormat {
     }
 
     private static String newView(NewView start) {
-        return "v" + start.view() + " from " + leaf(start.base()) + " by " + all(start.reports(), r -> "" + r.signer());
+        return "v" + start.view() + " from " + leaf(start.base()) + " by "
+                + all(start.viewChanges(), r -> "" + r.signer());
     }
 
     private static String heartbeat(Heartbeat heartbeat) {
