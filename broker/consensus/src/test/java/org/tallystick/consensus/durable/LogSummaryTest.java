@@ -151,7 +151,7 @@ class LogSummaryTest {
                 var trim = CertifiedCheckpoint.of(new CertifiedRange(List.of(batches.getLast()), unchecked), 0);
                 LogSummary rebuilt = LogSummary.at(
                         new LogStart(trim, histories.get((int) last.start().height()), List.of()));
-                batches.stream().skip(last.start().height()).forEach(batch -> rebuilt.add(batch, _ -> {}));
+                batches.stream().skip(last.start().height()).forEach(batch -> rebuilt.add(batch));
                 assertThat(ByteReader.decode(rebuilt.encode(), LogSummary::read))
                         .isEqualTo(summary);
                 tried++;
