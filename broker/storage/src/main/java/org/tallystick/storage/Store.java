@@ -165,11 +165,6 @@ public final class Store implements Journal, History, AutoCloseable {
         return backgroundWork.unsavedBytes();
     }
 
-    /** For a host that calls once a second. */
-    public DiskSpace diskSpace() {
-        return diskSpace(1000);
-    }
-
     /**
      * Call it at least about once a second: it is all the clock that the store has. It also has the executor free space, which
      * nothing else would on an idle node.

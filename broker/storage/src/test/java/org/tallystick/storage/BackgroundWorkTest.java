@@ -59,7 +59,7 @@ class BackgroundWorkTest {
         };
         testStore.runBackground();
         assertThat(store.isFull()).isTrue();
-        store.diskSpace();
+        store.diskSpace(1000);
         testStore.runBackground();
 
         assertThat(store.pressure()).isZero();
@@ -101,7 +101,7 @@ class BackgroundWorkTest {
             store.appendAndSync(
                     batchSource.certified(List.of(batchSource.batch(1 + i % partitions, 0, new byte[8000]))));
             if (i % 50 == 0) {
-                store.diskSpace();
+                store.diskSpace(1000);
             }
             own.runBackground();
             stateFiles.addAll(own.files("state-"));
@@ -114,7 +114,7 @@ class BackgroundWorkTest {
         testStore.options = new StoreOptions(512, 256 * Limits.KIB, 0, Limits.MIB);
         testStore.disk.isStrained = true;
         Store store = testStore.start();
-        store.diskSpace();
+        store.diskSpace(1000);
         for (int i = 0; i < 500; i++) {
             store.appendAndSync(batchSource.certified(List.of(batchSource.batch(7, 0, new byte[4 * Limits.KIB]))));
             testStore.runBackground();
@@ -123,7 +123,7 @@ class BackgroundWorkTest {
 
         testStore.disk.isStrained = false;
         for (int second = 0; second < 5; second++) {
-            store.diskSpace();
+            store.diskSpace(1000);
             testStore.runBackground();
         }
 

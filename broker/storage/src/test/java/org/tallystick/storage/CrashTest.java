@@ -148,7 +148,7 @@ class CrashTest {
                 store.appendAndSync(script.get(synced));
                 synced++;
                 if (testStore.random.nextBoolean()) {
-                    store.diskSpace();
+                    store.diskSpace(1000);
                     testStore.runBackground();
                 }
             }

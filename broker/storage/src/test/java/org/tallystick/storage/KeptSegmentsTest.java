@@ -126,7 +126,7 @@ class KeptSegmentsTest {
                     .checkpointIfDue(7)
                     .ifPresent(batch -> store.appendAndSync(batchSource.certified(List.of(batch))));
             store.appendAndSync(batchSource.certified(List.of(batchSource.batch(7, 0, new byte[2 * LARGE_BYTES]))));
-            store.diskSpace();
+            store.diskSpace(1000);
             testStore.runBackground();
         }
 
@@ -165,7 +165,7 @@ class KeptSegmentsTest {
 
     private static void passSeconds(TestStore testStore, Store store, int seconds) {
         for (int i = 0; i < seconds; i++) {
-            store.diskSpace();
+            store.diskSpace(1000);
             testStore.runBackground();
         }
     }

@@ -145,7 +145,7 @@ class LongRangeTest {
     }
 
     private static void reclaim(TestStore testStore, Store store) {
-        store.diskSpace();
+        store.diskSpace(1000);
         testStore.runBackground();
     }
 

@@ -85,7 +85,7 @@ class RecyclingTest {
             store.afterSync();
             store.locate(1, store.startHeight(1) + 1).ifPresent(place -> filesOfOldest.add(place.file()));
             if (second % 2 == 0) {
-                store.diskSpace();
+                store.diskSpace(1000);
             }
         }
     }

@@ -198,7 +198,7 @@ class RetentionTest {
         Map.of(reserve - 1, DiskSpace.EXHAUSTED, reserve, DiskSpace.LOW, 2 * reserve, DiskSpace.ENOUGH)
                 .forEach((free, expected) -> {
                     testStore.disk.freeBytes = free;
-                    assertThat(store.diskSpace()).isEqualTo(expected);
+                    assertThat(store.diskSpace(1000)).isEqualTo(expected);
                 });
     }
 
@@ -213,7 +213,7 @@ class RetentionTest {
                         .forEach(i -> batches.add(batchSource.batch(partition, i % 4, new byte[1024])));
             }
             store.appendAndSync(batchSource.certified(batches));
-            store.diskSpace();
+            store.diskSpace(1000);
             testStore.runBackground();
         }
     }

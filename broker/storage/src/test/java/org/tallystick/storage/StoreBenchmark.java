@@ -112,7 +112,7 @@ public final class StoreBenchmark {
             nanos[i] = System.nanoTime() - before;
             store.afterSync();
             if (i % (1000 / PACE_MILLIS) == 0) {
-                var _ = store.diskSpace();
+                var _ = store.diskSpace(1000);
             }
             if (retention.millis() * 4 < (long) appends * PACE_MILLIS
                     && (i + 1) % (retention.millis() / PACE_MILLIS) == 0) {

@@ -6,8 +6,9 @@ import org.tallystick.consensus.core.ViewVotes;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Environment;
 import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.rate.TokenBucket;
 
-/** The moments from which one partition's leader is timed. They are plain numbers, so an idle partition costs nothing. */
+/** The moments from which one partition's leader is timed. No timer runs for them, so an idle partition costs no work. */
 public final class PartitionTimes {
     private static final long MICROS_PER_HURRY = 10_000_000;
     private static final int HURRIES_SAVED_UP = 6;
@@ -41,7 +42,7 @@ public final class PartitionTimes {
     private int stretch = 1;
 
     private long hurriedFromView = -1;
-    private long hurrySpentUntil = Clock.NEVER;
+    private final TokenBucket hurryMicros = TokenBucket.ofTime(HURRIES_SAVED_UP * MICROS_PER_HURRY);
 
     /**
      * A planned change buys no time, or a leader could stall for ever by asking for one after another.
@@ -67,9 +68,9 @@ public final class PartitionTimes {
 
     /** Whether this view may be renewed however new it is. A few in a row may, and then one now and again. */
     boolean tryHurry(long now, long view) {
-        if (view != hurriedFromView && hurrySpentUntil < now) {
+        if (view != hurriedFromView && hurryMicros.tokens(now) > 0) {
             hurriedFromView = view;
-            hurrySpentUntil = Math.max(hurrySpentUntil, now - HURRIES_SAVED_UP * MICROS_PER_HURRY) + MICROS_PER_HURRY;
+            hurryMicros.spend(now, MICROS_PER_HURRY);
         }
         return view == hurriedFromView;
     }

@@ -11,10 +11,6 @@ public record Submission(Slice slice, Authenticator authenticator) implements En
         return slice.header();
     }
 
-    public Credential credential() {
-        return new Credential(header().publisher().app(), slice.issuerSignature());
-    }
-
     public int sizeBytes() {
         return slice.sizeBytes() + authenticator.sizeBytes();
     }
