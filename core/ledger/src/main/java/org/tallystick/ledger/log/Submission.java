@@ -3,7 +3,6 @@ package org.tallystick.ledger.log;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
-import org.tallystick.ledger.roster.Credential;
 
 /** A slice on its way into the log. */
 public record Submission(Slice slice, Authenticator authenticator) implements Encodable {
