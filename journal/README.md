@@ -1,83 +1,143 @@
 # Journal
 
-Each page records one decision: the problem, the options that were tried, and what failed.
+Each page records one decision or one measurement: the problem, the options that were tried, why one won, and what failed. A page stays when a later one
+overturns it, so read its state first. The [reference pages](../docs/README.md#reference) say what holds today.
 
-- [A cheaper store, and a disk that tires](a-cheaper-store.md)
-- [A console without a login](a-console-without-a-login.md)
-- [A frozen member, in a third of a second](a-frozen-member-in-a-third-of-a-second.md)
-- [A full disk, and repairs from peers](a-full-disk-and-repairs.md)
-- [A gateway without a disk](a-gateway-without-a-disk.md)
-- [A second verifier](a-second-verifier.md)
-- [An overload that does not feed itself](an-overload-that-does-not-feed-itself.md)
-- [Attacking the shares](attacking-the-shares.md)
-- [Attacking the vetoes](attacking-the-vetoes.md)
-- [Attacks that worked](attacks-that-worked.md)
-- [Auditing without touching](auditing-without-touching.md)
-- [Milestones and the baseline](baseline.md)
-- [Catching up in the client](catching-up-in-the-client.md)
-- [Changing the roster](changing-the-roster.md)
-- [Cheap clients](cheap-clients.md)
-- [Checkpoints and trimming](checkpoints-and-trimming.md)
-- [Choosing a collector, and its sizes](choosing-a-collector.md)
-- [The cost of a frame](cost-of-a-frame.md)
-- [Cutting blocks at the trim point](cutting-blocks-at-the-trim-point.md)
-- [No cycles between packages, and one rate limiter](cycles-and-one-rate-limiter.md)
-- [Deciding together](deciding-together.md)
-- [Drawing 6,000 leaders](drawing-six-thousand-leaders.md)
-- [Every veto lets go](every-veto-lets-go.md)
-- [Failing over, and coming back](failing-over.md)
-- [Founding without a trusted party](founding-without-a-trusted-party.md)
-- [Fuzzing past hashes and signatures](fuzzing.md)
-- [Holding overload at the door](holding-overload-at-the-door.md)
-- [How long the check takes](how-long-the-check-takes.md)
-- [How votes are signed, where they go, and how often](how-votes-travel.md)
-- [Thousands of TLS identities in one process](identities-in-tls.md)
-- [Injecting faults into real processes](injecting-faults.md)
-- [Judging a history](judging-a-history.md)
-- [Judging whole members](judging-whole-members.md)
-- [Leader changes that do not feed themselves](leader-changes-that-do-not-feed-themselves.md)
-- [Long histories, measured](long-histories-measured.md)
-- [Many groups](many-groups.md)
-- [Measuring a run without fooling ourselves](measuring-a-run.md)
-- [Modelling the core](modelling-the-core.md)
-- [The appending thread never stands still](never-standing-still.md)
-- [The peak on separate machines](on-separate-machines.md)
-- [One assembly, and one set of lies](one-assembly-and-one-set-of-lies.md)
-- [One envelope per sync](one-envelope-per-sync.md)
-- [One gateway for an app](one-gateway-for-an-app.md)
-- [Packing the journal](packing-the-journal.md)
-- [Kafka producers on publisher IDs that expire](producers-without-a-pool.md)
-- [Checking the promises after the rewrite for speed](promises-after-the-rewrite.md)
-- [Proving who and where](proving-who-and-where.md)
-- [What identifies a publisher](publisher-identity.md)
-- [Publisher IDs that end](publisher-ids-that-end.md)
-- [Recovering beyond f](recovering-beyond-f.md)
-- [Rejoining after amnesia](rejoining-after-amnesia.md)
-- [Resuming a publisher's sequence numbers](resuming-a-publisher.md)
-- [Rights and rates under a lying leader](rights-under-a-lying-leader.md)
-- [Running Kafka under the same load](running-kafka-beside-it.md)
-- [Serving clients without slowing the replica](serving-clients.md)
-- [Shares that come back](shares-that-come-back.md)
-- [Simulating halts](simulating-halts.md)
-- [Simulating the exchange](simulating-the-exchange.md)
-- [Steady under load: pacing, patience and compiling](steady-under-load.md)
-- [Stopping gracefully](stopping-gracefully.md)
-- [Storms: checking the promises from outside](storms.md)
-- [Overload must not become a stall](surviving-overload.md)
-- [Syncing the journal, and telling a tear from rot](syncing-the-journal.md)
-- [Tags in place of signatures](tags-in-place-of-signatures.md)
-- [Telling when a group is halted](telling-when-a-group-is-halted.md)
-- [The cost of a delivery](the-cost-of-a-delivery.md)
-- [The three fault workloads](the-fault-workloads.md)
-- [The first failover](the-first-failover.md)
-- [What a batch costs the replica's thread](the-replicas-cost-per-batch.md)
-- [The threads of a node](threads-of-a-node.md)
-- [View changes: one kind of proof, and the only repair](view-changes.md)
-- [Watching a node without touching it](watching-without-touching.md)
-- [What counts as evidence](what-counts-as-evidence.md)
-- [What the new promises cost](what-the-new-promises-cost.md)
-- [When a client changes member](when-a-client-changes-member.md)
-- [When retired keys leak](when-retired-keys-leak.md)
-- [When the disk slows down](when-the-disk-slows-down.md)
-- [Where the brokers' CPU goes, and what it buys](where-the-brokers-cpu-goes.md)
-- [Writing once or twice](writing-once-or-twice.md)
+- **Holds** means that the decision stands. Its figures are still those of the commit on which they were measured.
+- **Amended** means that it stands in part, and that the pages named have changed the rest.
+- **Superseded** means that the page named has taken its place.
+
+Pages keep the words of their time. The *door* is now admission, a *habit* a baseline rate, *patience* the lateness threshold, a *report* in a view change a `ViewChange`,
+a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *checkpoint* an archive pass.
+
+## The protocol
+
+| Page | What it records | State |
+|---|---|---|
+| [one-envelope-per-sync](one-envelope-per-sync.md) | One signed tree holds all that a node says after a sync. | Holds |
+| [how-votes-travel](how-votes-travel.md) | Votes go to all, at an interval that follows the node's load. | Holds |
+| [view-changes](view-changes.md) | A certificate is a lock, and a view change is the only repair. | Amended by [leader-changes-that-do-not-feed-themselves](leader-changes-that-do-not-feed-themselves.md) and [attacking-the-vetoes](attacking-the-vetoes.md) |
+| [rejoining-after-amnesia](rejoining-after-amnesia.md) | A node that has lost its disk abstains until a view change echoes its nonce. | Amended by [recovering-beyond-f](recovering-beyond-f.md) and [modelling-the-core](modelling-the-core.md) |
+| [recovering-beyond-f](recovering-beyond-f.md) | A quorum of authorities restarts a group that has lost too many disks. | Holds |
+| [checkpoints-and-trimming](checkpoints-and-trimming.md) | A checkpoint is a batch of its own, and a function of the chain. | Amended by [deciding-together](deciding-together.md), [publisher-ids-that-end](publisher-ids-that-end.md) and [proving-who-and-where](proving-who-and-where.md) |
+| [tags-in-place-of-signatures](tags-in-place-of-signatures.md) | Nodes check a MAC, and a publisher's signature only for cause. | Holds |
+| [publisher-identity](publisher-identity.md) | A publisher ID holds both of an app's keys, and a session fences its earlier self. | Amended by [publisher-ids-that-end](publisher-ids-that-end.md) and [proving-who-and-where](proving-who-and-where.md) |
+| [publisher-ids-that-end](publisher-ids-that-end.md) | Publisher IDs expire, so that a partition can forget them. | Amended by [attacking-the-shares](attacking-the-shares.md) |
+| [proving-who-and-where](proving-who-and-where.md) | A receipt proves its topic and the member that published it. | Holds |
+| [what-counts-as-evidence](what-counts-as-evidence.md) | Evidence is two votes that no honest node signs together. | Holds |
+| [many-groups](many-groups.md) | Further groups follow the governance log down a tree. | Holds |
+
+## Leaders and progress
+
+| Page | What it records | State |
+|---|---|---|
+| [judging-whole-members](judging-whole-members.md) | Replicas accuse a slow or lying member as a whole, in their heartbeats. | Amended by [every-veto-lets-go](every-veto-lets-go.md) |
+| [failing-over](failing-over.md) | The first steps towards a quick failover and return. | Amended by [a-frozen-member-in-a-third-of-a-second](a-frozen-member-in-a-third-of-a-second.md) |
+| [a-frozen-member-in-a-third-of-a-second](a-frozen-member-in-a-third-of-a-second.md) | A busy member that falls silent is missed sooner. | Amended by [leader-changes-that-do-not-feed-themselves](leader-changes-that-do-not-feed-themselves.md) |
+| [the-first-failover](the-first-failover.md) | A process's first failover is slow because it throws away compiled code. | Holds |
+| [leader-changes-that-do-not-feed-themselves](leader-changes-that-do-not-feed-themselves.md) | Timeouts have no ceiling, and view changes take turns. | Amended by [attacking-the-vetoes](attacking-the-vetoes.md) |
+| [every-veto-lets-go](every-veto-lets-go.md) | Every reason to withhold a vote has a release that needs no vote. | Amended by [attacking-the-vetoes](attacking-the-vetoes.md) |
+| [stopping-gracefully](stopping-gracefully.md) | A stopping node gives its partitions and its clients away first. | Holds |
+
+## Overload and shares
+
+| Page | What it records | State |
+|---|---|---|
+| [surviving-overload](surviving-overload.md) | Six ways in which an overload fed itself. | Amended by [holding-overload-at-the-door](holding-overload-at-the-door.md) |
+| [holding-overload-at-the-door](holding-overload-at-the-door.md) | Overload waits at admission, where a flood delays only its sender. | Amended by [an-overload-that-does-not-feed-itself](an-overload-that-does-not-feed-itself.md) |
+| [an-overload-that-does-not-feed-itself](an-overload-that-does-not-feed-itself.md) | Clients are shown proof that moving to another member will not help. | Holds |
+| [rights-under-a-lying-leader](rights-under-a-lying-leader.md) | Every voter checks rights and rates for itself. | Amended by [every-veto-lets-go](every-veto-lets-go.md) |
+| [shares-that-come-back](shares-that-come-back.md) | Each member has a share of the governance log, the disks and the connections. | Amended by [attacking-the-shares](attacking-the-shares.md) |
+
+## Governance and keys
+
+| Page | What it records | State |
+|---|---|---|
+| [founding-without-a-trusted-party](founding-without-a-trusted-party.md) | Each member makes its own keys, and all compare one fingerprint. | Holds |
+| [deciding-together](deciding-together.md) | Every change is a motion that authorities sign. | Amended by [shares-that-come-back](shares-that-come-back.md) |
+| [changing-the-roster](changing-the-roster.md) | The roster changes one seat at a time, and a seat is one replica through all its keys. | Holds |
+| [when-retired-keys-leak](when-retired-keys-leak.md) | A certificate counts while more than f of its keys are in use, or else needs an anchor. | Holds |
+
+## Storage
+
+| Page | What it records | State |
+|---|---|---|
+| [writing-once-or-twice](writing-once-or-twice.md) | Data goes to a journal, and is then sorted by partition. | Amended by [a-cheaper-store](a-cheaper-store.md) |
+| [syncing-the-journal](syncing-the-journal.md) | The journal reuses its files, and tells a torn write from rot. | Holds |
+| [a-cheaper-store](a-cheaper-store.md) | The store's CPU was cut, and it writes once where sorting does not pay. | Amended by [never-standing-still](never-standing-still.md) |
+| [packing-the-journal](packing-the-journal.md) | The journal takes fewer bytes for each message. | Amended by [publisher-ids-that-end](publisher-ids-that-end.md) and [proving-who-and-where](proving-who-and-where.md) |
+| [never-standing-still](never-standing-still.md) | The appending thread never waits for the sorting of history. | Holds |
+| [cutting-blocks-at-the-trim-point](cutting-blocks-at-the-trim-point.md) | A block is cut, so that a liar cannot choose how much space is wasted. | Holds |
+| [a-full-disk-and-repairs](a-full-disk-and-repairs.md) | What a full disk does, and whom a node asks for a repair. | Amended by [shares-that-come-back](shares-that-come-back.md) |
+| [auditing-without-touching](auditing-without-touching.md) | An audit opens a data folder over a disk that diverts every write. | Holds |
+
+## The node
+
+| Page | What it records | State |
+|---|---|---|
+| [threads-of-a-node](threads-of-a-node.md) | A node has a fixed set of threads, with one for each kind of traffic. | Amended by [cost-of-a-frame](cost-of-a-frame.md), [choosing-a-collector](choosing-a-collector.md) and [one-assembly-and-one-set-of-lies](one-assembly-and-one-set-of-lies.md) |
+| [serving-clients](serving-clients.md) | Acknowledgements and deliveries are made off the replica's thread. | Amended by [the-cost-of-a-delivery](the-cost-of-a-delivery.md) and [publisher-ids-that-end](publisher-ids-that-end.md) |
+| [identities-in-tls](identities-in-tls.md) | An identity key signs a TLS key, so one process can hold thousands of identities. | Holds |
+| [watching-without-touching](watching-without-touching.md) | Metrics, health checks and logs must not slow the replica. | Holds |
+| [telling-when-a-group-is-halted](telling-when-a-group-is-halted.md) | The tools tell a halted group from one that is merely caught up. | Holds |
+| [a-console-without-a-login](a-console-without-a-login.md) | The console answers only callers on the node's own machine. | Holds |
+| [drawing-six-thousand-leaders](drawing-six-thousand-leaders.md) | The console draws each partition in the band of its usual leader. | Holds |
+
+## Clients and the gateway
+
+| Page | What it records | State |
+|---|---|---|
+| [resuming-a-publisher](resuming-a-publisher.md) | A restarted publisher guesses its sequence number, and is corrected by proof. | Amended by [publisher-ids-that-end](publisher-ids-that-end.md) |
+| [when-a-client-changes-member](when-a-client-changes-member.md) | A client suspects a member first, and leaves once another has answered. | Amended by [a-frozen-member-in-a-third-of-a-second](a-frozen-member-in-a-third-of-a-second.md) and [an-overload-that-does-not-feed-itself](an-overload-that-does-not-feed-itself.md) |
+| [catching-up-in-the-client](catching-up-in-the-client.md) | A subscriber verifies history faster than one thread could. | Holds |
+| [cheap-clients](cheap-clients.md) | A client checks each vote once, and paces its requests. | Holds |
+| [a-gateway-without-a-disk](a-gateway-without-a-disk.md) | The gateway keeps what Kafka's clients expect of a broker in the exchange. | Amended by [producers-without-a-pool](producers-without-a-pool.md) and [one-gateway-for-an-app](one-gateway-for-an-app.md) |
+| [producers-without-a-pool](producers-without-a-pool.md) | Kafka producers use publisher IDs that expire. | Holds |
+| [one-gateway-for-an-app](one-gateway-for-an-app.md) | Only one gateway at a time serves an app. | Holds |
+| [a-second-verifier](a-second-verifier.md) | A verifier was written from the specification alone, to test it. | Holds |
+
+## The shape of the code
+
+| Page | What it records | State |
+|---|---|---|
+| [walling-the-core](walling-the-core.md) | The safety core imports no heuristic, and checks its own invariants. | Holds |
+| [one-assembly-and-one-set-of-lies](one-assembly-and-one-set-of-lies.md) | The node and the simulator share their wiring and their lies. | Holds |
+| [cycles-and-one-rate-limiter](cycles-and-one-rate-limiter.md) | Packages form no cycles, and no two classes share a name. | Holds |
+| [how-long-the-check-takes](how-long-the-check-takes.md) | What the check runs, and how long that takes. | Holds |
+
+## Testing and attacks
+
+| Page | What it records | State |
+|---|---|---|
+| [simulating-the-exchange](simulating-the-exchange.md) | The simulator checks the rules as well as the promises. | Amended by [simulating-halts](simulating-halts.md) and [one-assembly-and-one-set-of-lies](one-assembly-and-one-set-of-lies.md) |
+| [simulating-halts](simulating-halts.md) | Why the simulator missed two halts, and how it now finds them. | Holds |
+| [modelling-the-core](modelling-the-core.md) | A model in Spin tries every run of the core within its bounds. | Holds |
+| [injecting-faults](injecting-faults.md) | Real nodes lie and fail under another main class. | Amended by [one-assembly-and-one-set-of-lies](one-assembly-and-one-set-of-lies.md) |
+| [judging-a-history](judging-a-history.md) | A checker that shares no code with the system judges every run. | Holds |
+| [fuzzing](fuzzing.md) | The fuzzer edits real messages and signs them, to get past the signatures. | Holds |
+| [storms](storms.md) | Overlapping faults test the promises from outside. | Holds |
+| [promises-after-the-rewrite](promises-after-the-rewrite.md) | Two workloads crashed nodes while the rewritten store was busy. | Holds |
+| [attacks-that-worked](attacks-that-worked.md) | Two readings by an attacker found ways to stop a partition or exhaust a node. | Amended by [every-veto-lets-go](every-veto-lets-go.md), [shares-that-come-back](shares-that-come-back.md) and [publisher-ids-that-end](publisher-ids-that-end.md) |
+| [attacking-the-vetoes](attacking-the-vetoes.md) | Liars could keep six vetoes set, and could pass over the honest leaders. | Holds |
+| [attacking-the-shares](attacking-the-shares.md) | The accounting around publisher IDs and shares had holes. | Holds |
+
+## Measurements
+
+| Page | What it records | State |
+|---|---|---|
+| [runs-on-one-machine](runs-on-one-machine.md) | Every run of the targets on one machine, and why most miss. | Holds |
+| [runs-on-separate-machines](runs-on-separate-machines.md) | Every run with a machine for each node. | Holds |
+| [on-separate-machines](on-separate-machines.md) | Where the time goes at the full peak. | Holds |
+| [what-the-new-promises-cost](what-the-new-promises-cost.md) | Expiring IDs and shares added 3 to 6 ms to the p99 on a quiet machine. | Holds |
+| [measuring-a-run](measuring-a-run.md) | How the benchmark offers load without fooling itself. | Holds |
+| [running-kafka-beside-it](running-kafka-beside-it.md) | How Kafka is run and tuned for the comparison. | Holds |
+| [when-the-disk-slows-down](when-the-disk-slows-down.md) | One disk cannot take seven copies for long. The problem is still open. | Amended by [never-standing-still](never-standing-still.md), [an-overload-that-does-not-feed-itself](an-overload-that-does-not-feed-itself.md) and [packing-the-journal](packing-the-journal.md) |
+| [where-the-brokers-cpu-goes](where-the-brokers-cpu-goes.md) | The brokers' profile is flat, and their CPU buys a shorter delay. | Holds |
+| [the-replicas-cost-per-batch](the-replicas-cost-per-batch.md) | A batch costs the replica's thread mostly cache misses. | Holds |
+| [the-cost-of-a-delivery](the-cost-of-a-delivery.md) | Deliveries are gathered, to save writes. | Amended by [where-the-brokers-cpu-goes](where-the-brokers-cpu-goes.md) |
+| [cost-of-a-frame](cost-of-a-frame.md) | What a frame costs, and why our own TLS loop stays. | Holds |
+| [choosing-a-collector](choosing-a-collector.md) | Which garbage collector a node uses, and with what sizes. | Holds |
+| [long-histories-measured](long-histories-measured.md) | How catching up and retention fare with long histories. | Amended by [catching-up-in-the-client](catching-up-in-the-client.md) |
+| [baseline](baseline.md) | The first figures, beside Kafka's. | **Superseded** by [runs-on-one-machine](runs-on-one-machine.md) |
+| [steady-under-load](steady-under-load.md) | The first changes that kept the baseline from collapsing. | Amended by [how-votes-travel](how-votes-travel.md), [choosing-a-collector](choosing-a-collector.md) and [leader-changes-that-do-not-feed-themselves](leader-changes-that-do-not-feed-themselves.md) |
+| [the-fault-workloads](the-fault-workloads.md) | The first runs of the three fault workloads. | **Superseded** by [runs-on-one-machine](runs-on-one-machine.md) |

@@ -33,7 +33,7 @@ each, beside builds, and the checker passed both. Sockets are counted over peers
 | 20 | 140 | 0.161; 0.173 | 268; 277 | 65,400; 78,900 | 78 to 116 | about 50 |
 
 The 140 filled most of the machine's 32 cores, so their p99 was 317 ms against 118, and two partitions changed leader. Memory at 142 groups was
-not measured. Throughput with several groups is in [performance.md](../docs/performance.md#on-separate-machines).
+not measured. Throughput with several groups is in [runs-on-separate-machines.md](runs-on-separate-machines.md).
 
 ## Amnesia without a governance vote
 

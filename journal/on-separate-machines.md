@@ -1,7 +1,7 @@
 # The peak on separate machines
 
 **Problem.** One disk cannot take seven copies of 250 MB/s, so the full peak had never run. The results and the machines are in
-[performance.md](../docs/performance.md#on-separate-machines). This is what the first runs taught.
+[runs-on-separate-machines.md](runs-on-separate-machines.md). This is what the first runs taught.
 
 ## Where the time goes
 

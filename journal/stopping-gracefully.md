@@ -30,5 +30,5 @@ passed with 1,927 of them.
 | Slowest message after the warm-up | **1.39 s**, when a member that had been back for 22 s was silent for 1.2 s. No node was stopping. The cause was not found. |
 
 So the target of 1 s was missed in that run, though not during a hand-over. For 10 s or more after some restarts, about one message in a hundred
-also took 300 ms. Neither was seen again [on separate machines](../docs/performance.md#on-separate-machines), with later code. The starved cores may have been the
+also took 300 ms. Neither was seen again [on separate machines](runs-on-separate-machines.md), with later code. The starved cores may have been the
 cause, or it may have been mended by the way: that was not established.

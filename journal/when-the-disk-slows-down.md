@@ -1,7 +1,7 @@
 # When the disk slows down
 
 **Problem, still open.** `peak.yaml` at scale 0.2 ran at a p99 of about 43 ms for 25 to 40 s, and then at 10 to 26 s. On a quiet host it is now 30 to 57 ms, and then 10 s. The figures are in
-[docs/performance.md](../docs/performance.md). Cores are half idle meanwhile.
+[runs-on-one-machine.md](runs-on-one-machine.md). Cores are half idle meanwhile.
 
 **What is known.**
 

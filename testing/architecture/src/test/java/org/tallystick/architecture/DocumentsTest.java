@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,6 +36,22 @@ class DocumentsTest {
     void everyDocumentIsInTheIndexOfDocuments() {
         assertThat(repository.missingFrom("docs/README.md"))
                 .as("pages that need a line in docs/README.md")
+                .isEmpty();
+    }
+
+    @Test
+    void everyClassAndMethodThatTheArchitecturePageNamesExists() throws IOException {
+        var sources = Sources.under(Path.of("../.."));
+        List<String> named = Pattern.compile("`([A-Z][a-z]\\w*(\\.\\w+)?)`")
+                .matcher(Files.readString(Path.of("../../docs/architecture.md")))
+                .results()
+                .map(name -> name.group(1))
+                .toList();
+
+        assertThat(named).contains("Ordering", "EnvelopeSigner.syncAndSign");
+        assertThat(sources.declares("EnvelopeSigner.signWithoutASync")).isFalse();
+        assertThat(named.stream().filter(name -> !sources.declares(name)))
+                .as("names in docs/architecture.md that the code does not have")
                 .isEmpty();
     }
 

@@ -3,6 +3,7 @@ package org.tallystick.architecture;
 import com.sun.source.tree.ClassTree;
 import com.sun.source.tree.CompilationUnitTree;
 import com.sun.source.tree.MemberSelectTree;
+import com.sun.source.tree.MethodTree;
 import com.sun.source.util.JavacTask;
 import com.sun.source.util.TreeScanner;
 import java.io.IOException;
@@ -32,6 +33,9 @@ final class Sources {
     private final Map<String, Map<String, String>> uses = new TreeMap<>();
 
     private final Map<String, List<String>> classesBySimpleName = new TreeMap<>();
+
+    /** The methods of top-level classes, as {@code Class.method}. */
+    private final Set<String> methods = new HashSet<>();
 
     static Sources under(Path root) throws IOException {
         var sources = new Sources();
@@ -80,8 +84,18 @@ final class Sources {
                 classesBySimpleName
                         .computeIfAbsent(type.getSimpleName().toString(), _ -> new ArrayList<>())
                         .add(unit.getPackageName() + "." + type.getSimpleName());
+                for (var member : type.getMembers()) {
+                    if (member instanceof MethodTree method) {
+                        methods.add(type.getSimpleName() + "." + method.getName());
+                    }
+                }
             }
         }
+    }
+
+    /** @param name a top-level class's simple name, or {@code Class.method} */
+    boolean declares(String name) {
+        return classesBySimpleName.containsKey(name) || methods.contains(name);
     }
 
     /** An import and a qualified name are both a package, a dot, and a class or a star. */

@@ -10,7 +10,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * One performance target. {@code docs/performance.md} says what each figure means.
+ * One performance target. {@code docs/guides/benchmarks.md} says what each figure means.
  *
  * @param arguments for {@code tally bench}
  * @param rivals what our runs alternate with

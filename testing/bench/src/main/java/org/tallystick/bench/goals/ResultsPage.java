@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.tallystick.bench.report.Plot;
 
-/** The part of {@code docs/performance.md} that follows from the data file: for each goal a table of every run, and plots. */
+/** The part of {@code journal/runs-on-one-machine.md} that follows from the data file: for each goal a table of every run, and plots. */
 final class ResultsPage {
     private static final String BEGIN = "<!-- Written by tools/targets plot, from here. -->";
     private static final String END = "<!-- To here. -->";
@@ -36,8 +36,11 @@ final class ResultsPage {
 
     private final List<String> text = new ArrayList<>();
     private final Map<String, Plot> plots = new LinkedHashMap<>();
+    private final String plotFolder;
 
-    ResultsPage(List<RunLine> lines) {
+    /** @param plotFolder where the plots go, relative to the page's folder */
+    ResultsPage(List<RunLine> lines, String plotFolder) {
+        this.plotFolder = plotFolder;
         for (Goal goal : Goal.ALL) {
             List<RunLine> runs = goal.runsAmong(lines);
             text.addAll(List.of("", "### " + goal.name(), "", "`./tally bench " + goal.arguments() + "`", ""));
@@ -170,11 +173,11 @@ final class ResultsPage {
     private void show(String name, Plot plot) {
         if (!plot.isEmpty()) {
             plots.put(name, plot);
-            text.addAll(List.of("", "![%s](performance/%s.svg)".formatted(name, name)));
+            text.addAll(List.of("", "![%s](%s/%s.svg)".formatted(name, plotFolder, name)));
         }
     }
 
-    /** Replaces the marked part of the page, and writes the plots into the folder {@code performance} beside it. */
+    /** Replaces the marked part of the page, and writes the plots. */
     void writeInto(Path page) throws IOException {
         String old = Files.readString(page);
         int from = old.indexOf(BEGIN);
@@ -182,7 +185,7 @@ final class ResultsPage {
         if (from < 0 || to < from) {
             throw new IOException("%s must hold the lines %s and %s".formatted(page, BEGIN, END));
         }
-        Path folder = Files.createDirectories(page.resolveSibling("performance"));
+        Path folder = Files.createDirectories(page.resolveSibling(plotFolder));
         for (Map.Entry<String, Plot> plot : plots.entrySet()) {
             Files.writeString(
                     folder.resolve(plot.getKey() + ".svg"), plot.getValue().file());

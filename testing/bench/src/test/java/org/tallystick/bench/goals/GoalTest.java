@@ -111,7 +111,7 @@ class GoalTest {
                 page, "Before\n<!-- Written by tools/targets plot, from here. -->\nstale\n<!-- To here. -->\nAfter");
         List<RunLine> lines = RunLine.readAll(folder.resolve("runs.txt"));
 
-        new ResultsPage(lines).writeInto(page);
+        new ResultsPage(lines, "performance").writeInto(page);
 
         assertThat(lines.getFirst().text()).isEqualTo(printed);
         assertThat(Files.readString(page))
@@ -127,6 +127,6 @@ class GoalTest {
                         .getLength())
                 .isPositive();
         assertThat(Files.readString(plot)).doesNotContain("NaN", "Infinity");
-        assertThatThrownBy(() -> new ResultsPage(lines).writeInto(plot)).isInstanceOf(IOException.class);
+        assertThatThrownBy(() -> new ResultsPage(lines, "performance").writeInto(plot)).isInstanceOf(IOException.class);
     }
 }
