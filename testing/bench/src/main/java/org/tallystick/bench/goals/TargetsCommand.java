@@ -129,7 +129,10 @@ public final class TargetsCommand {
         System.out.println(line.text() + (isJudged ? " # " + goal.verdict(line, runs) : ""));
     }
 
-    @Command(name = "plot", description = "Rewrites the plots of docs/performance.md, and the journal's tables of runs, from the lines.")
+    @Command(
+            name = "plot",
+            description =
+                    "Rewrites the plots of docs/performance.md, and the journal's tables of runs, from the lines.")
     void plot() throws IOException {
         List<RunLine> lines = RunLine.readAll(data);
         lines.forEach(line -> Goal.named(line.goal()));

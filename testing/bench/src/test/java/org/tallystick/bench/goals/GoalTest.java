@@ -127,6 +127,7 @@ class GoalTest {
                         .getLength())
                 .isPositive();
         assertThat(Files.readString(plot)).doesNotContain("NaN", "Infinity");
-        assertThatThrownBy(() -> new ResultsPage(lines, "performance").writeInto(plot)).isInstanceOf(IOException.class);
+        assertThatThrownBy(() -> new ResultsPage(lines, "performance").writeInto(plot))
+                .isInstanceOf(IOException.class);
     }
 }
