@@ -20,7 +20,6 @@ import org.tallystick.ledger.governance.Revocations;
 import org.tallystick.ledger.governance.Revoke;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Credential;
-import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.Names;
 import org.tallystick.ledger.roster.Roster;
 import picocli.CommandLine.Command;
@@ -61,11 +60,7 @@ final class CredentialCommand {
         Names.require(app);
         Roster roster = RosterFile.readSigned(rosterFile);
         SigningKey authority = RosterCommand.readAuthority(authorityFile);
-        int member = roster.members().stream().map(Member::authority).toList().indexOf(authority.verifyingKey());
-        if (member < 0) {
-            throw new CommandException(authorityFile + " is not the authority key of any member in " + rosterFile
-                    + ". Check that both belong to the same exchange. A new key needs `tally roster update` first.");
-        }
+        int member = GovernanceOptions.memberOf(authority, authorityFile, roster);
         Path file =
                 NewFiles.require(out == null ? Path.of(app + (publicKey == null ? ".profile" : ".credential")) : out);
         if (publicKey == null) {
@@ -158,15 +153,15 @@ final class CredentialCommand {
                                     "Only the credential with this key, from `list`. The name then stays usable with other keys, and keeps its access. Default: the name, with any key.")
                     @Nullable
                     String key,
-            @Mixin ProposalOptions proposalOptions) {
+            @Mixin ProposalOptions proposal) {
         if (key != null && !key.matches("[0-9a-fA-F]{64}")) {
             throw new CommandException(
                     "Nothing was revoked. A key is 64 hexadecimal digits, as in `tally credential list`.");
         }
         VerifyingKey chosen =
                 key == null ? null : new VerifyingKey(HexFormat.of().parseHex(key));
-        var issued = new IssuedCredentials(proposalOptions.governance().authorityFile());
-        proposalOptions.propose((catalog, member) -> {
+        var issued = new IssuedCredentials(proposal.governance().authorityFile());
+        proposal.propose((catalog, member) -> {
             if (issued.of(catalog.roster().exchange(), member).stream()
                     .noneMatch(entry -> entry.app().equals(app) && (chosen == null || chosen.equals(entry.key())))) {
                 System.err.println("Warning: " + issued.file()

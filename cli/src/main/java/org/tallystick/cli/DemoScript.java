@@ -244,7 +244,7 @@ final class DemoScript implements AutoCloseable {
 
     private TallyClient connect(int member, String app, MemberListener listener) {
         return TallyClient.connect(
-                ProfileOptions.identityOf(exchange.folder().issue(member, app)),
+                exchange.folder().issue(member, app),
                 ClientOptions.DEFAULT.withRequestTimeout(PATIENCE).withListener(listener));
     }
 

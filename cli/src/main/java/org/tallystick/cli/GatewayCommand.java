@@ -89,13 +89,13 @@ final class GatewayCommand implements Callable<Integer> {
                     "Clients cannot connect to " + host + ". Give the name that they use with --advertise.");
         }
         var gateway = Gateway.unlessServedElsewhere(
-                new GatewayOptions(listen, advertised == null ? host : advertised, entrance(), producerIdle));
+                new GatewayOptions(listen, advertised == null ? host : advertised, loginPolicy(), producerIdle));
         Runtime.getRuntime().addShutdownHook(new Thread(gateway::close));
         System.out.println("ready: bootstrap.servers=" + gateway.address());
         throw gateway.stopped().join();
     }
 
-    private LoginPolicy entrance() throws IOException {
+    private LoginPolicy loginPolicy() throws IOException {
         if (users == null && certificate == null && key == null) {
             return new LoginPolicy.Open(ProfileOptions.read(profile));
         }

@@ -50,10 +50,10 @@ sealed interface GovernanceSource extends AutoCloseable {
         public void close() {}
     }
 
-    static <T> T valueOf(QueryResult<T> queryResult) {
-        if (queryResult.possiblyStale()) {
+    static <T> T valueOf(QueryResult<T> result) {
+        if (result.possiblyStale()) {
             System.err.println("Too few members answered to be sure that there are no newer decisions.");
         }
-        return queryResult.value();
+        return result.value();
     }
 }

@@ -13,7 +13,6 @@ import org.tallystick.ledger.crypto.Signature;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.roster.Charter;
 import org.tallystick.ledger.roster.Group;
-import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.Roster;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -67,11 +66,7 @@ final class GroupCommand {
         Roster roster = RosterFile.read(rosterFile);
         Charter draft = CharterFile.read(file);
         SigningKey authority = RosterCommand.readAuthority(authorityFile);
-        int member = roster.members().stream().map(Member::authority).toList().indexOf(authority.verifyingKey());
-        if (member < 0) {
-            throw new CommandException(authorityFile + " is not the authority key of any member in " + rosterFile
-                    + ", so nothing was signed.");
-        }
+        int member = GovernanceOptions.memberOf(authority, authorityFile, roster);
         if (draft.group().size() != roster.members().size()
                 || !draft.group().node(member).equals(PublicFiles.readNode(mine))) {
             throw new CommandException(

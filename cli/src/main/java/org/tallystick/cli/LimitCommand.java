@@ -25,26 +25,26 @@ final class LimitCommand {
     }
 
     private static Table tableOf(Catalog catalog) {
-        AgreedLimits agreedLimits = catalog.rules();
+        AgreedLimits limits = catalog.rules();
         var table = new Table("FOR", "LIMIT", "VALUE");
         for (Limit limit : Limit.values()) {
-            table.add("(all members)", limit.label(), limit.describe(agreedLimits.limit(limit, "")));
+            table.add("(all members)", limit.label(), limit.describe(limits.limit(limit, "")));
         }
         for (Member each : catalog.roster().members()) {
             String member = each.name();
             for (Limit limit : Limit.values()) {
-                if (agreedLimits.limit(limit, member) != agreedLimits.limit(limit, "")) {
-                    table.add(member, limit.label(), limit.describe(agreedLimits.limit(limit, member)));
+                if (limits.limit(limit, member) != limits.limit(limit, "")) {
+                    table.add(member, limit.label(), limit.describe(limits.limit(limit, member)));
                 }
             }
-            if (!agreedLimits.creatorsOf(member).equals(AppSet.of(member))) {
-                table.add(member, "creators", agreedLimits.creatorsOf(member));
+            if (!limits.creatorsOf(member).equals(AppSet.of(member))) {
+                table.add(member, "creators", limits.creatorsOf(member));
             }
-            for (String app : new TreeSet<>(agreedLimits.appRatesOf(member).keySet())) {
+            for (String app : new TreeSet<>(limits.appRatesOf(member).keySet())) {
                 table.add(
                         member + "/" + app,
                         Limit.APP_RATE.label(),
-                        Limit.APP_RATE.describe(agreedLimits.rateOf(member, app)));
+                        Limit.APP_RATE.describe(limits.rateOf(member, app)));
             }
         }
         return table;

@@ -6,7 +6,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientOptions;
-import org.tallystick.client.model.Identity;
 import org.tallystick.config.ClientProfile;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.Roster;
@@ -62,18 +61,13 @@ final class ProfileOptions {
     /** The client reports on stderr whenever it leaves a member, and when reads may be stale. */
     TallyClient connect(ClientProfile profile) {
         Roster roster = profile.roster();
-        ClientOptions options = ClientOptions.DEFAULT
-                .withHome(profile.home())
-                .withRequestTimeout(timeout)
-                .withListener(new MemberNotices(roster));
+        ClientOptions options =
+                ClientOptions.DEFAULT.withRequestTimeout(timeout).withListener(new MemberNotices(roster));
+
         if (onlyMember != null) {
             options = options.withOnlyMember(memberNamed(roster, onlyMember));
         }
-        return TallyClient.connect(identityOf(profile), options);
-    }
-
-    static Identity identityOf(ClientProfile profile) {
-        return new Identity(profile.roster(), profile.credential(), profile.keys());
+        return TallyClient.connect(profile, options);
     }
 
     static int memberNamed(Roster roster, String name) {

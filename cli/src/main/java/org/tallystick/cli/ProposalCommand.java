@@ -45,7 +45,7 @@ final class ProposalCommand {
             Decision.State state = ProposalText.stateOf(decision);
             if (!isOnlyOpen || state.isPending()) {
                 long approvals = decision.countedVotes().stream()
-                        .filter(countedVote -> countedVote.vote().approves())
+                        .filter(counted -> counted.vote().approves())
                         .count();
                 table.add(
                         decision.number(),
@@ -79,13 +79,13 @@ final class ProposalCommand {
     @Command(
             description =
                     "Approve a proposal for your member. It takes effect with the last approval that it needs, but a change of the roster only with `roster enact`.")
-    void approve(@Parameters(paramLabel = "NUMBER") int number, @Mixin SigningOptions signingOptions) {
-        signingOptions.vote(number, true);
+    void approve(@Parameters(paramLabel = "NUMBER") int number, @Mixin SigningOptions signing) {
+        signing.vote(number, true);
     }
 
     @Command(description = "Reject a proposal for good. This takes back your approval, or withdraws your own proposal.")
-    void reject(@Parameters(paramLabel = "NUMBER") int number, @Mixin SigningOptions signingOptions) {
-        signingOptions.vote(number, false);
+    void reject(@Parameters(paramLabel = "NUMBER") int number, @Mixin SigningOptions signing) {
+        signing.vote(number, false);
     }
 
     @Command(description = "Log a proposal or a vote that was signed elsewhere with --out. Any app can.")
@@ -94,8 +94,8 @@ final class ProposalCommand {
         Function<Governance, CompletableFuture<Decision>> submit;
         try {
             if (MotionVote.isTypeOf(signed)) {
-                MotionVote motionVote = ByteReader.decode(signed, MotionVote::read);
-                submit = online -> online.submit(motionVote);
+                MotionVote vote = ByteReader.decode(signed, MotionVote::read);
+                submit = online -> online.submit(vote);
             } else {
                 OpenMotion proposal = ByteReader.decode(signed, OpenMotion::read);
                 submit = online -> online.submit(proposal);
@@ -120,35 +120,35 @@ final class ProposalCommand {
             @Mixin GovernanceOptions governance)
             throws InvalidProofException {
         Path copy = governance.historyFile();
-        GovernanceAudit governanceAudit;
+        GovernanceAudit audit;
         if (copy != null && out != null) {
             throw new CommandException("Nothing was done: --out saves the live history, so leave out --history.");
         }
         if (copy != null) {
-            governanceAudit = GovernanceLogFile.verify(copy, governance.roster());
+            audit = GovernanceLogFile.verify(copy, governance.roster());
         } else {
             try (TallyClient client = governance.connect()) {
                 List<CertifiedRange> history =
                         GovernanceSource.valueOf(client.governance().history().join());
-                governanceAudit = GovernanceAudit.of(client.roster(), history);
+                audit = GovernanceAudit.of(client.roster(), history);
                 if (out != null) {
                     GovernanceLogFile.write(out, client.roster(), history);
                 }
             }
         }
-        print(governanceAudit);
+        print(audit);
     }
 
-    private static void print(GovernanceAudit governanceAudit) {
-        Catalog catalog = governanceAudit.catalog();
+    private static void print(GovernanceAudit audit) {
+        Catalog catalog = audit.catalog();
         tableOf(catalog, false).print();
         System.out.println();
-        governanceAudit.ignored().stream()
+        audit.ignored().stream()
                 .limit(IGNORED_RECORDS_SHOWN)
                 .forEach(record -> System.out.println("No effect, at height " + record.height() + ", from "
                         + record.loggedBy() + ": " + record.objection() + "."));
-        System.out.println("Verified " + SafeText.count(governanceAudit.records(), "record") + ", of which "
-                + governanceAudit.ignored().size() + " had no effect, with every certificate and vote.");
+        System.out.println("Verified " + SafeText.count(audit.records(), "record") + ", of which "
+                + audit.ignored().size() + " had no effect, with every certificate and vote.");
         System.out.println("The history ends at height " + catalog.head().height() + " with the hash "
                 + catalog.head().hash() + ".");
     }

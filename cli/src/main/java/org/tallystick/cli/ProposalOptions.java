@@ -22,10 +22,10 @@ final class ProposalOptions {
     private long validMillis = Governance.USUAL_VALIDITY.toMillis();
 
     @Mixin
-    private SigningOptions signingOptions = new SigningOptions();
+    private SigningOptions signing = new SigningOptions();
 
     GovernanceOptions governance() {
-        return signingOptions.governance();
+        return signing.governance();
     }
 
     void propose(Change... changes) {
@@ -33,6 +33,6 @@ final class ProposalOptions {
     }
 
     void propose(SigningOptions.Request request) {
-        signingOptions.propose(reason, validMillis, request);
+        signing.propose(reason, validMillis, request);
     }
 }

@@ -41,17 +41,17 @@ final class ProposalText {
                     .append(SafeText.printable(motion.reason()))
                     .append('\n');
         }
-        MotionEffect motionEffect = state == Decision.State.OPEN ? MotionEffect.of(motion.changes(), catalog) : null;
+        MotionEffect effect = state == Decision.State.OPEN ? MotionEffect.of(motion.changes(), catalog) : null;
         text.append('\n')
-                .append(differences(motionEffect == null ? decision.differences() : motionEffect.differences()))
+                .append(differences(effect == null ? decision.differences() : effect.differences()))
                 .append('\n');
-        for (Decision.CountedVote countedVote : decision.countedVotes()) {
-            text.append(time(countedVote.timeMillis()))
+        for (Decision.CountedVote counted : decision.countedVotes()) {
+            text.append(time(counted.timeMillis()))
                     .append("  ")
-                    .append(countedVote.voter().name())
-                    .append(countedVote.vote().approves() ? " approved\n" : " rejected\n");
+                    .append(counted.voter().name())
+                    .append(counted.vote().approves() ? " approved\n" : " rejected\n");
         }
-        return text.append(motionEffect == null ? outcome(decision, state) : outlook(decision, motionEffect, catalog))
+        return text.append(effect == null ? outcome(decision, state) : outlook(decision, effect, catalog))
                 .append('\n')
                 .toString();
     }
@@ -72,11 +72,11 @@ final class ProposalText {
         return text.toString();
     }
 
-    private static String outlook(Decision decision, MotionEffect motionEffect, Catalog catalog) {
-        if (motionEffect.objection() != null) {
-            return "It can no longer be carried out, because " + motionEffect.objection() + ".";
+    private static String outlook(Decision decision, MotionEffect effect, Catalog catalog) {
+        if (effect.objection() != null) {
+            return "It can no longer be carried out, because " + effect.objection() + ".";
         }
-        return "Nothing has changed yet. It takes the approval of " + motionEffect.whoCanGrant() + ", and has "
+        return "Nothing has changed yet. It takes the approval of " + effect.whoCanGrant() + ", and has "
                 + decision.side(true, catalog.roster()).size() + ".\nUntil "
                 + time(decision.motion().expiresAtMillis())
                 + ", a member can run: tally proposal approve " + decision.number() + " --authority FILE";

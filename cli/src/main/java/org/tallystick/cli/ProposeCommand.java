@@ -36,15 +36,15 @@ final class ProposeCommand {
     @Command(
             name = "create-topic",
             description = "Create a topic named MEMBER.NAME. A quorum can let it exceed the limits.")
-    void createTopic(@Mixin TopicOptions wanted, @Mixin ProposalOptions proposalOptions) {
-        proposalOptions.propose(wanted.command());
+    void createTopic(@Mixin TopicOptions wanted, @Mixin ProposalOptions proposal) {
+        proposal.propose(wanted.command());
     }
 
     @Command(
             name = "delete-topic",
             description = "Destroy a topic's messages and retire its name for ever. It takes a quorum.")
-    void deleteTopic(@Parameters(paramLabel = "TOPIC") String topic, @Mixin ProposalOptions proposalOptions) {
-        proposalOptions.propose(new DeleteTopic(topic));
+    void deleteTopic(@Parameters(paramLabel = "TOPIC") String topic, @Mixin ProposalOptions proposal) {
+        proposal.propose(new DeleteTopic(topic));
     }
 
     @Command(
@@ -66,7 +66,7 @@ final class ProposeCommand {
                             description = "The whole new list.")
                     @Nullable
                     AppSet readers,
-            @Mixin ProposalOptions proposalOptions) {
+            @Mixin ProposalOptions proposal) {
         var changes = new ArrayList<Change>();
         if (publishers != null) {
             changes.add(new SetAccess(topic, Right.PUBLISH, publishers));
@@ -77,7 +77,7 @@ final class ProposeCommand {
         if (changes.isEmpty()) {
             throw new CommandException("Nothing was proposed. Pass --publishers, --readers or both.");
         }
-        proposalOptions.propose((_, _) -> changes);
+        proposal.propose((_, _) -> changes);
     }
 
     @Command(description = "Change how much of a topic is kept. A member can lengthen that alone in its own namespace.")
@@ -96,8 +96,8 @@ final class ProposeCommand {
                             description = "The limit by size, for each partition. Default: as it is.")
                     @Nullable
                     Long bytes,
-            @Mixin ProposalOptions proposalOptions) {
-        proposalOptions.propose((catalog, _) -> {
+            @Mixin ProposalOptions proposal) {
+        proposal.propose((catalog, _) -> {
             long present =
                     catalog.topic(topic).map(found -> found.retention().bytes()).orElse(Retention.UNLIMITED);
             return List.of(new SetRetention(topic, new Retention(millis, Objects.requireNonNullElse(bytes, present))));
@@ -116,9 +116,9 @@ final class ProposeCommand {
                             description = "Whose node it is. Default: your own member's.")
                     @Nullable
                     String owner,
-            @Mixin ProposalOptions proposalOptions) {
+            @Mixin ProposalOptions proposal) {
         NodeEntry node = PublicFiles.readNode(file);
-        proposalOptions.propose((catalog, member) ->
+        proposal.propose((catalog, member) ->
                 SeatChangeBuilder.node(catalog.roster(), owner == null ? member : owner, group, node));
     }
 
@@ -131,9 +131,9 @@ final class ProposeCommand {
                             description =
                                     "End all that your earlier keys have issued. Without it, they can still issue more.")
                     boolean voidsCredentials,
-            @Mixin ProposalOptions proposalOptions) {
+            @Mixin ProposalOptions proposal) {
         VerifyingKey key = RosterCommand.readAuthority(file).verifyingKey();
-        proposalOptions.propose(
+        proposal.propose(
                 (catalog, member) -> SeatChangeBuilder.authority(catalog.roster(), member, key, !voidsCredentials));
     }
 
@@ -147,9 +147,9 @@ final class ProposeCommand {
                             description = "The member that has the seat. Its apps' credentials become void.")
                     String leaving,
             @Parameters(index = "1", paramLabel = "MEMBER_FILE", description = "From `tally roster member`.") Path file,
-            @Mixin ProposalOptions proposalOptions) {
+            @Mixin ProposalOptions proposal) {
         MemberFile successor = MemberFile.read(file);
-        proposalOptions.propose((catalog, _) -> SeatChangeBuilder.member(catalog.roster(), leaving, successor));
+        proposal.propose((catalog, _) -> SeatChangeBuilder.member(catalog.roster(), leaving, successor));
     }
 
     @Command(description = "Change an agreed limit. It takes a quorum.")
@@ -163,9 +163,9 @@ final class ProposeCommand {
                             defaultValue = "",
                             description = "For this member only. Default: for all without a value of their own.")
                     String member,
-            @Mixin ProposalOptions proposalOptions) {
+            @Mixin ProposalOptions proposal) {
         Limit limit = LimitCommand.named(name);
-        proposalOptions.propose(new SetLimit(limit, member, LimitCommand.parse(limit, value)));
+        proposal.propose(new SetLimit(limit, member, LimitCommand.parse(limit, value)));
     }
 
     @Command(name = "app-rate", description = "Hold one of your own apps to a rate. It takes effect at once.")
@@ -176,9 +176,9 @@ final class ProposeCommand {
                             paramLabel = "RATE",
                             description = "Such as 10MiB/s, or 'unlimited' for the agreed limit.")
                     String rate,
-            @Mixin ProposalOptions proposalOptions) {
+            @Mixin ProposalOptions proposal) {
         long bytesPerSecond = LimitCommand.parse(Limit.APP_RATE, rate);
-        proposalOptions.propose((_, member) -> List.of(new SetAppRate(member, app, bytesPerSecond)));
+        proposal.propose((_, member) -> List.of(new SetAppRate(member, app, bytesPerSecond)));
     }
 
     @Command(
@@ -198,8 +198,8 @@ final class ProposeCommand {
                             description = "Whose app it is. Default: your own member's.")
                     @Nullable
                     String owner,
-            @Mixin ProposalOptions proposalOptions) {
-        proposalOptions.propose((_, member) ->
+            @Mixin ProposalOptions proposal) {
+        proposal.propose((_, member) ->
                 List.of(new RetirePublishers(owner == null ? member : owner, app, first, last == null ? first : last)));
     }
 
@@ -210,8 +210,8 @@ final class ProposeCommand {
     void publisherBudget(
             @Parameters(index = "0", paramLabel = "TOPIC") String topic,
             @Parameters(index = "1", paramLabel = "IDS") int budget,
-            @Mixin ProposalOptions proposalOptions) {
-        proposalOptions.propose(new SetPublisherBudget(topic, budget));
+            @Mixin ProposalOptions proposal) {
+        proposal.propose(new SetPublisherBudget(topic, budget));
     }
 
     @Command(description = "Say which of your own apps may create topics. It takes effect at once.")
@@ -222,7 +222,7 @@ final class ProposeCommand {
                             description =
                                     "Such as customs/ops,customs/ci. Your member's name is all its apps, and '' none.")
                     AppSet apps,
-            @Mixin ProposalOptions proposalOptions) {
-        proposalOptions.propose((_, member) -> List.of(new SetCreators(member, apps)));
+            @Mixin ProposalOptions proposal) {
+        proposal.propose((_, member) -> List.of(new SetCreators(member, apps)));
     }
 }

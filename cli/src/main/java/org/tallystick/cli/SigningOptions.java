@@ -60,12 +60,12 @@ final class SigningOptions {
                         System.currentTimeMillis() + validMillis,
                         reason,
                         changes);
-                MotionEffect motionEffect = MotionEffect.of(changes, catalog);
-                if (motionEffect.objection() != null) {
-                    throw new CommandException("Nothing was proposed, because " + motionEffect.objection() + ".");
+                MotionEffect effect = MotionEffect.of(changes, catalog);
+                if (effect.objection() != null) {
+                    throw new CommandException("Nothing was proposed, because " + effect.objection() + ".");
                 }
                 if (out != null) {
-                    System.out.print(ProposalText.differences(motionEffect.differences()));
+                    System.out.print(ProposalText.differences(effect.differences()));
                 }
                 return OpenMotion.sign(catalog.roster().exchange(), authority, motion);
             });

@@ -132,7 +132,7 @@ final class StatusCommand implements Callable<Integer> {
         for (MemberStatus node : nodes) {
             Address address = roster.group(node.group()).node(node.member()).clientAddress();
             NodeStatus status = node.status();
-            String conduct = hearsay(roster, node, nodes).conduct();
+            String conduct = opinionsOf(roster, node, nodes).conduct();
             if (status == null) {
                 table.add(node.memberName(), node.group(), address, "no answer", conduct);
                 continue;
@@ -162,14 +162,14 @@ final class StatusCommand implements Callable<Integer> {
         for (MemberStatus node : nodes) {
             String name = node.memberName() + (roster.groups().size() > 1 ? " in group " + node.group() : "");
             Stream.concat(
-                            hearsay(roster, node, nodes).remarks(node.status() != null).stream(),
+                            opinionsOf(roster, node, nodes).remarks(node.status() != null).stream(),
                             Stream.ofNullable(node.status())
                                     .flatMap(status -> MaintenanceText.remarks(status).stream()))
                     .forEach(remark -> System.out.println(name + " " + remark));
         }
     }
 
-    private static PeerOpinions hearsay(Roster roster, MemberStatus node, List<MemberStatus> nodes) {
+    private static PeerOpinions opinionsOf(Roster roster, MemberStatus node, List<MemberStatus> nodes) {
         return PeerOpinions.about(node, nodes, roster.group(node.group()).maxFaulty());
     }
 }

@@ -39,20 +39,20 @@ final class VerdictText {
 
     /** @param asJson one object on one line, with the fields that docs/protocol.md gives */
     static boolean print(Path file, Roster roster, boolean asJson) {
-        FileVerdict fileVerdict;
+        FileVerdict verdict;
         try {
-            fileVerdict = check(file, roster);
+            verdict = check(file, roster);
         } catch (IOException e) {
             System.err.println("tally: " + file + " cannot be read: " + CommandException.describe(e));
             return false;
         }
         if (asJson) {
-            System.out.println(fileVerdict.toJson());
-            return !(fileVerdict instanceof FileVerdict.Invalid);
+            System.out.println(verdict.toJson());
+            return !(verdict instanceof FileVerdict.Invalid);
         }
         String valid = "VALID  " + file + "\n";
         System.out.println(
-                switch (fileVerdict) {
+                switch (verdict) {
                     case FileVerdict.Invalid(String reason) ->
                         "INVALID  " + file + ": " + SafeText.printable(reason) + ".";
                     case FileVerdict.OfReceipt of ->
@@ -63,10 +63,10 @@ final class VerdictText {
                     case FileVerdict.OfExport of -> valid + describe(of);
                     case FileVerdict.OfEvidence of -> valid + describe(of.found());
                 });
-        if (fileVerdict instanceof FileVerdict.Invalid) {
+        if (verdict instanceof FileVerdict.Invalid) {
             System.err.println("It proves nothing. It has been altered, or is not from the exchange of this roster.");
         }
-        return !(fileVerdict instanceof FileVerdict.Invalid);
+        return !(verdict instanceof FileVerdict.Invalid);
     }
 
     private static FileVerdict check(Path file, Roster roster) throws IOException {
@@ -74,9 +74,9 @@ final class VerdictText {
         var done = new AtomicLong();
         try (InputStream in = Files.newInputStream(file);
                 var _ = new ProgressBar("Checking", () -> Math.min(1, done.get() / size))) {
-            FileVerdict fileVerdict = ProofFiles.check(in, roster, done::set);
+            FileVerdict verdict = ProofFiles.check(in, roster, done::set);
             done.set((long) size);
-            return fileVerdict;
+            return verdict;
         }
     }
 

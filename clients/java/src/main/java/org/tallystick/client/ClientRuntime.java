@@ -64,14 +64,14 @@ public final class ClientRuntime implements AutoCloseable {
                             + identity.roster().name() + "', or is for other keys. Ask its member for a new profile.");
         }
         Loop loop = transport.nextLoop();
-        var engineDriver = new EngineDriver(
+        var driver = new EngineDriver(
                 transport,
                 timers.get(loop.index()),
                 ownsRuntime ? transport.nextLoop() : loop,
                 helpers,
                 identity,
                 options);
-        var client = new TallyClient(this, ownsRuntime, identity, engineDriver);
+        var client = new TallyClient(this, ownsRuntime, identity, driver);
         clients.add(client);
         return client;
     }

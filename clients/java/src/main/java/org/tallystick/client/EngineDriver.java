@@ -28,7 +28,7 @@ final class EngineDriver implements Runnable {
     final TlsNetwork network;
 
     private final Loop loop;
-    private final SharedTimers sharedTimers;
+    private final SharedTimers timers;
     private final boolean ownsSockets;
 
     private final Queue<Runnable> inputs = new ConcurrentLinkedQueue<>();
@@ -43,14 +43,14 @@ final class EngineDriver implements Runnable {
     /** @param sockets the thread for its connections */
     EngineDriver(
             Transport transport,
-            SharedTimers sharedTimers,
+            SharedTimers timers,
             Loop sockets,
             Executor helpers,
             Identity identity,
             ClientOptions options) {
         ProofCache proofs = options.proofsOrNew();
-        this.loop = sharedTimers.loop;
-        this.sharedTimers = sharedTimers;
+        this.loop = timers.loop;
+        this.timers = timers;
         this.ownsSockets = sockets.equals(loop);
         this.network = new TlsNetwork(
                 transport,
@@ -143,7 +143,7 @@ final class EngineDriver implements Runnable {
             long atMicros = SharedTimers.rounded(micros, SharedTimers.nowMicros());
             if (atMicros < timerAtMicros) {
                 timerAtMicros = atMicros;
-                sharedTimers.set(this, atMicros);
+                timers.set(this, atMicros);
             }
         }
     }

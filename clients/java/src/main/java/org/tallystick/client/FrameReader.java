@@ -53,7 +53,7 @@ final class FrameReader implements ConnectionHandler {
         }
     }
 
-    private final EngineDriver engineDriver;
+    private final EngineDriver driver;
     private final Network.Receiver receiver;
     private final Executor helpers;
     private final SignatureCache signatures;
@@ -67,13 +67,13 @@ final class FrameReader implements ConnectionHandler {
     private int waitingBytes;
 
     FrameReader(
-            EngineDriver engineDriver,
+            EngineDriver driver,
             Network.Receiver receiver,
             Executor helpers,
             Supplier<Roster> roster,
             ProofCache proofs) {
-        this.engineDriver = engineDriver;
-        this.isOnEngineThread = engineDriver.ownsSockets();
+        this.driver = driver;
+        this.isOnEngineThread = driver.ownsSockets();
         this.receiver = receiver;
         this.helpers = helpers;
         this.signatures = proofs.signatures();
@@ -88,7 +88,7 @@ final class FrameReader implements ConnectionHandler {
                     connection,
                     ByteBuffer.allocate(payload.remaining()).put(payload).flip());
         } else if (isOnEngineThread && waiting.isEmpty()) {
-            engineDriver.setTime();
+            driver.setTime();
             decode(payload, false).accept(receiver);
         } else {
             Consumer<Network.Receiver> input = decode(payload, false);
@@ -109,7 +109,7 @@ final class FrameReader implements ConnectionHandler {
                 input = decode(payload, true);
             } finally {
                 slot.input = input;
-                engineDriver.execute(() -> handOver(connection));
+                driver.execute(() -> handOver(connection));
             }
         });
     }
@@ -149,9 +149,9 @@ final class FrameReader implements ConnectionHandler {
     @Override
     public void onFramesRead(Connection connection) {
         if (!isOnEngineThread) {
-            engineDriver.execute(() -> handOver(connection));
+            driver.execute(() -> handOver(connection));
         } else if (waiting.isEmpty()) {
-            engineDriver.run();
+            driver.run();
         } else {
             handOver(connection);
         }
@@ -159,15 +159,15 @@ final class FrameReader implements ConnectionHandler {
 
     /** The application gets each large range while it is still in the cache. Frames that come meanwhile ask again. */
     private void handOver(Connection connection) {
-        engineDriver.setTime();
+        driver.setTime();
         Slot next;
         for (int left = waitingCount(); left > 0 && (next = takeDecoded(connection)) != null; left--) {
             Objects.requireNonNull(next.input).accept(receiver);
             if (next.costBytes >= LARGE_FRAME_BYTES) {
-                engineDriver.run();
+                driver.run();
             }
         }
-        engineDriver.run();
+        driver.run();
     }
 
     private synchronized int waitingCount() {

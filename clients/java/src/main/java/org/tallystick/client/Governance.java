@@ -30,21 +30,21 @@ public final class Governance {
     public static final Duration USUAL_VALIDITY = Duration.ofDays(14);
 
     private final TallyClient client;
-    private final EngineDriver engineDriver;
+    private final EngineDriver driver;
 
-    Governance(TallyClient client, EngineDriver engineDriver) {
+    Governance(TallyClient client, EngineDriver driver) {
         this.client = client;
-        this.engineDriver = engineDriver;
+        this.driver = driver;
     }
 
     /** Works something out from the latest catalog. The function runs on the client's thread, and must not keep the catalog. */
     public <T> CompletableFuture<QueryResult<T>> read(Function<Catalog, T> reader) {
-        return client.call(() -> engineDriver.engine.admin().read(reader));
+        return client.call(() -> driver.engine.admin().read(reader));
     }
 
-    /** The whole log with its certificates, for {@link Audit}. The client keeps it in memory from then on. */
+    /** The whole log with its certificates, for {@link org.tallystick.ledger.governance.GovernanceAudit}. The client keeps it in memory from then on. */
     public CompletableFuture<QueryResult<List<CertifiedRange>>> history() {
-        return client.call(() -> engineDriver.engine.admin().history());
+        return client.call(() -> driver.engine.admin().history());
     }
 
     public CompletableFuture<Decision> propose(SigningKey authority, String reason, Change... changes) {
@@ -72,22 +72,22 @@ public final class Governance {
 
     /** For a proposal that was signed elsewhere. */
     public CompletableFuture<Decision> submit(OpenMotion signed) {
-        return client.call(() -> engineDriver.engine.admin().propose(signed));
+        return client.call(() -> driver.engine.admin().propose(signed));
     }
 
     /** For a vote that was signed elsewhere. */
     public CompletableFuture<Decision> submit(MotionVote signed) {
-        return client.call(() -> engineDriver.engine.admin().vote(signed));
+        return client.call(() -> driver.engine.admin().vote(signed));
     }
 
     /** Begins the epoch that a passed proposal asks for. Any app may. A node whose keys it retires stops at once. */
     public CompletableFuture<Roster> enact(Enactment approved) {
-        return client.call(() -> engineDriver.engine.admin().enact(approved));
+        return client.call(() -> driver.engine.admin().enact(approved));
     }
 
     /** Puts an enacted recovery in the governance log. The record is long, so connect as a member's courier. */
     public CompletableFuture<ApprovedRecovery> record(ApprovedRecovery recovery) {
-        return client.call(() -> engineDriver.engine.admin().record(recovery));
+        return client.call(() -> driver.engine.admin().record(recovery));
     }
 
     private static int memberOf(SigningKey authority, Roster roster) {

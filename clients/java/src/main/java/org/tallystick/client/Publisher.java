@@ -24,7 +24,7 @@ public final class Publisher implements AutoCloseable {
     private static final Duration DEFAULT_CLOSE_WAIT = Duration.ofSeconds(30);
 
     private final TallyClient client;
-    private final EngineDriver engineDriver;
+    private final EngineDriver driver;
     private final AppId app;
     private final PublisherOptions options;
     private final SendBuffer buffer;
@@ -34,13 +34,13 @@ public final class Publisher implements AutoCloseable {
 
     private volatile boolean isClosed;
 
-    Publisher(TallyClient client, EngineDriver engineDriver, AppId app, PublisherOptions options) {
+    Publisher(TallyClient client, EngineDriver driver, AppId app, PublisherOptions options) {
         this.client = client;
-        this.engineDriver = engineDriver;
+        this.driver = driver;
         this.app = app;
         this.options = options;
         this.buffer = new SendBuffer(options.bufferBytes());
-        engineDriver.submit(() -> engine = engineDriver.engine.newPublisher(options, buffer::release));
+        driver.submit(() -> engine = driver.engine.newPublisher(options, buffer::release));
     }
 
     private PublisherEngine engine() {
@@ -73,25 +73,25 @@ public final class Publisher implements AutoCloseable {
     }
 
     private Optional<CompletableFuture<Receipt>> offer(OutgoingMessage message, Duration wait) {
-        PendingMessage pendingMessage;
+        PendingMessage pending;
         try {
-            pendingMessage = PendingMessage.of(message, options.compression());
+            pending = PendingMessage.of(message, options.compression());
         } catch (ClientException tooLarge) {
             return Optional.of(CompletableFuture.failedFuture(tooLarge));
         }
-        if (!buffer.take(pendingMessage.costBytes(), wait)) {
+        if (!buffer.take(pending.costBytes(), wait)) {
             return Optional.empty();
         }
         if (isClosed || client.isClosing()) {
-            buffer.release(pendingMessage.costBytes());
+            buffer.release(pending.costBytes());
             return Optional.of(CompletableFuture.failedFuture(ClientException.closed()));
         }
-        engineDriver.submit(() -> engine().send(pendingMessage));
+        driver.submit(() -> engine().send(pending));
         if (client.isClosing()) {
             // The client's thread may have ended before it saw the message.
-            client.whenClosed(() -> pendingMessage.receipt().completeExceptionally(ClientException.closed()));
+            client.whenClosed(() -> pending.receipt().completeExceptionally(ClientException.closed()));
         }
-        return Optional.of(pendingMessage.receipt());
+        return Optional.of(pending.receipt());
     }
 
     /**
@@ -118,7 +118,7 @@ public final class Publisher implements AutoCloseable {
             bytes += message.costBytes();
         }
         buffer.takeAnyway(bytes);
-        engineDriver.submit(() -> messages.forEach(engine()::send));
+        driver.submit(() -> messages.forEach(engine()::send));
         if (client.isClosing()) {
             client.whenClosed(
                     () -> receipts.forEach(receipt -> receipt.completeExceptionally(ClientException.closed())));
@@ -137,7 +137,7 @@ public final class Publisher implements AutoCloseable {
     }
 
     CompletableFuture<Optional<Receipt>> takeOver(TopicPartition partition, Content ifNone) {
-        return client.call(() -> engineDriver.engine.queries().takeOver(partition, engine(), ifNone));
+        return client.call(() -> driver.engine.queries().takeOver(partition, engine(), ifNone));
     }
 
     /** Completes when the future of every message sent so far has, whatever the outcomes. */
@@ -163,7 +163,7 @@ public final class Publisher implements AutoCloseable {
     /** Fails the messages that are left, and never waits. */
     public void abort() {
         isClosed = true;
-        engineDriver.submit(() -> engine().close());
+        driver.submit(() -> engine().close());
     }
 
     /** Waits up to 30 seconds. */

@@ -35,9 +35,9 @@ final class SharedTimers {
     }
 
     /** Calls {@link EngineDriver#onTimer} with this time, once it has come. */
-    void set(EngineDriver engineDriver, long atMicros) {
+    void set(EngineDriver driver, long atMicros) {
         List<EngineDriver> drivers = driversByTime.get(atMicros);
-        (drivers != null ? drivers : schedule(atMicros)).add(engineDriver);
+        (drivers != null ? drivers : schedule(atMicros)).add(driver);
     }
 
     private List<EngineDriver> schedule(long atMicros) {

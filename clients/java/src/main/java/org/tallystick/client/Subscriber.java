@@ -25,10 +25,10 @@ public final class Subscriber implements AutoCloseable {
     private static final System.Logger LOG = System.getLogger(Subscriber.class.getName());
 
     private final TallyClient client;
-    private final EngineDriver engineDriver;
+    private final EngineDriver driver;
     private final @Nullable MessageHandler handler;
-    private final PollBuffer pollBuffer = new PollBuffer(this::updateFlow);
-    private final Runnable closer = pollBuffer::close;
+    private final PollBuffer buffer = new PollBuffer(this::updateFlow);
+    private final Runnable closer = buffer::close;
     private final Map<TopicPartition, Position> positions = new ConcurrentHashMap<>();
 
     /** Seeks that the engine has not seen yet. What it hands over meanwhile is from the old place. */
@@ -39,12 +39,12 @@ public final class Subscriber implements AutoCloseable {
 
     private volatile boolean isPaused;
 
-    Subscriber(TallyClient client, EngineDriver engineDriver, @Nullable MessageHandler handler) {
+    Subscriber(TallyClient client, EngineDriver driver, @Nullable MessageHandler handler) {
         this.client = client;
-        this.engineDriver = engineDriver;
+        this.driver = driver;
         this.handler = handler;
         client.whenClosed(closer);
-        engineDriver.submit(() -> engine = engineDriver.engine.newSubscriber(new Receiver()));
+        driver.submit(() -> engine = driver.engine.newSubscriber(new Receiver()));
     }
 
     private SubscriberEngine engine() {
@@ -84,7 +84,7 @@ public final class Subscriber implements AutoCloseable {
             Predicate<TopicPartition> partitions, Supplier<CompletableFuture<Void>> input) {
         synchronized (seeking) {
             seeking.add(partitions);
-            pollBuffer.discard(partitions);
+            buffer.discard(partitions);
             positions.keySet().removeIf(partitions);
         }
         return client.call(() -> {
@@ -117,7 +117,7 @@ public final class Subscriber implements AutoCloseable {
             throw new IllegalStateException("This subscriber's messages go to its handler");
         }
         try {
-            List<Message> messages = pollBuffer.poll(client.mayBlock() ? wait : Duration.ZERO);
+            List<Message> messages = buffer.poll(client.mayBlock() ? wait : Duration.ZERO);
             messages.forEach(message -> positions.put(message.topicPartition(), message.positionAfter()));
             return messages;
         } catch (ClientException e) {
@@ -132,13 +132,13 @@ public final class Subscriber implements AutoCloseable {
     }
 
     public void pause(TopicPartition partition) {
-        pollBuffer.pause(partition);
-        engineDriver.submit(() -> engine().pause(partition));
+        buffer.pause(partition);
+        driver.submit(() -> engine().pause(partition));
     }
 
     public void resume(TopicPartition partition) {
-        pollBuffer.resume(partition);
-        engineDriver.submit(() -> engine().resume(partition));
+        buffer.resume(partition);
+        driver.submit(() -> engine().resume(partition));
     }
 
     /** Stays connected, and takes nothing. */
@@ -152,13 +152,13 @@ public final class Subscriber implements AutoCloseable {
 
     private void setPaused(boolean paused) {
         isPaused = paused;
-        pollBuffer.setPaused(paused);
+        buffer.setPaused(paused);
         updateFlow();
     }
 
     private void updateFlow() {
-        engineDriver.submit(() -> {
-            if (isPaused || pollBuffer.isFull()) {
+        driver.submit(() -> {
+            if (isPaused || buffer.isFull()) {
                 engine().pauseAll();
             } else {
                 engine().resumeAll();
@@ -168,9 +168,9 @@ public final class Subscriber implements AutoCloseable {
 
     @Override
     public void close() {
-        pollBuffer.close();
+        buffer.close();
         client.forget(closer);
-        engineDriver.submit(() -> engine().close());
+        driver.submit(() -> engine().close());
     }
 
     private final class Receiver implements MessageHandler {
@@ -190,7 +190,7 @@ public final class Subscriber implements AutoCloseable {
                     return;
                 }
                 if (handler == null) {
-                    pollBuffer.add(new PollBuffer.Item(message, gap));
+                    buffer.add(new PollBuffer.Item(message, gap));
                     return;
                 }
                 positions.put(after.topicPartition(), after);
@@ -213,7 +213,7 @@ public final class Subscriber implements AutoCloseable {
         @Override
         public void onError(ClientException error) {
             if (handler == null) {
-                pollBuffer.add(error);
+                buffer.add(error);
             } else {
                 handler.onError(error);
             }

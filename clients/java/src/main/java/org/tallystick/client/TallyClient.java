@@ -40,7 +40,7 @@ public final class TallyClient implements AutoCloseable {
     private final ClientRuntime runtime;
     private final boolean ownsRuntime;
     private final Identity identity;
-    private final EngineDriver engineDriver;
+    private final EngineDriver driver;
 
     /** Its publishers and subscribers, to be told when it closes. */
     private final Set<Runnable> closers = ConcurrentHashMap.newKeySet(2);
@@ -48,11 +48,11 @@ public final class TallyClient implements AutoCloseable {
     private final CompletableFuture<Void> closed = new CompletableFuture<>();
     private volatile boolean isClosing;
 
-    TallyClient(ClientRuntime runtime, boolean ownsRuntime, Identity identity, EngineDriver engineDriver) {
+    TallyClient(ClientRuntime runtime, boolean ownsRuntime, Identity identity, EngineDriver driver) {
         this.runtime = runtime;
         this.ownsRuntime = ownsRuntime;
         this.identity = identity;
-        this.engineDriver = engineDriver;
+        this.driver = driver;
     }
 
     /** A client with threads of its own. To run many, share a {@link ClientRuntime}. */
@@ -77,24 +77,24 @@ public final class TallyClient implements AutoCloseable {
 
     /** With the added groups that the client has come across so far. {@link #listTopics} finds them all. */
     public Roster roster() {
-        return engineDriver.network.roster();
+        return driver.network.roster();
     }
 
     public Publisher newPublisher(PublisherOptions options) {
         requireOpen();
-        return new Publisher(this, engineDriver, identity.credential().app(), options);
+        return new Publisher(this, driver, identity.credential().app(), options);
     }
 
     /** A subscriber to {@link Subscriber#poll}. */
     public Subscriber newSubscriber() {
         requireOpen();
-        return new Subscriber(this, engineDriver, null);
+        return new Subscriber(this, driver, null);
     }
 
     /** A subscriber that needs no thread. */
     public Subscriber newSubscriber(MessageHandler handler) {
         requireOpen();
-        return new Subscriber(this, engineDriver, handler);
+        return new Subscriber(this, driver, handler);
     }
 
     /** A topic that keeps its messages for 30 days. */
@@ -115,35 +115,35 @@ public final class TallyClient implements AutoCloseable {
 
     /** For a topic with any option, such as {@link CreateTopic#checksSignatures}. */
     public CompletableFuture<TopicCreation> createTopic(CreateTopic command) {
-        return call(() -> engineDriver.engine.createTopic(command));
+        return call(() -> driver.engine.createTopic(command));
     }
 
     /** Gets a logarithmic proof that the partition's latest checkpoint extends a saved position, reading nothing between. */
     public CompletableFuture<ExtensionProof> proveExtension(Position saved) {
-        return call(() -> engineDriver.engine.proveExtension(saved));
+        return call(() -> driver.engine.proveExtension(saved));
     }
 
     /** Which offsets a partition holds. */
     public CompletableFuture<LogSpan> span(TopicPartition partition) {
-        return call(() -> engineDriver.engine.queries().span(partition));
+        return call(() -> driver.engine.queries().span(partition));
     }
 
     /** The receipt of any message that the app may read. Empty if the log has not reached the offset, or has trimmed it. */
     public CompletableFuture<Optional<Receipt>> receiptAt(TopicPartition partition, long offset) {
-        return call(() -> engineDriver.engine.queries().receiptAt(partition, offset));
+        return call(() -> driver.engine.queries().receiptAt(partition, offset));
     }
 
     /** The offset of the first kept message whose certified time is not before this, or else the end of the log. */
     public CompletableFuture<Long> offsetAt(TopicPartition partition, long timeMillis) {
-        return call(() -> engineDriver.engine.queries().offsetAt(partition, timeMillis));
+        return call(() -> driver.engine.queries().offsetAt(partition, timeMillis));
     }
 
     CompletableFuture<Optional<Receipt>> lastOf(TopicPartition partition, long instance) {
-        return call(() -> engineDriver.engine.queries().lastOf(partition, instance));
+        return call(() -> driver.engine.queries().lastOf(partition, instance));
     }
 
     CompletableFuture<Optional<Receipt>> receiptOfLogged(TopicPartition partition, long offset) {
-        return call(() -> engineDriver.engine.queries().receiptOfLogged(partition, offset));
+        return call(() -> driver.engine.queries().receiptOfLogged(partition, offset));
     }
 
     /** A value of this app's own, kept in the exchange. */
@@ -172,57 +172,56 @@ public final class TallyClient implements AutoCloseable {
 
     /** Proves to anybody with the roster which topic a partition is of, and which group hosts it. An export needs that. */
     public CompletableFuture<PlacementProof> placementOf(TopicPartition partition) {
-        return call(() -> engineDriver.engine.queries().placementOf(partition));
+        return call(() -> driver.engine.queries().placementOf(partition));
     }
 
     /** Finds a topic. Doing so early spares the first message the wait for the connection and the governance log. */
     public CompletableFuture<Topic> topic(String name) {
-        return call(() -> engineDriver.engine.topic(name));
+        return call(() -> driver.engine.topic(name));
     }
 
     /** Exports logs with their proofs, and compares the members' copies. */
     public Auditor auditor() {
         return new Auditor(
-                this::roster,
-                (group, member, question) -> call(() -> engineDriver.engine.ask(group, member, question)));
+                this::roster, (group, member, question) -> call(() -> driver.engine.ask(group, member, question)));
     }
 
     /** Hands evidence to every member of its group, and says how many have taken it. */
     public CompletableFuture<Integer> report(ProvenOffence evidence) {
-        return call(() -> engineDriver.engine.report(evidence));
+        return call(() -> driver.engine.report(evidence));
     }
 
     public Governance governance() {
-        return new Governance(this, engineDriver);
+        return new Governance(this, driver);
     }
 
     public CompletableFuture<TopicList> listTopics() {
-        return call(engineDriver.engine::listTopics);
+        return call(driver.engine::listTopics);
     }
 
     /** Adds a group to the exchange, unless this very charter has already. Its nodes should be running: it takes the next topics. */
     public CompletableFuture<Roster> addGroup(Charter charter) {
-        return call(() -> engineDriver.engine.addGroup(charter));
+        return call(() -> driver.engine.addGroup(charter));
     }
 
     /** Asks every node in the {@link #roster} about itself. */
     public CompletableFuture<List<MemberStatus>> status(boolean withViews) {
-        return call(() -> engineDriver.engine.status(withViews));
+        return call(() -> driver.engine.status(withViews));
     }
 
     /** Asks the nodes of one group. */
     public CompletableFuture<List<MemberStatus>> statusOf(int group, boolean withViews) {
         Objects.checkIndex(group, roster().groups().size());
-        return call(() -> engineDriver.engine.statusOf(group, withViews));
+        return call(() -> driver.engine.statusOf(group, withViews));
     }
 
     /** Closes every connection, and keeps all positions and unacknowledged messages until {@link #reconnect}. */
     public void disconnect() {
-        engineDriver.submit(engineDriver.engine::disconnect);
+        driver.submit(driver.engine::disconnect);
     }
 
     public void reconnect() {
-        engineDriver.submit(engineDriver.engine::reconnect);
+        driver.submit(driver.engine::reconnect);
     }
 
     /** A call that is still unanswered when the client closes fails, even if its thread has ended by then. */
@@ -230,7 +229,7 @@ public final class TallyClient implements AutoCloseable {
         if (isClosing) {
             return CompletableFuture.failedFuture(ClientException.closed());
         }
-        CompletableFuture<T> result = engineDriver.call(input);
+        CompletableFuture<T> result = driver.call(input);
         Runnable closer = () -> result.completeExceptionally(ClientException.closed());
         whenClosed(closer);
         result.whenComplete((value, error) -> forget(closer));
@@ -266,9 +265,9 @@ public final class TallyClient implements AutoCloseable {
     CompletableFuture<Void> shutDown() {
         if (!isClosing) {
             isClosing = true;
-            engineDriver.submit(() -> {
-                engineDriver.engine.close();
-                engineDriver.execute(() -> {
+            driver.submit(() -> {
+                driver.engine.close();
+                driver.execute(() -> {
                     runtime.forget(this);
                     closed.complete(null);
                     closers.forEach(Runnable::run);

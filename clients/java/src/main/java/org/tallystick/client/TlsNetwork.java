@@ -9,6 +9,7 @@ import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.ToNode;
 import org.tallystick.transport.ConnectionHandler;
 import org.tallystick.transport.LinkLimits;
+import org.tallystick.transport.LocalIdentity;
 import org.tallystick.transport.Loop;
 import org.tallystick.transport.RemoteIdentity;
 import org.tallystick.transport.Transport;
@@ -17,7 +18,7 @@ import org.tallystick.transport.Transport;
 final class TlsNetwork implements Network {
     private final Transport transport;
     private final Loop loop;
-    private final org.tallystick.transport.LocalIdentity self;
+    private final LocalIdentity self;
     private final BiFunction<Supplier<Roster>, Receiver, ConnectionHandler> readers;
 
     TlsNetwork(
@@ -27,7 +28,7 @@ final class TlsNetwork implements Network {
             BiFunction<Supplier<Roster>, Receiver, ConnectionHandler> readers) {
         this.transport = transport;
         this.loop = loop;
-        this.self = org.tallystick.transport.LocalIdentity.ofApp(
+        this.self = LocalIdentity.ofApp(
                 identity.roster(), identity.credential(), identity.keys().signing());
         this.readers = readers;
     }

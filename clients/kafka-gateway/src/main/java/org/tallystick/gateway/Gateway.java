@@ -39,9 +39,9 @@ public final class Gateway implements AutoCloseable {
     private static final long START_WAIT_SECONDS = 30;
 
     private final GatewayOptions options;
-    private final KafkaListener kafkaListener;
+    private final KafkaListener listener;
     private final ClientRuntime runtime;
-    private final ClusterMetadata clusterMetadata;
+    private final ClusterMetadata cluster;
     private final String socket;
     private final Map<AppId, RequestRouter.Shared> apps = new ConcurrentHashMap<>();
     private final CompletableFuture<ServedElsewhereException> stopped = new CompletableFuture<>();
@@ -53,11 +53,11 @@ public final class Gateway implements AutoCloseable {
 
     private Gateway(GatewayOptions options, boolean claimsFirst) throws IOException {
         this.options = options;
-        this.kafkaListener = new KafkaListener(options.listen(), options.entrance(), THREADS, new Sessions());
+        this.listener = new KafkaListener(options.listen(), options.loginPolicy(), THREADS, new Sessions());
         this.runtime = new ClientRuntime(THREADS);
-        this.clusterMetadata = new ClusterMetadata(options.advertisedHost(), kafkaListener.port());
-        this.socket = options.listen().getHostString() + ":" + kafkaListener.port() + " on " + hostName();
-        if (claimsFirst && options.entrance() instanceof LoginPolicy.Open(ClientProfile only)) {
+        this.cluster = new ClusterMetadata(options.advertisedHost(), listener.port());
+        this.socket = options.listen().getHostString() + ":" + listener.port() + " on " + hostName();
+        if (claimsFirst && options.loginPolicy() instanceof LoginPolicy.Open(ClientProfile only)) {
             Throwable refusal =
                     claim(only, START_WAIT_SECONDS).handle((_, error) -> error).join();
             if (refusal != null) {
@@ -65,7 +65,7 @@ public final class Gateway implements AutoCloseable {
                 throw (ServedElsewhereException) KafkaErrors.causeOf(refusal);
             }
         }
-        kafkaListener.open();
+        listener.open();
     }
 
     /**
@@ -87,7 +87,7 @@ public final class Gateway implements AutoCloseable {
 
     /** What to give Kafka clients as {@code bootstrap.servers}. */
     public String address() {
-        return clusterMetadata.host() + ":" + clusterMetadata.port();
+        return cluster.host() + ":" + cluster.port();
     }
 
     /** Completes if it has stopped listening, because another gateway serves its only app. */
@@ -104,7 +104,7 @@ public final class Gateway implements AutoCloseable {
         @Override
         public RequestHandler open(
                 ClientProfile profile, MemoryShare memory, ScheduledExecutorService thread, String clientHost) {
-            return new RequestRouter(sharedBy(profile), clusterMetadata, memory, thread, clientHost);
+            return new RequestRouter(sharedBy(profile), cluster, memory, thread, clientHost);
         }
     }
 
@@ -134,14 +134,14 @@ public final class Gateway implements AutoCloseable {
     private RequestRouter.Shared connect(ClientProfile profile) {
         AppId id = profile.credential().app();
         String member = profile.roster().memberName(id.member());
-        var gatewayApp = new GatewayApp(runtime.connect(profile, ClientOptions.DEFAULT), member, id.name());
-        ScheduledExecutorService thread = kafkaListener.nextThread();
-        var claim = new ServingClaim(gatewayApp, thread, socket);
+        var app = new GatewayApp(runtime.connect(profile, ClientOptions.DEFAULT), member, id.name());
+        ScheduledExecutorService thread = listener.nextThread();
+        var claim = new ServingClaim(app, thread, socket);
         var shared = new RequestRouter.Shared(
-                gatewayApp,
+                app,
                 claim,
-                new ProduceHandler(gatewayApp, claim, thread, options.producerIdle()),
-                new GroupCoordinator(gatewayApp, claim, thread));
+                new ProduceHandler(app, claim, thread, options.producerIdle()),
+                new GroupCoordinator(app, claim, thread));
         claim.lost().thenAccept(reason -> stopServing(id, shared, reason));
         return shared;
     }
@@ -150,8 +150,8 @@ public final class Gateway implements AutoCloseable {
     private void stopServing(AppId id, RequestRouter.Shared shared, ServedElsewhereException reason) {
         shared.coordinator().close();
         Thread.startVirtualThread(shared.app().client()::close);
-        if (options.entrance() instanceof LoginPolicy.Open) {
-            kafkaListener.stopAccepting();
+        if (options.loginPolicy() instanceof LoginPolicy.Open) {
+            listener.stopAccepting();
             stopped.complete(reason);
         } else {
             LOG.warn("{}", reason.getMessage());
@@ -162,7 +162,7 @@ public final class Gateway implements AutoCloseable {
     /** Messages that it has not acknowledged may still be logged, and their producers send them again. */
     @Override
     public void close() {
-        kafkaListener.close();
+        listener.close();
         runtime.close();
     }
 }

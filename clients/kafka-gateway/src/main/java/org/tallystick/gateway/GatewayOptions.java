@@ -12,7 +12,7 @@ import org.tallystick.gateway.wire.LoginPolicy;
  * @param producerIdle for how long a batch that an idempotent producer sends again is recognised, at least
  */
 public record GatewayOptions(
-        InetSocketAddress listen, String advertisedHost, LoginPolicy entrance, Duration producerIdle) {
+        InetSocketAddress listen, String advertisedHost, LoginPolicy loginPolicy, Duration producerIdle) {
     /** Far above the two minutes for which Kafka's producers retry by default. */
     public static final Duration DEFAULT_PRODUCER_IDLE = Duration.ofMinutes(15);
 

@@ -38,7 +38,7 @@ final class RequestRouter implements RequestHandler {
     record Shared(GatewayApp app, ServingClaim claim, ProduceHandler produce, GroupCoordinator coordinator) {}
 
     private final Shared shared;
-    private final ClusterMetadata clusterMetadata;
+    private final ClusterMetadata cluster;
     private final String clientHost;
     private final FetchHandler fetchHandler;
     private final MemoryShare memory;
@@ -47,12 +47,12 @@ final class RequestRouter implements RequestHandler {
 
     RequestRouter(
             Shared shared,
-            ClusterMetadata clusterMetadata,
+            ClusterMetadata cluster,
             MemoryShare memory,
             ScheduledExecutorService thread,
             String clientHost) {
         this.shared = shared;
-        this.clusterMetadata = clusterMetadata;
+        this.cluster = cluster;
         this.clientHost = clientHost;
         this.memory = memory;
         this.fetchHandler = new FetchHandler(shared.app, memory, thread);
@@ -65,18 +65,18 @@ final class RequestRouter implements RequestHandler {
             // That closes the connection, and the client looks for another gateway.
             throw end;
         }
-        GatewayApp gatewayApp = shared.app;
+        GatewayApp app = shared.app;
         return switch (request) {
             case ProduceRequest produce -> shared.produce.answer(produce, memory, producing);
             case FetchRequest fetch -> fetchHandler.answer(fetch);
-            case ListOffsetsRequest offsets -> ListOffsetsHandler.answer(gatewayApp, offsets);
+            case ListOffsetsRequest offsets -> ListOffsetsHandler.answer(app, offsets);
             case InitProducerIdRequest producer ->
                 CompletableFuture.completedFuture(ProduceHandler.newProducerId(producer));
-            case MetadataRequest metadata -> clusterMetadata.metadata(gatewayApp, metadata);
-            case DescribeClusterRequest _ -> CompletableFuture.completedFuture(clusterMetadata.describe(gatewayApp));
-            case FindCoordinatorRequest find -> CompletableFuture.completedFuture(clusterMetadata.coordinator(find));
-            case CreateTopicsRequest create -> TopicAdmin.create(gatewayApp, create);
-            case DescribeConfigsRequest describe -> TopicAdmin.settings(gatewayApp, describe);
+            case MetadataRequest metadata -> cluster.metadata(app, metadata);
+            case DescribeClusterRequest _ -> CompletableFuture.completedFuture(cluster.describe(app));
+            case FindCoordinatorRequest find -> CompletableFuture.completedFuture(cluster.coordinator(find));
+            case CreateTopicsRequest create -> TopicAdmin.create(app, create);
+            case DescribeConfigsRequest describe -> TopicAdmin.settings(app, describe);
             case DeleteTopicsRequest delete -> CompletableFuture.completedFuture(TopicAdmin.refuse(delete));
             case DeleteRecordsRequest _, IncrementalAlterConfigsRequest _, CreatePartitionsRequest _ ->
                 CompletableFuture.failedFuture(TopicAdmin.needsAProposal());

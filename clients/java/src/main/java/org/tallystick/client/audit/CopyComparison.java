@@ -59,12 +59,12 @@ final class CopyComparison {
     }
 
     /** Returns false if the copy differs, and has been reported. */
-    private boolean readOn(MemberCopy memberCopy, long endHeight) throws InterruptedException {
+    private boolean readOn(MemberCopy copy, long endHeight) throws InterruptedException {
         try {
-            CertifiedRange range = memberCopy.next(endHeight, auditor.patienceWith(log, memberCopy.member));
-            return range == null || agrees(memberCopy.member, range);
+            CertifiedRange range = copy.next(endHeight, auditor.patienceWith(log, copy.member));
+            return range == null || agrees(copy.member, range);
         } catch (MemberCopy.Flaw flaw) {
-            auditor.onFlaw(log, memberCopy.member, flaw, report);
+            auditor.onFlaw(log, copy.member, flaw, report);
             return false;
         }
     }

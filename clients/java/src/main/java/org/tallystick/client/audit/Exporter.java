@@ -73,18 +73,18 @@ final class Exporter {
         long start = soFar == null
                 ? Math.max(0, heightBefore(member, fromOffset, endHeight) - 1)
                 : soFar.last().height();
-        var memberCopy = new MemberCopy(auditor, log, member, start, soFar == null ? null : soFar.last());
+        var copy = new MemberCopy(auditor, log, member, start, soFar == null ? null : soFar.last());
         // Only a guess, so that the last range need not go far past the end.
         long lastWanted = heightBefore(member, Math.max(0, endOffset - 1), endHeight) + 1;
         report.expect(lastWanted - start);
-        for (boolean isDone = false; !isDone && memberCopy.height() < endHeight; ) {
-            long before = memberCopy.height();
+        for (boolean isDone = false; !isDone && copy.height() < endHeight; ) {
+            long before = copy.height();
             CertifiedRange range =
-                    memberCopy.next(before < lastWanted ? lastWanted : endHeight, auditor.patienceWith(log, member));
-            report.advance(memberCopy.height() - before);
+                    copy.next(before < lastWanted ? lastWanted : endHeight, auditor.patienceWith(log, member));
+            report.advance(copy.height() - before);
             if (range == null) {
                 requireNothingWritten();
-                isDone = Objects.requireNonNull(memberCopy.trimPoint()).nextOffset() >= endOffset;
+                isDone = Objects.requireNonNull(copy.trimPoint()).nextOffset() >= endOffset;
             } else {
                 if (writer == null && before == start && range.first().header().firstOffset() > fromOffset) {
                     throw new MemberCopy.Flaw(

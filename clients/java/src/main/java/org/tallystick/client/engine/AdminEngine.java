@@ -99,14 +99,12 @@ public final class AdminEngine {
     }
 
     /** Likewise for a vote that has been counted already. */
-    public CompletableFuture<Decision> vote(MotionVote motionVote) {
+    public CompletableFuture<Decision> vote(MotionVote vote) {
         return submit(
-                motionVote,
+                vote,
                 "vote",
-                catalog -> catalog.decisions()
-                        .on(motionVote.motion())
-                        .filter(decision -> isLastWord(motionVote, decision)),
-                catalog -> catalog.decisions().objectionTo(motionVote));
+                catalog -> catalog.decisions().on(vote.motion()).filter(decision -> isLastWord(vote, decision)),
+                catalog -> catalog.decisions().objectionTo(vote));
     }
 
     /** Completes with the roster of the new epoch, also if somebody else has enacted this very change. */
@@ -135,12 +133,12 @@ public final class AdminEngine {
                 catalog -> recovery.objectionToListingIn(catalog.roster()));
     }
 
-    private static boolean isLastWord(MotionVote motionVote, Decision decision) {
+    private static boolean isLastWord(MotionVote vote, Decision decision) {
         return decision.countedVotes().stream()
                 .map(Decision.CountedVote::vote)
-                .filter(cast -> cast.member() == motionVote.member())
+                .filter(cast -> cast.member() == vote.member())
                 .reduce((earlier, later) -> later)
-                .equals(Optional.of(motionVote));
+                .equals(Optional.of(vote));
     }
 
     /** Looks first, because a pointless record would stay in the log for every client to replay. */

@@ -48,10 +48,9 @@ class DamagedFilesTest {
         for (int i = 0; i < MUTATIONS; i++) {
             ProofVector proofVector = vectors.get(random.nextInt(vectors.size()));
             byte[] donor = vectors.get(random.nextInt(vectors.size())).bytes();
-            FileVerdict fileVerdict =
-                    ProofFiles.check(mutate(proofVector.bytes(), donor, random), proofVector.roster());
-            if (!(fileVerdict instanceof FileVerdict.Invalid)) {
-                assertThat(claimOf(fileVerdict))
+            FileVerdict verdict = ProofFiles.check(mutate(proofVector.bytes(), donor, random), proofVector.roster());
+            if (!(verdict instanceof FileVerdict.Invalid)) {
+                assertThat(claimOf(verdict))
                         .as("mutation %d, of %s", i, proofVector.name())
                         .isIn(truths);
             }
@@ -59,8 +58,8 @@ class DamagedFilesTest {
     }
 
     /** A splice may well carry another roster's changes, and so make a true file more or less conclusive. */
-    private static String claimOf(FileVerdict fileVerdict) {
-        return fileVerdict.toJson().replaceAll("\"(conclusive|retired)\":\\w+", "");
+    private static String claimOf(FileVerdict verdict) {
+        return verdict.toJson().replaceAll("\"(conclusive|retired)\":\\w+", "");
     }
 
     private static byte[] mutate(byte[] file, byte[] donor, Random random) {

@@ -70,9 +70,9 @@ class VectorsTest {
             if (!Files.exists(folder.resolve(roster)) || folder.equals(COMMITTED)) {
                 RosterFile.write(folder.resolve(roster), proofVector.roster());
             }
-            FileVerdict fileVerdict = ProofFiles.check(proofVector.bytes(), RosterFile.read(folder.resolve(roster)));
+            FileVerdict verdict = ProofFiles.check(proofVector.bytes(), RosterFile.read(folder.resolve(roster)));
             index.add("{\"name\":\"%s\",\"file\":\"%s\",\"roster\":\"%s\",\"verdict\":%s}"
-                    .formatted(entry.getKey().replaceAll("\\..*", ""), entry.getKey(), roster, fileVerdict.toJson()));
+                    .formatted(entry.getKey().replaceAll("\\..*", ""), entry.getKey(), roster, verdict.toJson()));
         }
         Files.writeString(folder.resolve("vectors.json"), asJsonArray(index));
         Files.writeString(folder.resolve("ed25519.json"), asJsonArray(signatures()));

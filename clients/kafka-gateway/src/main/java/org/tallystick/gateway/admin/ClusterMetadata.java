@@ -33,10 +33,9 @@ public record ClusterMetadata(String host, int port) {
     static final int BROKER = 0;
     private static final List<Integer> REPLICAS = List.of(BROKER);
 
-    public CompletableFuture<MetadataResponseData> metadata(GatewayApp gatewayApp, MetadataRequest request) {
+    public CompletableFuture<MetadataResponseData> metadata(GatewayApp app, MetadataRequest request) {
         CompletableFuture<List<MetadataResponseTopic>> topics = request.isAllTopics()
-                ? gatewayApp
-                        .client()
+                ? app.client()
                         .listTopics()
                         .thenApply(all -> all.topics().stream()
                                 .filter(topic -> !topic.isDeleted())
@@ -45,11 +44,9 @@ public record ClusterMetadata(String host, int port) {
                 : Futures.forEach(
                         // Or a short request could ask for a large topic a million times.
                         request.data().topics().stream().distinct().toList(),
-                        asked -> asked.name() == null
-                                ? find(gatewayApp, asked.topicId())
-                                : find(gatewayApp, asked.name()));
+                        asked -> asked.name() == null ? find(app, asked.topicId()) : find(app, asked.name()));
         return topics.thenApply(found -> new MetadataResponseData()
-                .setClusterId(idOf(gatewayApp))
+                .setClusterId(idOf(app))
                 .setControllerId(BROKER)
                 .setBrokers(new MetadataResponseBrokerCollection(List.of(new MetadataResponseBroker()
                         .setNodeId(BROKER)
@@ -58,9 +55,8 @@ public record ClusterMetadata(String host, int port) {
                 .setTopics(new MetadataResponseTopicCollection(found)));
     }
 
-    private static CompletableFuture<MetadataResponseTopic> find(GatewayApp gatewayApp, String name) {
-        return gatewayApp
-                .topic(ReceiptTopics.topicBehind(name))
+    private static CompletableFuture<MetadataResponseTopic> find(GatewayApp app, String name) {
+        return app.topic(ReceiptTopics.topicBehind(name))
                 .thenApply(topic -> describe(name, topic))
                 .exceptionally(error -> {
                     short code = KafkaErrors.codeOf(error);
@@ -73,9 +69,8 @@ public record ClusterMetadata(String host, int port) {
                 });
     }
 
-    private static CompletableFuture<MetadataResponseTopic> find(GatewayApp gatewayApp, Uuid id) {
-        return gatewayApp
-                .client()
+    private static CompletableFuture<MetadataResponseTopic> find(GatewayApp app, Uuid id) {
+        return app.client()
                 .listTopics()
                 .thenApply(all -> all.topics().stream()
                         .filter(topic ->
@@ -108,13 +103,13 @@ public record ClusterMetadata(String host, int port) {
         return new Uuid(isTwin ? 2 : 1, topic.firstPartition());
     }
 
-    private static String idOf(GatewayApp gatewayApp) {
-        return gatewayApp.client().roster().exchange().toString();
+    private static String idOf(GatewayApp app) {
+        return app.client().roster().exchange().toString();
     }
 
-    public DescribeClusterResponseData describe(GatewayApp gatewayApp) {
+    public DescribeClusterResponseData describe(GatewayApp app) {
         return new DescribeClusterResponseData()
-                .setClusterId(idOf(gatewayApp))
+                .setClusterId(idOf(app))
                 .setControllerId(BROKER)
                 .setBrokers(new DescribeClusterBrokerCollection(List.of(new DescribeClusterBroker()
                         .setBrokerId(BROKER)

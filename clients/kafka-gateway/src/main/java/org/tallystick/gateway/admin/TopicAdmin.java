@@ -56,14 +56,11 @@ public final class TopicAdmin {
         return answer;
     }
 
-    public static CompletableFuture<CreateTopicsResponseData> create(
-            GatewayApp gatewayApp, CreateTopicsRequest request) {
+    public static CompletableFuture<CreateTopicsResponseData> create(GatewayApp app, CreateTopicsRequest request) {
         return Futures.forEach(
                         request.data().topics(),
                         asked -> Futures.attempt(() -> create(
-                                        gatewayApp,
-                                        commandOf(asked),
-                                        request.data().validateOnly()))
+                                        app, commandOf(asked), request.data().validateOnly()))
                                 .exceptionally(error -> {
                                     ApiException cause = KafkaErrors.asKafkas(error);
                                     return new CreatableTopicResult()
@@ -76,15 +73,14 @@ public final class TopicAdmin {
     }
 
     private static CompletableFuture<CreatableTopicResult> create(
-            GatewayApp gatewayApp, CreateTopic command, boolean isDryRun) {
+            GatewayApp app, CreateTopic command, boolean isDryRun) {
         var result = new CreatableTopicResult()
                 .setNumPartitions(command.partitionCount())
-                .setReplicationFactor(
-                        (short) gatewayApp.client().roster().members().size())
+                .setReplicationFactor((short) app.client().roster().members().size())
                 .setErrorMessage(null);
         CompletableFuture<Boolean> existed = isDryRun
-                ? gatewayApp.client().topic(command.name()).handle((found, _) -> found != null)
-                : gatewayApp.client().createTopic(command).thenApply(creation -> {
+                ? app.client().topic(command.name()).handle((found, _) -> found != null)
+                : app.client().createTopic(command).thenApply(creation -> {
                     result.setTopicId(ClusterMetadata.idOf(creation.topic(), false));
                     return creation.alreadyExisted();
                 });
@@ -133,10 +129,10 @@ public final class TopicAdmin {
     }
 
     public static CompletableFuture<DescribeConfigsResponseData> settings(
-            GatewayApp gatewayApp, DescribeConfigsRequest request) {
+            GatewayApp app, DescribeConfigsRequest request) {
         return Futures.forEach(
                         request.data().resources(),
-                        asked -> settings(gatewayApp, asked)
+                        asked -> settings(app, asked)
                                 .exceptionally(
                                         error -> new DescribeConfigsResult().setErrorCode(KafkaErrors.codeOf(error)))
                                 .thenApply(result -> result.setResourceType(asked.resourceType())
@@ -144,13 +140,11 @@ public final class TopicAdmin {
                 .thenApply(new DescribeConfigsResponseData()::setResults);
     }
 
-    private static CompletableFuture<DescribeConfigsResult> settings(
-            GatewayApp gatewayApp, DescribeConfigsResource asked) {
+    private static CompletableFuture<DescribeConfigsResult> settings(GatewayApp app, DescribeConfigsResource asked) {
         if (asked.resourceType() != ConfigResource.Type.TOPIC.id()) {
             return CompletableFuture.completedFuture(new DescribeConfigsResult());
         }
-        return gatewayApp
-                .topic(asked.resourceName())
+        return app.topic(asked.resourceName())
                 .thenApply(topic -> new DescribeConfigsResult()
                         .setConfigs(Stream.of(
                                         shown(TopicConfig.CLEANUP_POLICY_CONFIG, DELETE),

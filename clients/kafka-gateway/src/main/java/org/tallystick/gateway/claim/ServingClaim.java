@@ -101,9 +101,9 @@ public final class ServingClaim {
     private @Nullable Future<?> timer;
 
     /** It does nothing until {@link #confirmed} is first called. */
-    public ServingClaim(GatewayApp gatewayApp, ScheduledExecutorService thread, String socket) {
-        this.app = gatewayApp.name();
-        this.register = gatewayApp.client().register("gateway");
+    public ServingClaim(GatewayApp app, ScheduledExecutorService thread, String socket) {
+        this.app = app.name();
+        this.register = app.client().register("gateway");
         this.thread = thread;
         this.socket = socket;
         this.handover = new HandoverLog(

@@ -44,11 +44,11 @@ final class FetchBuffers implements MessageHandler {
     /** A consumer may be a moment ahead of most members, and calling its offset out of range makes it start over. */
     private static final long SECOND_LOOK_MILLIS = 1000;
 
-    private final GatewayApp gatewayApp;
+    private final GatewayApp app;
     private final MemoryShare memory;
     private final ScheduledExecutorService thread;
     private final Runnable onNews;
-    private final Map<TopicPartition, PartitionBuffer> tails = new HashMap<>();
+    private final Map<TopicPartition, PartitionBuffer> buffers = new HashMap<>();
 
     /** Messages and gaps from the client's thread, in order. */
     private final Queue<Object> arrived = new ConcurrentLinkedQueue<>();
@@ -59,37 +59,36 @@ final class FetchBuffers implements MessageHandler {
     private long chargedBytes;
     private boolean isPaused;
 
-    FetchBuffers(GatewayApp gatewayApp, MemoryShare memory, ScheduledExecutorService thread, Runnable onNews) {
-        this.gatewayApp = gatewayApp;
+    FetchBuffers(GatewayApp app, MemoryShare memory, ScheduledExecutorService thread, Runnable onNews) {
+        this.app = app;
         this.memory = memory;
         this.thread = thread;
         this.onNews = onNews;
     }
 
-    /** The tail that begins at this offset. It is started if the consumer is new to the partition, or has jumped. */
+    /** The buffer that begins at this offset. It is started if the consumer is new to the partition, or has jumped. */
     PartitionBuffer at(TopicPartition partition, long offset) {
-        PartitionBuffer partitionBuffer = tails.get(partition);
-        long before = partitionBuffer == null ? 0 : partitionBuffer.bytes();
-        if (partitionBuffer == null || !partitionBuffer.skipTo(offset)) {
-            partitionBuffer = new PartitionBuffer(offset);
-            tails.put(partition, partitionBuffer);
-            start(partition, partitionBuffer);
+        PartitionBuffer buffer = buffers.get(partition);
+        long before = buffer == null ? 0 : buffer.bytes();
+        if (buffer == null || !buffer.skipTo(offset)) {
+            buffer = new PartitionBuffer(offset);
+            buffers.put(partition, buffer);
+            start(partition, buffer);
         }
-        bytes += partitionBuffer.bytes() - before;
-        partitionBuffer.askedAtNanos = System.nanoTime();
-        return partitionBuffer;
+        bytes += buffer.bytes() - before;
+        buffer.askedAtNanos = System.nanoTime();
+        return buffer;
     }
 
-    private void start(TopicPartition partition, PartitionBuffer partitionBuffer) {
-        long offset = partitionBuffer.nextOffset();
-        gatewayApp
-                .partition(partition.topic(), partition.partition(), Right.READ)
+    private void start(TopicPartition partition, PartitionBuffer buffer) {
+        long offset = buffer.nextOffset();
+        app.partition(partition.topic(), partition.partition(), Right.READ)
                 .thenComposeAsync(
                         _ -> {
                             if (offset >>> 61 != 0) {
                                 throw new OffsetOutOfRangeException(offset + " is not an offset.");
                             }
-                            if (partitionBuffer.equals(tails.get(partition))) {
+                            if (buffer.equals(buffers.get(partition))) {
                                 subscriber().seek(partition, Start.offset(offset));
                             }
                             return spanReaching(partition, offset);
@@ -97,15 +96,15 @@ final class FetchBuffers implements MessageHandler {
                         thread)
                 .whenCompleteAsync(
                         (span, error) -> {
-                            partitionBuffer.span = span;
-                            partitionBuffer.error = error != null ? error : partitionBuffer.error;
+                            buffer.span = span;
+                            buffer.error = error != null ? error : buffer.error;
                             onNews.run();
                         },
                         thread);
     }
 
     private CompletableFuture<LogSpan> spanReaching(TopicPartition partition, long offset) {
-        return gatewayApp.client().span(partition).thenCompose(span -> {
+        return app.client().span(partition).thenCompose(span -> {
             if (offset < span.start().nextOffset()) {
                 throw new OffsetOutOfRangeException("Offset " + offset + " of " + partition + " has expired.");
             }
@@ -114,7 +113,7 @@ final class FetchBuffers implements MessageHandler {
                     : CompletableFuture.supplyAsync(
                                     () -> partition,
                                     CompletableFuture.delayedExecutor(SECOND_LOOK_MILLIS, TimeUnit.MILLISECONDS))
-                            .thenCompose(gatewayApp.client()::span)
+                            .thenCompose(app.client()::span)
                             .thenApply(again -> requireReached(again, offset));
         });
     }
@@ -134,7 +133,7 @@ final class FetchBuffers implements MessageHandler {
             if (!charge(bytes + SUBSCRIBER_BYTES)) {
                 throw new ReplicaNotAvailableException(memory.describeLack());
             }
-            subscriber = gatewayApp.client().newSubscriber(this);
+            subscriber = app.client().newSubscriber(this);
         }
         return subscriber;
     }
@@ -146,7 +145,7 @@ final class FetchBuffers implements MessageHandler {
      */
     void tidy(long askedAtNanos, boolean isStarving) {
         long keptSince = isStarving && bytes >= FULL_BYTES ? askedAtNanos : askedAtNanos - FORGET_NANOS;
-        tails.entrySet().stream()
+        buffers.entrySet().stream()
                 .filter(entry -> entry.getValue().askedAtNanos - keptSince < 0)
                 .map(Map.Entry::getKey)
                 .toList()
@@ -155,9 +154,9 @@ final class FetchBuffers implements MessageHandler {
     }
 
     void drop(TopicPartition partition) {
-        PartitionBuffer partitionBuffer = tails.remove(partition);
-        bytes -= partitionBuffer == null ? 0 : partitionBuffer.bytes();
-        if (partitionBuffer != null && subscriber != null) {
+        PartitionBuffer buffer = buffers.remove(partition);
+        bytes -= buffer == null ? 0 : buffer.bytes();
+        if (buffer != null && subscriber != null) {
             subscriber.unsubscribe(partition);
         }
     }
@@ -176,9 +175,7 @@ final class FetchBuffers implements MessageHandler {
 
     /** The consumer takes what has been read, gets an error that it retries, and so starts again. */
     private void interrupt() {
-        tails.values()
-                .forEach(partitionBuffer ->
-                        partitionBuffer.error = new ReplicaNotAvailableException("Reading was interrupted."));
+        buffers.values().forEach(buffer -> buffer.error = new ReplicaNotAvailableException("Reading was interrupted."));
     }
 
     private void closeSubscriber() {
@@ -236,13 +233,13 @@ final class FetchBuffers implements MessageHandler {
             if (news instanceof Message message) {
                 take(message);
             } else if (news instanceof Gap gap) {
-                PartitionBuffer partitionBuffer = tails.get(gap.topicPartition());
-                if (partitionBuffer != null && partitionBuffer.nextOffset() < gap.toOffset()) {
-                    partitionBuffer.error = new ClientException(gap);
+                PartitionBuffer buffer = buffers.get(gap.topicPartition());
+                if (buffer != null && buffer.nextOffset() < gap.toOffset()) {
+                    buffer.error = new ClientException(gap);
                 }
             } else {
                 // It does not say which partition has stopped. Starting each again finds that one's own error.
-                LOG.warn("A consumer of {} must start reading again: {}", gatewayApp.name(), news);
+                LOG.warn("A consumer of {} must start reading again: {}", app.name(), news);
                 interrupt();
             }
         }
@@ -250,16 +247,16 @@ final class FetchBuffers implements MessageHandler {
     }
 
     private void take(Message message) {
-        PartitionBuffer partitionBuffer = tails.get(message.topicPartition());
-        if (partitionBuffer != null && subscriber != null) {
-            bytes -= partitionBuffer.bytes();
-            partitionBuffer.offer(message);
-            bytes += partitionBuffer.bytes();
+        PartitionBuffer buffer = buffers.get(message.topicPartition());
+        if (buffer != null && subscriber != null) {
+            bytes -= buffer.bytes();
+            buffer.offer(message);
+            bytes += buffer.bytes();
         }
     }
 
     void close() {
-        tails.clear();
+        buffers.clear();
         closeSubscriber();
         bytes = 0;
         charge(0);

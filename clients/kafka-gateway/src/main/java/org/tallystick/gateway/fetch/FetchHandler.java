@@ -36,31 +36,31 @@ public final class FetchHandler {
     /** How long a partition may take to start before the others are served without it. */
     private static final long START_MILLIS = 5000;
 
-    /** It has a tail, or else is of a topic of receipts. */
+    /** It has a buffer, or else is of a topic of receipts. */
     private record Wanted(
             String topic,
             FetchPartition asked,
-            @Nullable PartitionBuffer tail,
+            @Nullable PartitionBuffer buffer,
             @Nullable CompletableFuture<PartitionData> receipt) {
         boolean isReady() {
-            return tail != null
-                    ? tail.isReady()
+            return buffer != null
+                    ? buffer.isReady()
                     : Objects.requireNonNull(receipt).isDone();
         }
 
         /** An error or a receipt counts as all that anyone would wait for. */
         long bytes() {
-            if (tail == null) {
+            if (buffer == null) {
                 PartitionData part = Objects.requireNonNull(receipt).getNow(null);
                 return part == null || (part.errorCode() == 0 && part.records().sizeInBytes() == 0)
                         ? 0
                         : Integer.MAX_VALUE;
             }
-            return tail.error != null ? Integer.MAX_VALUE : tail.bytes();
+            return buffer.error != null ? Integer.MAX_VALUE : buffer.bytes();
         }
     }
 
-    private final GatewayApp gatewayApp;
+    private final GatewayApp app;
     private final ScheduledExecutorService thread;
     private final FetchBuffers fetchBuffers;
     private @Nullable Waiting waiting;
@@ -85,10 +85,10 @@ public final class FetchHandler {
         }
     }
 
-    public FetchHandler(GatewayApp gatewayApp, MemoryShare memory, ScheduledExecutorService thread) {
-        this.gatewayApp = gatewayApp;
+    public FetchHandler(GatewayApp app, MemoryShare memory, ScheduledExecutorService thread) {
+        this.app = app;
         this.thread = thread;
-        this.fetchBuffers = new FetchBuffers(gatewayApp, memory, thread, this::look);
+        this.fetchBuffers = new FetchBuffers(app, memory, thread, this::look);
     }
 
     public CompletableFuture<FetchResponseData> answer(FetchRequest request) {
@@ -121,7 +121,7 @@ public final class FetchHandler {
         if (!ReceiptTopics.isReceiptsTopic(partition.topic())) {
             return new Wanted(partition.topic(), asked, fetchBuffers.at(partition, asked.fetchOffset()), null);
         }
-        CompletableFuture<PartitionData> receipt = ReceiptTopics.fetch(gatewayApp, partition, asked.fetchOffset());
+        CompletableFuture<PartitionData> receipt = ReceiptTopics.fetch(app, partition, asked.fetchOffset());
         receipt.thenRunAsync(this::look, thread);
         return new Wanted(partition.topic(), asked, null, receipt);
     }
@@ -167,10 +167,10 @@ public final class FetchHandler {
         if (!wanted.isReady()) {
             return failed(index, new ReplicaNotAvailableException("No member has answered yet."));
         }
-        if (wanted.tail == null) {
+        if (wanted.buffer == null) {
             return Objects.requireNonNull(wanted.receipt).join();
         }
-        PartitionData part = wanted.tail.answer(index, maxBytes, isFirst);
+        PartitionData part = wanted.buffer.answer(index, maxBytes, isFirst);
         if (part.errorCode() != Errors.NONE.code()) {
             fetchBuffers.drop(new TopicPartition(wanted.topic, index));
         }

@@ -19,10 +19,10 @@ import org.tallystick.ledger.governance.Right;
 public final class ListOffsetsHandler {
     private ListOffsetsHandler() {}
 
-    public static CompletableFuture<ListOffsetsResponseData> answer(GatewayApp gatewayApp, ListOffsetsRequest request) {
+    public static CompletableFuture<ListOffsetsResponseData> answer(GatewayApp app, ListOffsetsRequest request) {
         return Futures.forEach(
                         request.topics(),
-                        topic -> Futures.forEach(topic.partitions(), asked -> answer(gatewayApp, topic.name(), asked))
+                        topic -> Futures.forEach(topic.partitions(), asked -> answer(app, topic.name(), asked))
                                 .thenApply(parts -> new ListOffsetsTopicResponse()
                                         .setName(topic.name())
                                         .setPartitions(parts)))
@@ -30,10 +30,9 @@ public final class ListOffsetsHandler {
     }
 
     private static CompletableFuture<ListOffsetsPartitionResponse> answer(
-            GatewayApp gatewayApp, String topic, ListOffsetsPartition asked) {
-        return gatewayApp
-                .partition(ReceiptTopics.topicBehind(topic), asked.partitionIndex(), Right.READ)
-                .thenCompose(partition -> find(gatewayApp.client(), partition, asked.timestamp()))
+            GatewayApp app, String topic, ListOffsetsPartition asked) {
+        return app.partition(ReceiptTopics.topicBehind(topic), asked.partitionIndex(), Right.READ)
+                .thenCompose(partition -> find(app.client(), partition, asked.timestamp()))
                 .exceptionally(error -> new ListOffsetsPartitionResponse().setErrorCode(codeForReaders(error)))
                 .thenApply(found -> found.setPartitionIndex(asked.partitionIndex()));
     }

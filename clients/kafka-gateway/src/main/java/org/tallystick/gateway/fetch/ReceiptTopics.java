@@ -29,30 +29,29 @@ public final class ReceiptTopics {
     }
 
     /** Those of the message that it proves. */
-    private static List<RecordHeader> headersOf(Receipt receipt, GatewayApp gatewayApp) {
+    private static List<RecordHeader> headersOf(Receipt receipt, GatewayApp app) {
         return OutgoingBatch.verifiedHeaders(
-                receipt.publisherMember(gatewayApp.client().roster()),
+                receipt.publisherMember(app.client().roster()),
                 receipt.publisher().app().name(),
                 receipt.timeMillis(),
                 receipt.chainHash());
     }
 
     /** One receipt for each fetch. It never fails. */
-    static CompletableFuture<PartitionData> fetch(GatewayApp gatewayApp, TopicPartition twin, long offset) {
-        return gatewayApp
-                .partition(topicBehind(twin.topic()), twin.partition(), Right.READ)
-                .thenCompose(partition -> gatewayApp.client().span(partition).thenCompose(span -> {
+    static CompletableFuture<PartitionData> fetch(GatewayApp app, TopicPartition twin, long offset) {
+        return app.partition(topicBehind(twin.topic()), twin.partition(), Right.READ)
+                .thenCompose(partition -> app.client().span(partition).thenCompose(span -> {
                     if (offset == span.end().nextOffset()) {
                         return CompletableFuture.completedFuture(
                                 FetchHandler.served(twin.partition(), span, 0, MemoryRecords.EMPTY));
                     }
-                    return gatewayApp.client().receiptAt(partition, offset).thenApply(found -> {
+                    return app.client().receiptAt(partition, offset).thenApply(found -> {
                         Receipt receipt = found.orElseThrow(() ->
                                 new OffsetOutOfRangeException(partition + " does not hold offset " + offset + "."));
                         var batch = new OutgoingBatch(offset, 0, 0, true);
                         batch.add(
                                 new Content(null, receipt.encode(), List.of(), null),
-                                headersOf(receipt, gatewayApp),
+                                headersOf(receipt, app),
                                 receipt.timeMillis());
                         return FetchHandler.served(twin.partition(), span, offset + 1, batch.build());
                     });

@@ -68,20 +68,20 @@ final class ConsumerGroup {
         if (objection != Errors.NONE) {
             return CompletableFuture.completedFuture(new JoinGroupResponseData().setErrorCode(objection.code()));
         }
-        GroupConsumer groupConsumer = consumers.get(request.memberId());
-        if (groupConsumer == null) {
+        GroupConsumer consumer = consumers.get(request.memberId());
+        if (consumer == null) {
             holderOf(request.groupInstanceId())
                     .ifPresent(earlier -> remove(earlier, Errors.FENCED_INSTANCE_ID, nowMillis));
             String clientId = caller.clientId();
-            groupConsumer = new GroupConsumer(
+            consumer = new GroupConsumer(
                     clientId.substring(0, Math.min(clientId.length(), 200)) + "-" + UUID.randomUUID(), caller, request);
-            consumers.put(groupConsumer.id, groupConsumer);
+            consumers.put(consumer.id, consumer);
         }
-        groupConsumer.turnAway(Errors.REBALANCE_IN_PROGRESS, nowMillis);
-        groupConsumer.terms = request;
-        groupConsumer.charge();
+        consumer.turnAway(Errors.REBALANCE_IN_PROGRESS, nowMillis);
+        consumer.terms = request;
+        consumer.charge();
         var answer = new CompletableFuture<JoinGroupResponseData>();
-        groupConsumer.joining = answer;
+        consumer.joining = answer;
         rebalance(nowMillis);
         onTime(nowMillis);
         return answer;
@@ -109,13 +109,13 @@ final class ConsumerGroup {
     private static Optional<String> commonProtocol(JoinGroupRequestData preferences, Collection<GroupConsumer> all) {
         return preferences.protocols().stream()
                 .map(JoinGroupRequestProtocol::name)
-                .filter(name -> all.stream().allMatch(groupConsumer -> groupConsumer.speaks(name)))
+                .filter(name -> all.stream().allMatch(consumer -> consumer.speaks(name)))
                 .findFirst();
     }
 
     private Optional<GroupConsumer> holderOf(@Nullable String instanceId) {
         return consumers.values().stream()
-                .filter(groupConsumer -> instanceId != null && instanceId.equals(groupConsumer.terms.groupInstanceId()))
+                .filter(consumer -> instanceId != null && instanceId.equals(consumer.terms.groupInstanceId()))
                 .findFirst();
     }
 
@@ -131,31 +131,31 @@ final class ConsumerGroup {
             stateSinceMillis = nowMillis;
             state = State.JOINING;
             var again = new SyncGroupResponseData().setErrorCode(Errors.REBALANCE_IN_PROGRESS.code());
-            consumers.values().forEach(groupConsumer -> groupConsumer.answerSync(again, nowMillis));
+            consumers.values().forEach(consumer -> consumer.answerSync(again, nowMillis));
         }
     }
 
-    private void remove(GroupConsumer groupConsumer, Errors why, long nowMillis) {
-        consumers.remove(groupConsumer.id);
-        groupConsumer.release();
-        groupConsumer.turnAway(why, nowMillis);
+    private void remove(GroupConsumer consumer, Errors why, long nowMillis) {
+        consumers.remove(consumer.id);
+        consumer.release();
+        consumer.turnAway(why, nowMillis);
         rebalance(nowMillis);
     }
 
     /** Drops consumers that are silent or hold up a rebalance, and ends the joining once all have. */
     void onTime(long nowMillis) {
-        for (GroupConsumer groupConsumer : List.copyOf(consumers.values())) {
+        for (GroupConsumer consumer : List.copyOf(consumers.values())) {
             boolean isAwaited = state == State.JOINING
-                    ? groupConsumer.joining == null
-                    : state == State.SYNCING && groupConsumer.syncing == null;
-            if (groupConsumer.isSilent(nowMillis)
-                    || (isAwaited && nowMillis - stateSinceMillis > groupConsumer.rebalanceTimeoutMillis())) {
-                remove(groupConsumer, Errors.UNKNOWN_MEMBER_ID, nowMillis);
+                    ? consumer.joining == null
+                    : state == State.SYNCING && consumer.syncing == null;
+            if (consumer.isSilent(nowMillis)
+                    || (isAwaited && nowMillis - stateSinceMillis > consumer.rebalanceTimeoutMillis())) {
+                remove(consumer, Errors.UNKNOWN_MEMBER_ID, nowMillis);
             }
         }
         if (state == State.JOINING
                 && nowMillis >= notBeforeMillis
-                && consumers.values().stream().allMatch(groupConsumer -> groupConsumer.joining != null)) {
+                && consumers.values().stream().allMatch(consumer -> consumer.joining != null)) {
             beginGeneration(nowMillis);
         }
     }
@@ -167,34 +167,34 @@ final class ConsumerGroup {
         GroupConsumer leader = leader();
         protocol = commonProtocol(leader.terms, consumers.values()).orElseThrow();
         List<JoinGroupResponseMember> all = consumers.values().stream()
-                .map(groupConsumer -> new JoinGroupResponseMember()
-                        .setMemberId(groupConsumer.id)
-                        .setGroupInstanceId(groupConsumer.terms.groupInstanceId())
-                        .setMetadata(groupConsumer.subscription(protocol)))
+                .map(consumer -> new JoinGroupResponseMember()
+                        .setMemberId(consumer.id)
+                        .setGroupInstanceId(consumer.terms.groupInstanceId())
+                        .setMetadata(consumer.subscription(protocol)))
                 .toList();
-        for (GroupConsumer groupConsumer : consumers.values()) {
-            groupConsumer.assignment = new byte[0];
-            groupConsumer.answerJoin(
+        for (GroupConsumer consumer : consumers.values()) {
+            consumer.assignment = new byte[0];
+            consumer.answerJoin(
                     new JoinGroupResponseData()
                             .setGenerationId(generation)
                             .setProtocolType(protocolType())
                             .setProtocolName(protocol)
                             .setLeader(leader.id)
-                            .setMembers(groupConsumer.equals(leader) ? all : List.of()),
+                            .setMembers(consumer.equals(leader) ? all : List.of()),
                     nowMillis);
         }
     }
 
     CompletableFuture<SyncGroupResponseData> sync(SyncGroupRequestData request, long nowMillis) {
         Errors objection = heartbeat(request.memberId(), request.groupInstanceId(), request.generationId(), nowMillis);
-        GroupConsumer groupConsumer = consumers.get(request.memberId());
-        if (groupConsumer == null || objection != Errors.NONE) {
+        GroupConsumer consumer = consumers.get(request.memberId());
+        if (consumer == null || objection != Errors.NONE) {
             return CompletableFuture.completedFuture(new SyncGroupResponseData().setErrorCode(objection.code()));
         }
-        groupConsumer.turnAway(Errors.REBALANCE_IN_PROGRESS, nowMillis);
+        consumer.turnAway(Errors.REBALANCE_IN_PROGRESS, nowMillis);
         var answer = new CompletableFuture<SyncGroupResponseData>();
-        groupConsumer.syncing = answer;
-        if (state == State.SYNCING && groupConsumer.equals(leader())) {
+        consumer.syncing = answer;
+        if (state == State.SYNCING && consumer.equals(leader())) {
             state = State.STABLE;
             for (SyncGroupRequestAssignment share : request.assignments()) {
                 Optional.ofNullable(consumers.get(share.memberId()))
@@ -216,14 +216,14 @@ final class ConsumerGroup {
     }
 
     Errors heartbeat(String id, @Nullable String instanceId, int claimedGeneration, long nowMillis) {
-        GroupConsumer groupConsumer = consumers.get(id);
-        if (groupConsumer == null) {
+        GroupConsumer consumer = consumers.get(id);
+        if (consumer == null) {
             return unknown(instanceId);
         }
         if (claimedGeneration != generation) {
             return Errors.ILLEGAL_GENERATION;
         }
-        groupConsumer.heardAtMillis = nowMillis;
+        consumer.heardAtMillis = nowMillis;
         return state == State.JOINING ? Errors.REBALANCE_IN_PROGRESS : Errors.NONE;
     }
 
@@ -241,19 +241,18 @@ final class ConsumerGroup {
     }
 
     Errors leave(String id, @Nullable String instanceId, long nowMillis) {
-        GroupConsumer groupConsumer = id.isEmpty() ? holderOf(instanceId).orElse(null) : consumers.get(id);
-        if (groupConsumer == null) {
+        GroupConsumer consumer = id.isEmpty() ? holderOf(instanceId).orElse(null) : consumers.get(id);
+        if (consumer == null) {
             return unknown(instanceId);
         }
-        remove(groupConsumer, Errors.UNKNOWN_MEMBER_ID, nowMillis);
+        remove(consumer, Errors.UNKNOWN_MEMBER_ID, nowMillis);
         onTime(nowMillis);
         return Errors.NONE;
     }
 
     /** Sends its consumers to look for another coordinator. */
     void dissolve(long nowMillis) {
-        List.copyOf(consumers.values())
-                .forEach(groupConsumer -> remove(groupConsumer, Errors.NOT_COORDINATOR, nowMillis));
+        List.copyOf(consumers.values()).forEach(consumer -> remove(consumer, Errors.NOT_COORDINATOR, nowMillis));
     }
 
     DescribedGroup describe() {
@@ -262,13 +261,13 @@ final class ConsumerGroup {
                 .setProtocolType(protocolType())
                 .setProtocolData(state == State.STABLE ? protocol : "")
                 .setMembers(consumers.values().stream()
-                        .map(groupConsumer -> new DescribedGroupMember()
-                                .setMemberId(groupConsumer.id)
-                                .setGroupInstanceId(groupConsumer.terms.groupInstanceId())
-                                .setClientId(groupConsumer.clientId)
-                                .setClientHost(groupConsumer.clientHost)
-                                .setMemberMetadata(groupConsumer.subscription(protocol))
-                                .setMemberAssignment(groupConsumer.assignment))
+                        .map(consumer -> new DescribedGroupMember()
+                                .setMemberId(consumer.id)
+                                .setGroupInstanceId(consumer.terms.groupInstanceId())
+                                .setClientId(consumer.clientId)
+                                .setClientHost(consumer.clientHost)
+                                .setMemberMetadata(consumer.subscription(protocol))
+                                .setMemberAssignment(consumer.assignment))
                         .toList());
     }
 }

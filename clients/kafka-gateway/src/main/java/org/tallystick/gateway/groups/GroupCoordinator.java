@@ -58,7 +58,7 @@ public final class GroupCoordinator {
     /** Who sent a request. */
     public record Caller(String clientId, String host, MemoryShare memory) {}
 
-    private final GatewayApp gatewayApp;
+    private final GatewayApp app;
     private final ServingClaim claim;
     private final ScheduledExecutorService thread;
     private final Map<String, ConsumerGroup> groups = new HashMap<>();
@@ -66,11 +66,11 @@ public final class GroupCoordinator {
     private final Future<?> ticks;
 
     /** @param thread the claim's */
-    public GroupCoordinator(GatewayApp gatewayApp, ServingClaim claim, ScheduledExecutorService thread) {
-        this.gatewayApp = gatewayApp;
+    public GroupCoordinator(GatewayApp app, ServingClaim claim, ScheduledExecutorService thread) {
+        this.app = app;
         this.claim = claim;
         this.thread = thread;
-        this.offsetStore = new OffsetStore(gatewayApp, claim, thread);
+        this.offsetStore = new OffsetStore(app, claim, thread);
         this.ticks = thread.scheduleWithFixedDelay(this::tick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
@@ -111,8 +111,7 @@ public final class GroupCoordinator {
         var objections = new ConcurrentHashMap<TopicPartition, Errors>();
         return Futures.forEach(
                         partitions,
-                        asked -> gatewayApp
-                                .partition(ReceiptTopics.topicBehind(asked.topic()), asked.partition(), Right.READ)
+                        asked -> app.partition(ReceiptTopics.topicBehind(asked.topic()), asked.partition(), Right.READ)
                                 .exceptionally(error -> {
                                     ApiException cause = KafkaErrors.asKafkas(error);
                                     if (!(cause instanceof UnknownTopicOrPartitionException

@@ -29,13 +29,13 @@ final class OffsetStore {
     /** Below the time for which Kafka's consumers wait. */
     private static final long TIMEOUT_SECONDS = 5;
 
-    private final GatewayApp gatewayApp;
+    private final GatewayApp app;
     private final List<TableWriter> tables;
 
-    OffsetStore(GatewayApp gatewayApp, ServingClaim claim, Executor thread) {
-        this.gatewayApp = gatewayApp;
+    OffsetStore(GatewayApp app, ServingClaim claim, Executor thread) {
+        this.app = app;
         this.tables = IntStream.range(0, GroupTable.COUNT)
-                .mapToObj(index -> new TableWriter(gatewayApp, index, claim, thread))
+                .mapToObj(index -> new TableWriter(app, index, claim, thread))
                 .toList();
     }
 
@@ -44,7 +44,7 @@ final class OffsetStore {
         return forConsumers(tableOf(group)
                 .read()
                 .thenCombine(
-                        gatewayApp.client().savedPositions(group).loadOwn(),
+                        app.client().savedPositions(group).loadOwn(),
                         (table, saved) -> table.get(group).unlessFollowedBy(saved)));
     }
 
@@ -66,7 +66,7 @@ final class OffsetStore {
      * register exists then, so this takes no further ID.
      */
     private CompletableFuture<Bookmarks> takeOverFromNativeReader(String group) {
-        SavedPositions reader = gatewayApp.client().savedPositions(group);
+        SavedPositions reader = app.client().savedPositions(group);
         return tableOf(group)
                 .read()
                 .thenCombine(

@@ -53,9 +53,9 @@ final class TableWriter {
     private @Nullable CompletableFuture<Held> held;
     private boolean isWriting;
 
-    TableWriter(GatewayApp gatewayApp, int index, ServingClaim claim, Executor thread) {
-        this.app = gatewayApp.name();
-        this.register = gatewayApp.client().register(GroupTable.registerName(index));
+    TableWriter(GatewayApp app, int index, ServingClaim claim, Executor thread) {
+        this.app = app.name();
+        this.register = app.client().register(GroupTable.registerName(index));
         this.claim = claim;
         this.thread = thread;
     }

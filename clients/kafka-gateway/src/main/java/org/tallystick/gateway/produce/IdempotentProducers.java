@@ -83,15 +83,15 @@ final class IdempotentProducers implements ProducerState.Runs {
     }
 
     @Override
-    public CompletableFuture<Void> store(ProducerState producer, SequenceRun sequenceRun) {
+    public CompletableFuture<Void> store(ProducerState producer, SequenceRun run) {
         runCount++;
         var out = new ByteWriter().i64(producer.producerId).u16(producer.epoch());
         out.string(producer.partition.topic()).u32(producer.partition.partition());
-        out.i64(sequenceRun.id.instance())
-                .i64(sequenceRun.id.expiresAtMillis())
-                .i64(sequenceRun.firstPosition)
-                .i64(sequenceRun.firstSequence);
-        return claim.handover().append(out.toArray(), ids.forgottenAtMillis(sequenceRun.id));
+        out.i64(run.id.instance())
+                .i64(run.id.expiresAtMillis())
+                .i64(run.firstPosition)
+                .i64(run.firstSequence);
+        return claim.handover().append(out.toArray(), ids.forgottenAtMillis(run.id));
     }
 
     private void inherit() {
@@ -101,13 +101,13 @@ final class IdempotentProducers implements ProducerState.Runs {
             long producerId = in.i64();
             short epoch = (short) in.u16();
             var partition = new TopicPartition(in.string(Names.MAX_LENGTH), in.u32());
-            var sequenceRun = new SequenceRun(new SharedIds.Id(in.u64(), in.u64()), in.u64(), in.u64(), false);
-            stateOf(new Key(producerId, partition)).inherit(epoch, sequenceRun);
+            var run = new SequenceRun(new SharedIds.Id(in.u64(), in.u64()), in.u64(), in.u64(), false);
+            stateOf(new Key(producerId, partition)).inherit(epoch, run);
             // An ID is passed on only when all before is acknowledged, so the earlier run ends just where this one
             // begins.
-            SequenceRun earlier = holders.put(new Place(sequenceRun.id, partition), sequenceRun);
+            SequenceRun earlier = holders.put(new Place(run.id, partition), run);
             if (earlier != null) {
-                earlier.endAt(earlier.firstPosition + sequenceRun.firstSequence - earlier.firstSequence);
+                earlier.endAt(earlier.firstPosition + run.firstSequence - earlier.firstSequence);
             }
         }
     }

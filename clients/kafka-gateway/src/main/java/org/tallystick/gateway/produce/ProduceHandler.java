@@ -43,7 +43,7 @@ public final class ProduceHandler {
     private static final int MAX_PARTITIONS = 16_384;
     private static final long UNKNOWN_OFFSET = -1;
 
-    private final GatewayApp gatewayApp;
+    private final GatewayApp app;
     private final IdempotentProducers idempotent;
     private @Nullable Publisher plain;
 
@@ -51,9 +51,9 @@ public final class ProduceHandler {
     private volatile @Nullable ApiException revocation;
 
     /** @param thread the claim's */
-    public ProduceHandler(GatewayApp gatewayApp, ServingClaim claim, Executor thread, Duration producerIdle) {
-        this.gatewayApp = gatewayApp;
-        this.idempotent = new IdempotentProducers(gatewayApp.client(), claim, thread, producerIdle);
+    public ProduceHandler(GatewayApp app, ServingClaim claim, Executor thread, Duration producerIdle) {
+        this.app = app;
+        this.idempotent = new IdempotentProducers(app.client(), claim, thread, producerIdle);
     }
 
     public static ApiException noTransactions() {
@@ -123,9 +123,7 @@ public final class ProduceHandler {
 
     private CompletableFuture<TopicPartition> permitted(String topic, int index) {
         ApiException revoked = revocation;
-        return revoked != null
-                ? CompletableFuture.failedFuture(revoked)
-                : gatewayApp.partition(topic, index, Right.PUBLISH);
+        return revoked != null ? CompletableFuture.failedFuture(revoked) : app.partition(topic, index, Right.PUBLISH);
     }
 
     /** A batch stays with the client library after its request has timed out or its connection has closed, and is charged as long. */
@@ -143,9 +141,7 @@ public final class ProduceHandler {
         // Even a batch that is refused must be noted, as its producer's next one may not overtake it.
         CompletableFuture<List<Receipt>> receipts = batch.isIdempotent() && Names.isValid(topic) && part.index() >= 0
                 ? idempotent.publish(
-                        new TopicPartition(topic, part.index()),
-                        batch,
-                        allowed.thenCompose(_ -> gatewayApp.topic(topic)))
+                        new TopicPartition(topic, part.index()), batch, allowed.thenCompose(_ -> app.topic(topic)))
                 : order.then(() -> allowed.thenApply(partition -> publishPlainly(partition, batch)))
                         .thenCompose(sent -> sent);
         return receipts.whenComplete((_, _) -> memory.give(charged));
@@ -158,7 +154,7 @@ public final class ProduceHandler {
 
     private synchronized Publisher plainPublisher() {
         if (plain == null) {
-            plain = gatewayApp.client().newPublisher(PublisherOptions.DEFAULT);
+            plain = app.client().newPublisher(PublisherOptions.DEFAULT);
         }
         return plain;
     }

@@ -29,7 +29,7 @@ final class ProducerState {
     /** What the states of one app share. */
     interface Runs {
         /** Completes once it is certified. */
-        CompletableFuture<Void> store(ProducerState producer, SequenceRun sequenceRun);
+        CompletableFuture<Void> store(ProducerState producer, SequenceRun run);
 
         /** Whether it is so far back in the handover log that it may soon be dropped. */
         boolean isFarBack(long runNumber);
@@ -83,26 +83,25 @@ final class ProducerState {
     }
 
     /** The log can prove how far an expired ID came only for as long as it keeps the checkpoint that followed. */
-    private boolean isForgotten(SequenceRun sequenceRun) {
-        long provableUntilMillis =
-                sequenceRun.id.expiresAtMillis() + Math.max(retentionMillis, RowRemoval.GRACE_MILLIS);
-        return System.currentTimeMillis() > Math.min(ids.forgottenAtMillis(sequenceRun.id), provableUntilMillis);
+    private boolean isForgotten(SequenceRun run) {
+        long provableUntilMillis = run.id.expiresAtMillis() + Math.max(retentionMillis, RowRemoval.GRACE_MILLIS);
+        return System.currentTimeMillis() > Math.min(ids.forgottenAtMillis(run.id), provableUntilMillis);
     }
 
     /** Takes a run of an earlier gateway. They come oldest first. */
-    void inherit(short itsEpoch, SequenceRun sequenceRun) {
+    void inherit(short itsEpoch, SequenceRun run) {
         if (itsEpoch != epoch) {
             runs.clear();
         }
         epoch = itsEpoch;
         nextPosition = -1;
         mustAskTheLog = true;
-        add(sequenceRun);
+        add(run);
     }
 
-    private void add(SequenceRun sequenceRun) {
-        runs.forEach(earlier -> earlier.endAt(sequenceRun.firstPosition));
-        runs.add(sequenceRun);
+    private void add(SequenceRun run) {
+        runs.forEach(earlier -> earlier.endAt(run.firstPosition));
+        runs.add(run);
         if (runs.size() > RUNS_KEPT) {
             runs.removeFirst();
         }
@@ -178,21 +177,21 @@ final class ProducerState {
     /** A batch lies in one run, unless its ID expired when only a part of it was logged. */
     private CompletableFuture<CompletableFuture<List<Receipt>>> sendFrom(
             long position, IncomingBatch batch, int index) {
-        SequenceRun sequenceRun = runAt(position);
-        if (sequenceRun == null) {
+        SequenceRun run = runAt(position);
+        if (run == null) {
             return settled.isDone()
                     ? beginRun(position, batch, index)
                     : settled.thenCompose(_ -> sendFrom(position, batch, index));
         }
-        CompletableFuture<?> obstacle = obstacleIn(sequenceRun, position);
+        CompletableFuture<?> obstacle = obstacleIn(run, position);
         if (obstacle != null) {
             return obstacle.thenCompose(_ -> sendFrom(position, batch, index));
         }
-        if (sequenceRun.isCertain() && position > sequenceRun.sentUpTo()) {
+        if (run.isCertain() && position > run.sentUpTo()) {
             throw outOfOrder();
         }
-        int end = index + (int) Math.min(batch.contents().size() - index, sequenceRun.endPosition() - position);
-        CompletableFuture<List<Receipt>> receipts = sendUnder(sequenceRun, position, batch, index, end);
+        int end = index + (int) Math.min(batch.contents().size() - index, run.endPosition() - position);
+        CompletableFuture<List<Receipt>> receipts = sendUnder(run, position, batch, index, end);
         if (end == batch.contents().size()) {
             return CompletableFuture.completedFuture(receipts);
         }
@@ -202,27 +201,25 @@ final class ProducerState {
     }
 
     private @Nullable SequenceRun runAt(long position) {
-        for (SequenceRun sequenceRun : runs.reversed()) {
-            if (position >= sequenceRun.firstPosition && position < sequenceRun.endPosition()) {
-                return sequenceRun;
+        for (SequenceRun run : runs.reversed()) {
+            if (position >= run.firstPosition && position < run.endPosition()) {
+                return run;
             }
         }
         return null;
     }
 
     /** What must happen before a batch can be sent under the run, or null. */
-    private @Nullable CompletableFuture<?> obstacleIn(SequenceRun sequenceRun, long position) {
-        if (!sequenceRun.isCertain() && mustAskTheLog) {
+    private @Nullable CompletableFuture<?> obstacleIn(SequenceRun run, long position) {
+        if (!run.isCertain() && mustAskTheLog) {
             // Or the library would take a number that is next for one that skips others.
-            return Futures.on(thread, ids.publisherOf(sequenceRun.id).nextSequence(partition))
+            return Futures.on(thread, ids.publisherOf(run.id).nextSequence(partition))
                     .thenRun(() -> mustAskTheLog = false);
         }
-        boolean isOld = ids.isPastHalfLife(sequenceRun.id)
+        boolean isOld = ids.isPastHalfLife(run.id)
                 || stored.isFarBack(lastRunNumber)
-                || position - sequenceRun.firstPosition > MAX_RUN_RECORDS;
-        return sequenceRun.isEnding() || (sequenceRun.isOpen() && sequenceRun.isCertain() && isOld)
-                ? sequenceRun.end()
-                : null;
+                || position - run.firstPosition > MAX_RUN_RECORDS;
+        return run.isEnding() || (run.isOpen() && run.isCertain() && isOld) ? run.end() : null;
     }
 
     private CompletableFuture<CompletableFuture<List<Receipt>>> beginRun(
@@ -230,52 +227,49 @@ final class ProducerState {
         if (position != (runs.isEmpty() ? nextPosition : runs.getLast().endPosition())) {
             throw outOfOrder();
         }
-        return ids.beginRun(partition, position, runs.isEmpty(), sequenceRun -> {
+        return ids.beginRun(partition, position, runs.isEmpty(), run -> {
             lastRunNumber = stored.count();
-            return stored.store(this, sequenceRun).thenApply(_ -> {
-                add(sequenceRun);
-                return sendUnder(
-                        sequenceRun, position, batch, index, batch.contents().size());
+            return stored.store(this, run).thenApply(_ -> {
+                add(run);
+                return sendUnder(run, position, batch, index, batch.contents().size());
             });
         });
     }
 
     private CompletableFuture<List<Receipt>> sendUnder(
-            SequenceRun sequenceRun, long position, IncomingBatch batch, int from, int to) {
-        List<CompletableFuture<Receipt>> each = ids.publisherOf(sequenceRun.id)
+            SequenceRun run, long position, IncomingBatch batch, int from, int to) {
+        List<CompletableFuture<Receipt>> each = ids.publisherOf(run.id)
                 .sendTogether(
-                        partition,
-                        sequenceRun.sequenceAt(position),
-                        batch.contents().subList(from, to));
+                        partition, run.sequenceAt(position), batch.contents().subList(from, to));
         long end = position + each.size();
         nextPosition = position <= nextPosition ? Math.max(nextPosition, end) : nextPosition;
         CompletableFuture<List<Receipt>> receipts = Futures.forEach(each, receipt -> receipt)
                 .whenCompleteAsync(
                         (logged, error) -> {
                             if (error == null && ids.isOwn(logged.getLast())) {
-                                sequenceRun.onOwnSliceLogged();
+                                run.onOwnSliceLogged();
                             }
                             if (error == null || KafkaErrors.is(Failure.RECEIPT_EXPIRED, error)) {
                                 nextPosition = Math.max(nextPosition, end);
                             } else {
-                                onFailed(sequenceRun, position, each);
+                                onFailed(run, position, each);
                             }
                         },
                         thread);
-        sequenceRun.onSent(end, receipts);
+        run.onSent(end, receipts);
         settled = CompletableFuture.allOf(settled, receipts).handle((_, _) -> null);
         return receipts;
     }
 
     /** The producer sends the batch again. What is proven absent then begins a new run, and all else keeps its numbers. */
-    private void onFailed(SequenceRun sequenceRun, long position, List<CompletableFuture<Receipt>> each) {
+    private void onFailed(SequenceRun run, long position, List<CompletableFuture<Receipt>> each) {
         int logged = 0;
         while (!each.get(logged).isCompletedExceptionally()) {
             logged++;
         }
         Throwable error = each.get(logged).exceptionNow();
         if (KafkaErrors.is(Failure.ID_EXPIRED, error) && position <= nextPosition) {
-            sequenceRun.endAt(position + logged);
+            run.endAt(position + logged);
         }
         nextPosition = Math.min(nextPosition, position);
     }

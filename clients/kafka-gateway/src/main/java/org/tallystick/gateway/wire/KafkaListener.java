@@ -81,8 +81,8 @@ public final class KafkaListener implements AutoCloseable {
         if (tls != null) {
             channel.pipeline().addLast(tls.newHandler(channel.alloc()));
         }
-        var kafkaConnection = new KafkaConnection(channel, login, shares, sessions);
-        channel.pipeline().addLast(new RequestDecoder(kafkaConnection), kafkaConnection);
+        var connection = new KafkaConnection(channel, login, shares, sessions);
+        channel.pipeline().addLast(new RequestDecoder(connection), connection);
     }
 
     public void open() {

@@ -13,14 +13,14 @@ import org.tallystick.ledger.log.Limits;
 final class RequestDecoder extends ByteToMessageDecoder {
     static final int MAX_BYTES = 16 * Limits.MIB;
 
-    private final KafkaConnection kafkaConnection;
+    private final KafkaConnection connection;
     private int length;
 
     /** It grows as the bytes come, so that merely announcing a large request takes no memory. */
     private @Nullable ByteBuffer frame;
 
-    RequestDecoder(KafkaConnection kafkaConnection) {
-        this.kafkaConnection = kafkaConnection;
+    RequestDecoder(KafkaConnection connection) {
+        this.connection = connection;
     }
 
     @Override
@@ -37,13 +37,13 @@ final class RequestDecoder extends ByteToMessageDecoder {
             if (length < 0 || length > MAX_BYTES) {
                 throw new DecoderException("a request claims to have " + length + " bytes");
             }
-            kafkaConnection.onRequestBegins(length);
+            connection.onRequestBegins(length);
             frame = ByteBuffer.allocate(0);
         }
         int count = Math.min(length - frame.position(), in.readableBytes());
         if (count > frame.remaining()) {
             int capacity = Math.min(length, 2 * (frame.position() + count));
-            kafkaConnection.charge(capacity - frame.capacity());
+            connection.charge(capacity - frame.capacity());
             frame = ByteBuffer.allocate(capacity).put(frame.flip());
         }
         in.readBytes(frame.array(), frame.position(), count);

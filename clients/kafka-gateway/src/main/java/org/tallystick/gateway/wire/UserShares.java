@@ -43,8 +43,8 @@ final class UserShares {
     }
 
     /** It always gets in. If the user has its share, its own connection that has been quiet the longest makes room. */
-    synchronized MemoryShare addUser(String name, KafkaConnection kafkaConnection) {
-        unauthenticatedSockets.remove(kafkaConnection.channel());
+    synchronized MemoryShare addUser(String name, KafkaConnection connection) {
+        unauthenticatedSockets.remove(connection.channel());
         User user = users.computeIfAbsent(name, _ -> new User(new MemoryShare(name, freeBytes), new HashSet<>()));
         if (user.connections.size() >= freeConnections) {
             user.connections.stream()
@@ -54,13 +54,13 @@ final class UserShares {
                         quietest.channel().close();
                     });
         }
-        user.connections.add(kafkaConnection);
+        user.connections.add(connection);
         freeConnections--;
-        kafkaConnection.channel().closeFuture().addListener(_ -> remove(user, kafkaConnection));
+        connection.channel().closeFuture().addListener(_ -> remove(user, connection));
         return user.memory;
     }
 
-    private synchronized void remove(User user, KafkaConnection kafkaConnection) {
-        freeConnections += user.connections.remove(kafkaConnection) ? 1 : 0;
+    private synchronized void remove(User user, KafkaConnection connection) {
+        freeConnections += user.connections.remove(connection) ? 1 : 0;
     }
 }

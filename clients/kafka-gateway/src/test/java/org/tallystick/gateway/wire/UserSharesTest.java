@@ -17,11 +17,11 @@ class UserSharesTest implements RequestHandler.Source {
     private final UserShares shares = new UserShares();
 
     private List<Channel> connect(String user, int count) {
-        var entrance = new LoginPolicy.ByPassword(Path.of(""), Path.of(""), new Users(Path.of("")));
+        var loginPolicy = new LoginPolicy.ByPassword(Path.of(""), Path.of(""), new Users(Path.of("")));
         return Stream.<Channel>generate(EmbeddedChannel::new)
                 .limit(count)
                 .peek(channel -> shares.addUser(
-                        user, new KafkaConnection(channel, new Login(entrance, Runnable::run, this), shares, this)))
+                        user, new KafkaConnection(channel, new Login(loginPolicy, Runnable::run, this), shares, this)))
                 .toList();
     }
 

@@ -38,12 +38,11 @@ public final class DenialChecker {
         this.governance = governance;
     }
 
-    /** Calls back only if the log bears the refusal out, and once for each asker. */
-    public void check(int partition, Right right, Object asker, Consumer<ClientException> ifDenied) {
-        check(partition, right, null, asker, ifDenied);
-    }
-
-    /** @param publisher the ID that was refused, if one was */
+    /**
+     * Calls back only if the log bears the refusal out, and once for each asker.
+     *
+     * @param publisher the ID that was refused, if one was
+     */
     public void check(
             int partition,
             Right right,

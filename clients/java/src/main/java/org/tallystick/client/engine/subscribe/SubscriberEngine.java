@@ -88,18 +88,13 @@ public final class SubscriberEngine {
 
     /** Reads every partition of a topic. The future completes once the start is fixed. */
     public CompletableFuture<Void> subscribe(String topic, Start start) {
-        if (start instanceof Position) {
-            throw new IllegalArgumentException("A position belongs to one partition: seek that partition instead");
-        }
+
         return start(topic, found -> IntStream.range(0, found.partitionCount()), start);
     }
 
     /** Reads one partition from here, whether or not it was being read. Nothing from before reaches the handler. */
     public CompletableFuture<Void> seek(TopicPartition partition, Start start) {
-        if (start instanceof Position position && !position.topicPartition().equals(partition)) {
-            throw new IllegalArgumentException(
-                    "The position is in " + position.topicPartition() + ", not " + partition);
-        }
+
         return start(partition.topic(), found -> IntStream.of(partition.partition()), start);
     }
 
@@ -289,7 +284,7 @@ public final class SubscriberEngine {
     }
 
     void stopIfForbidden(Assignment assignment) {
-        topics.denials.check(assignment.cursor.partition, Right.READ, assignment, error -> {
+        topics.denials.check(assignment.cursor.partition, Right.READ, null, assignment, error -> {
             if (!assignment.isRetired && !assignment.isForbidden) {
                 assignment.isForbidden = true;
                 stop(assignment, error);

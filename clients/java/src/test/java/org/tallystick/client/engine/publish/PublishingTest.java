@@ -192,9 +192,9 @@ class PublishingTest {
         PublisherEngine counted =
                 app.engine.newPublisher(PublisherOptions.DEFAULT.withInstance(1), bytes -> held[0] -= bytes);
         Consumer<OutgoingMessage> send = message -> {
-            PendingMessage pendingMessage = PendingMessage.of(message, Compression.NONE);
-            held[0] += pendingMessage.costBytes();
-            counted.send(pendingMessage);
+            PendingMessage pending = PendingMessage.of(message, Compression.NONE);
+            held[0] += pending.costBytes();
+            counted.send(pending);
         };
         List.of(
                         text("a"),
