@@ -82,7 +82,7 @@ public final class ScriptedExchange {
 
     /** A process with one client. */
     public final class App implements MemberListener, MessageHandler {
-        final Identity identity;
+        public final Identity identity;
         public final ClientEngine engine;
         public final List<MemberChange> changes = new ArrayList<>();
         public final List<Message> messages = new ArrayList<>();

@@ -20,7 +20,6 @@ import org.tallystick.client.engine.verify.Sequencer;
 import org.tallystick.client.engine.verify.TrustedRoster;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.MemberChange;
-import org.tallystick.ledger.crypto.TagKey;
 import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
@@ -49,7 +48,7 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
     private final Consumer<ClientException> onFatal;
     private final PublisherIds ids;
     private final SliceSigner signer;
-    private final List<TagKey> tagKeys;
+
     private final Int2ObjectHashMap<Sequencer<PendingMessage>> sequencers = new Int2ObjectHashMap<>();
     private final Map<Integer, ExpiryResolver> resolvers = new TreeMap<>();
 
@@ -93,7 +92,7 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
         this.denials = denials;
         this.ids = ids;
         this.signer = signer;
-        this.tagKeys = signer.tagKeys(route.group);
+
         this.results = results;
         this.onFatal = onFatal;
         this.pump = scheduler.deferred(this::pump);
@@ -195,7 +194,7 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
 
     private void sign(List<Transmission> fresh) {
         List<Submission> signed =
-                signer.sign(fresh.stream().map(sent -> sent.slice).toList(), tagKeys);
+                signer.sign(fresh.stream().map(sent -> sent.slice).toList(), route.group);
         for (int i = 0; i < fresh.size(); i++) {
             fresh.get(i).submission = signed.get(i);
         }

@@ -53,7 +53,8 @@ public final class SliceSigner {
         return identity.keys().agreement().agree(other, trusted.roster().exchange(), app());
     }
 
-    List<Submission> sign(List<InFlightSlice<PendingMessage>> unsigned, List<TagKey> tagKeys) {
+    List<Submission> sign(List<InFlightSlice<PendingMessage>> unsigned, int group) {
+        List<TagKey> tagKeys = tagKeys(group);
         var headers = new ArrayList<SliceHeader>(unsigned.size());
         unsigned.forEach(slice -> headers.add(slice.header));
         List<Authorship> shares = Authorship.sign(

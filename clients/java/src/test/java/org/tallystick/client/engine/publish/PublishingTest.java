@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -27,7 +28,9 @@ import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.ledger.crypto.MerklePath;
+import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.Signature;
+import org.tallystick.ledger.crypto.TagKey;
 import org.tallystick.ledger.log.Authorship;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Slice;
@@ -35,6 +38,11 @@ import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.SliceProof;
+import org.tallystick.ledger.roster.Amendment;
+import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.NodeEntry;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.roster.SeatChange;
 import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.ledger.wire.ToClient;
@@ -290,5 +298,27 @@ class PublishingTest {
         assertThat(receipt.signers()).hasSize(5);
         assertThat(app.reasons()).containsExactly("0 LYING");
         assertThat(exchange.loggedTexts(FIRST_ID)).containsExactly("a");
+    }
+
+    @Test
+    void aPublisherThatOutlivesANodesKeysTagsItsSlicesForTheNewOnes() {
+        exchange.await(publisher.send(text("before")));
+        Roster founding = exchange.log.roster;
+        PrivateKeys keys = PrivateKeys.generate(new SplittableRandom(7));
+        NodeEntry old = founding.group(0).node(6);
+        var node = new SeatChange.Node(0, new NodeEntry(keys.publicKeys(), old.peerAddress(), old.clientAddress()));
+        var change = new SeatChange(1, 6, founding.members().get(6), true, List.of(node));
+        exchange.latestRoster = founding.with(new Amendment(change, 1_000, out -> {}));
+        exchange.await(publisher.send(text("its answer brings the news")));
+
+        exchange.await(publisher.send(text("after")));
+
+        AppId author = app.identity.credential().app();
+        TagKey key = keys.agreement()
+                .agree(author.keys().agreement(), founding.exchange(), author)
+                .orElseThrow();
+        Submission last = exchange.home().received.get(2);
+        assertThat(last.authenticator().hasValidTag(6, key, last.slice().digest()))
+                .isTrue();
     }
 }
