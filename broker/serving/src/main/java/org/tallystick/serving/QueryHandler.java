@@ -163,7 +163,7 @@ final class QueryHandler {
         try {
             ProvenOffence proven = shard.inspector.inspect(accusation.evidence());
             shard.host.withReplica(replica -> replica.onEvidence(proven));
-            session.send(new ToClient.Pong(accusation.id()));
+            session.send(new ToClient.EvidenceAccepted(accusation.id()));
         } catch (InvalidProofException e) {
             session.drop("its evidence is false: " + e.getMessage());
         }

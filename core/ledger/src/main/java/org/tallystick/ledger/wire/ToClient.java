@@ -28,6 +28,11 @@ import org.tallystick.ledger.roster.Group;
  * still has to pass the {@link Verifier}, and all else is one member's word. An {@code id} repeats the request's.
  */
 public sealed interface ToClient extends Encodable {
+    /** Ends the question whose ID it repeats. */
+    sealed interface Answer extends ToClient {
+        long id();
+    }
+
     /** The first message on a connection, and sent again at each change. It marks all the answers that follow it. */
     record StandingIs(Standing standing) implements ToClient {
         @Override
@@ -91,7 +96,7 @@ public sealed interface ToClient extends Encodable {
             long id,
             int partition,
             @Nullable SliceProof proof,
-            @Nullable SequenceProof expired) implements ToClient {
+            @Nullable SequenceProof expired) implements Answer {
         public Latest(long id, int partition, @Nullable SliceProof proof) {
             this(id, partition, proof, null);
         }
@@ -122,7 +127,7 @@ public sealed interface ToClient extends Encodable {
     }
 
     /** The height of the batch asked for: 0 if the log does not reach it yet, and the lowest kept if it is trimmed. */
-    record Located(long id, int partition, long height) implements ToClient {
+    record Located(long id, int partition, long height) implements Answer {
         @Override
         public void write(ByteWriter out) {
             out.u8(7).i64(id).u32(partition).i64(height);
@@ -130,7 +135,7 @@ public sealed interface ToClient extends Encodable {
     }
 
     /** The certified heights, in the order asked. A partition that is empty or unknown has height 0. */
-    record Heads(long id, List<PartitionHeight> heights) implements ToClient {
+    record Heads(long id, List<PartitionHeight> heights) implements Answer {
         @Override
         public void write(ByteWriter out) {
             out.u8(8).i64(id).list(heights);
@@ -145,7 +150,7 @@ public sealed interface ToClient extends Encodable {
             long id,
             int partition,
             @Nullable CertifiedHeader proof,
-            @Nullable KeptHead kept) implements ToClient {
+            @Nullable KeptHead kept) implements Answer {
         /** From a node that knows of no recovery. */
         public HeadProof(long id, int partition, @Nullable CertifiedHeader proof) {
             this(id, partition, proof, null);
@@ -158,21 +163,21 @@ public sealed interface ToClient extends Encodable {
     }
 
     /** A query gets this instead of its answer, or a subscription to one partition has ended. */
-    record Failed(long id, int partition, QueryError problem) implements ToClient {
+    record Failed(long id, int partition, QueryError problem) implements Answer {
         @Override
         public void write(ByteWriter out) {
             out.u8(10).i64(id).u32(partition).u8(problem.ordinal());
         }
     }
 
-    record Pong(long id) implements ToClient {
+    record Pong(long id) implements Answer {
         @Override
         public void write(ByteWriter out) {
             out.u8(11).i64(id);
         }
     }
 
-    record Status(long id, NodeStatus status) implements ToClient {
+    record Status(long id, NodeStatus status) implements Answer {
         @Override
         public void write(ByteWriter out) {
             out.u8(12).i64(id).put(status);
@@ -180,7 +185,7 @@ public sealed interface ToClient extends Encodable {
     }
 
     /** Answers a {@link ToNode.Fetch}, or ends a subscription, whose next batch is at or below the trim point. */
-    record Trimmed(long id, CertifiedCheckpoint proof) implements ToClient {
+    record Trimmed(long id, CertifiedCheckpoint proof) implements Answer {
         @Override
         public void write(ByteWriter out) {
             out.u8(13).i64(id).put(proof);
@@ -199,7 +204,7 @@ public sealed interface ToClient extends Encodable {
             @Nullable CertifiedCheckpoint proof,
             @Nullable InclusionProof path,
             @Nullable KeptHead kept)
-            implements ToClient {
+            implements Answer {
         /** From a node that knows of no recovery. */
         public LatestCheckpoint(
                 long id, int partition, @Nullable CertifiedCheckpoint proof, @Nullable InclusionProof path) {
@@ -213,7 +218,7 @@ public sealed interface ToClient extends Encodable {
     }
 
     /** @param proof null if the node has no checkpoint from after the ID's expiry that would still have its row */
-    record FinalSequence(long id, int partition, @Nullable FinalSequenceProof proof) implements ToClient {
+    record FinalSequence(long id, int partition, @Nullable FinalSequenceProof proof) implements Answer {
         @Override
         public void write(ByteWriter out) {
             out.u8(19).i64(id).u32(partition).optional(proof);
@@ -221,7 +226,7 @@ public sealed interface ToClient extends Encodable {
     }
 
     /** The batches that follow the height asked for, or null if the node has none yet. */
-    record Fetched(long id, int partition, @Nullable CertifiedRange range) implements ToClient {
+    record Fetched(long id, int partition, @Nullable CertifiedRange range) implements Answer {
         /** What precedes the range's own bytes. */
         public static Encodable prefix(long id, int partition) {
             return out -> out.u8(15).i64(id).u32(partition).bool(true);
@@ -260,6 +265,14 @@ public sealed interface ToClient extends Encodable {
         }
     }
 
+    /** The node has checked the evidence, and keeps it. */
+    record EvidenceAccepted(long id) implements Answer {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(20).i64(id);
+        }
+    }
+
     static ToClient read(ByteReader in) {
         return switch (in.u8()) {
             case 1 -> new StandingIs(in.oneOf(Standing.values()));
@@ -288,6 +301,7 @@ public sealed interface ToClient extends Encodable {
             case 17 -> new Leaving();
             case 18 -> new Overloaded(in.list(Group.MAX_SIZE, WaitReport::read));
             case 19 -> new FinalSequence(in.i64(), in.u32(), in.optional(FinalSequenceProof::read));
+            case 20 -> new EvidenceAccepted(in.i64());
             default -> throw new MalformedException("unknown kind of answer");
         };
     }

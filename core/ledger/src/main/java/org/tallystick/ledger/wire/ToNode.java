@@ -156,7 +156,7 @@ public sealed interface ToNode extends Encodable {
         }
     }
 
-    /** Evidence against members of the node's group, which it keeps and passes on. Answered by {@link ToClient.Pong}. */
+    /** Evidence against members of the node's group, which it keeps and passes on. Answered by {@link ToClient.EvidenceAccepted}. */
     record Accuse(long id, Evidence evidence) implements ToNode {
         @Override
         public void write(ByteWriter out) {

@@ -159,7 +159,7 @@ public final class Link implements Network.Receiver {
                 return;
             }
             InvalidProofException.check(standing != null, "it did not begin by stating its standing");
-            Question question = open.isEmpty() ? null : open.remove(idOf(message));
+            Question question = message instanceof ToClient.Answer answer ? open.remove(answer.id()) : null;
             if (question == null) {
                 route.onMessage(this, message);
             } else {
@@ -170,32 +170,6 @@ public final class Link implements Network.Receiver {
         } catch (InvalidProofException e) {
             fail(e.isOutdated() ? Reason.STALE : Reason.LYING, String.valueOf(e.getMessage()));
         }
-    }
-
-    /** 0, which no question has, for a message that answers none. */
-    private static long idOf(ToClient message) {
-        if (message instanceof ToClient.Heads heads) {
-            return heads.id();
-        } else if (message instanceof ToClient.HeadProof head) {
-            return head.id();
-        } else if (message instanceof ToClient.Located located) {
-            return located.id();
-        } else if (message instanceof ToClient.Latest latest) {
-            return latest.id();
-        } else if (message instanceof ToClient.FinalSequence last) {
-            return last.id();
-        } else if (message instanceof ToClient.Status status) {
-            return status.id();
-        } else if (message instanceof ToClient.Pong pong) {
-            return pong.id();
-        } else if (message instanceof ToClient.Fetched fetched) {
-            return fetched.id();
-        } else if (message instanceof ToClient.Trimmed trimmed) {
-            return trimmed.id();
-        } else if (message instanceof ToClient.LatestCheckpoint checkpoint) {
-            return checkpoint.id();
-        }
-        return message instanceof ToClient.Failed failed ? failed.id() : 0;
     }
 
     @Override

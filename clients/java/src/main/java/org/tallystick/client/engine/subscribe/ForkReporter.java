@@ -77,7 +77,7 @@ public final class ForkReporter {
         QuorumQuery.run(
                 route,
                 id -> new ToNode.Accuse(id, found.evidence()),
-                (member, answer) -> answer instanceof ToClient.Pong,
+                (member, answer) -> answer instanceof ToClient.EvidenceAccepted,
                 trusted.members.all().size(),
                 whenDone);
     }

@@ -39,6 +39,26 @@ class ForkReporterTest {
     }
 
     @Test
+    void onlyMembersThatAcceptTheEvidenceCountAsHavingIt() {
+        serveARivalOfTheFirstBatch(5);
+        for (ScriptedNode node : exchange.nodes) {
+            boolean accepts = exchange.nodes.indexOf(node) < 3;
+            node.hears = request -> {
+                if (request instanceof ToNode.Accuse accusation) {
+                    ToClient answer = accepts
+                            ? new ToClient.EvidenceAccepted(accusation.id())
+                            : new ToClient.Pong(accusation.id());
+                    node.sessions.forEach(session -> session.say(answer));
+                    return null;
+                }
+                return request;
+            };
+        }
+
+        assertThat(exchange.await(app.engine.report(app.cases.get(0)))).isEqualTo(3);
+    }
+
+    @Test
     void aSubscriberThatMeetsBothBranchesNamesTheirSignersAndTellsEveryMember() {
         serveARivalOfTheFirstBatch(5);
 
