@@ -1,0 +1,25 @@
+package org.tallystick.ledger.roster;
+
+/** Which node of which exchange this is. */
+public record Seat(Roster roster, int groupId, int member) {
+    public Group group() {
+        return roster.group(groupId);
+    }
+
+    /** False in the groups that only follow the governance log. */
+    public boolean ordersGovernance() {
+        return groupId == 0;
+    }
+
+    public int size() {
+        return roster.members().size();
+    }
+
+    public int quorum() {
+        return group().quorum();
+    }
+
+    public int maxFaulty() {
+        return group().maxFaulty();
+    }
+}
