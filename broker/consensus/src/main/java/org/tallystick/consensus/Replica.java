@@ -170,8 +170,8 @@ public final class Replica {
         requests = new Requests(
                 env, partitions, core.epochs(), backlogs, times, timeout, disk, diskShares, quotas, relays);
 
-        pacemaker = new Pacemaker(
-                env, core, peers, timeout, times, requests::hasInheritedSlices, evidence::onBlamingLeader);
+        pacemaker =
+                new Pacemaker(env, core, peers, timeout, times, requests::hasBlamedSlices, evidence::onBlamingLeader);
         checkpointTimers =
                 new CheckpointTimers(env, partitions, core.checkpoints(), peers, timeout, times, lag, pacemaker);
         preferredLeaders = new PreferredLeaders(env, partitions, peers, pacemaker);
@@ -356,6 +356,7 @@ public final class Replica {
         pacemaker.tick(partitions.all());
         requestTimers.tick();
         locks.tick();
+        uncertifiedBytes.tick(clock.now);
         if (isHeartbeatDue) {
             nextHeartbeatAt = clock.now + env.tuning().heartbeatMicros();
             heartbeats.send();
@@ -503,10 +504,10 @@ public final class Replica {
 
     private final class HeuristicVetoes implements Vetoes {
         @Override
-        public boolean hasRoomFor(int leader, Batch batch) {
+        public boolean hasRoomFor(Partition partition, int leader, Batch batch) {
             return disk.space().mayPrepare(batch)
                     && diskShares.mayPrepare(batch)
-                    && (leader == env.self() || uncertifiedBytes.hasRoomFor(leader, clock.now));
+                    && (leader == env.self() || uncertifiedBytes.admitsBatch(partition, leader, clock.now));
         }
 
         @Override

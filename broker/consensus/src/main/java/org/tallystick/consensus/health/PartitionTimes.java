@@ -15,6 +15,9 @@ public final class PartitionTimes {
     long viewEnteredAt = Clock.NEVER;
     /** When the present leader took over from one that failed. Nothing is held against it from before then. */
     long leaderSince = Clock.NEVER;
+    /** When this replica last asked for a view with blame. */
+    long blamedAt = Clock.NEVER;
+
     /** Since when batches have been waiting for a certificate with none coming, or NEVER. */
     long unfinishedSince = Clock.NEVER;
 
@@ -73,6 +76,10 @@ public final class PartitionTimes {
 
     public boolean isFromBeforeThisLeader(long since) {
         return since != Clock.NEVER && since <= leaderSince;
+    }
+
+    public boolean isFromBeforeLastBlame(long since) {
+        return since != Clock.NEVER && since <= Math.max(leaderSince, blamedAt);
     }
 
     public void onCertificate(long now, List<Batch> batches) {

@@ -178,7 +178,8 @@ public final class RequestTimers {
             if (Math.max(queue.since, queue.resentAt) < backInTouchAt) {
                 requests.resendToLeader(partition, queue);
             }
-            if ((waited < allowed && !isLeaderDown) || lag.isBehind(partition)) {
+            boolean isLongOverdue = isLongOverdue(queue, allowed);
+            if ((waited < allowed && !isLeaderDown && !isLongOverdue) || lag.isBehind(partition)) {
                 continue;
             }
             if (!disk.space().takesSlicesFor(partition.id) || disk.isStoreFull()) {
@@ -202,7 +203,7 @@ public final class RequestTimers {
                 // have it.
                 queue.restartTimer(env.now());
             } else {
-                chase(partition, queue, waited, allowed);
+                chase(partition, queue, isLongOverdue ? 2 * allowed : waited, allowed);
                 // A tag convinces nobody else: an honest leader may have had to drop a slice whose signature is bad.
                 isOverdue = isOverdue
                         || isLeaderDown
@@ -226,6 +227,15 @@ public final class RequestTimers {
         } else if (partition.needsRenewal()) {
             pacemaker.renew(partition);
         }
+    }
+
+    /**
+     * True after f + 1 timeouts, under however many leaders. The slice is then shown to all without waiting for the present leader (P6).
+     * Liars could otherwise end each view just before it is late there, and nobody but its home would ever know of it.
+     */
+    private boolean isLongOverdue(PublisherQueue queue, long allowed) {
+        return env.since(Math.max(queue.since, timeout.currentSince()))
+                >= 2 * allowed * (env.seat().maxFaulty() + 1);
     }
 
     /** Showing a slice to all is costly, and needless where all are about to give up on the leader anyway. */

@@ -9,6 +9,7 @@ import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.env.DiskSpace;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.recovery.StoppedReplica;
+import org.tallystick.faults.lies.Behaviour;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.ledger.wire.Standing;
@@ -24,7 +25,7 @@ import org.tallystick.storage.device.StorageException;
 
 /** One member's computer. It outlives the node processes that run on it. */
 public final class SimulatedMachine {
-    /** The few simulated apps would never wait at a door of the usual size. */
+    /** The few simulated apps would never wait at an admission controller of the usual size. */
     private static final AdmissionSizes NARROW_ADMISSION = new AdmissionSizes(6_000, 8_000, 4_000);
 
     private final GroupContext context;
@@ -39,7 +40,6 @@ public final class SimulatedMachine {
     private boolean isHiddenFromApps;
     private boolean hasRun;
     private AdmissionSizes admissionSizes;
-    private DiskSpace diskSpace = DiskSpace.ENOUGH;
 
     /** A second machine for one member is its twin. */
     public SimulatedMachine(GroupContext context, int member) {
@@ -123,9 +123,12 @@ public final class SimulatedMachine {
         }
     }
 
-    /** What its replica is told. The simulated disk itself has no limit. */
+    /** What its disk reports as free. The simulated disk itself has no limit. */
     public void setDiskSpace(DiskSpace space) {
-        diskSpace = space;
+        storage.setSpace(space);
+        if (process != null) {
+            process.onDiskSpaceChanged();
+        }
     }
 
     /** From its next start on. */
@@ -135,10 +138,6 @@ public final class SimulatedMachine {
 
     AdmissionSizes admissionSizes() {
         return admissionSizes;
-    }
-
-    DiskSpace diskSpace() {
-        return diskSpace;
     }
 
     /** Breaks its apps' connections and refuses new ones, or lets them in again. */
@@ -190,7 +189,7 @@ public final class SimulatedMachine {
         }
     }
 
-    /** True if it is up, knows of that epoch, and has sealed every partition. */
+    /** True if it is up, knows of that epoch, and has the checkpoint of that epoch in every partition. */
     public boolean hasRekeyed(int epoch) {
         return process != null
                 && process.replica().epoch() == epoch
@@ -222,7 +221,7 @@ public final class SimulatedMachine {
     }
 
     public boolean is(Standing standing) {
-        return process != null && process.standing() == standing;
+        return process != null && process.audit().standing() == standing;
     }
 
     /** True if it is current, and says that it votes in every partition. */
@@ -238,7 +237,7 @@ public final class SimulatedMachine {
     }
 
     public long scrubRounds() {
-        return process == null ? 0 : process.upkeep().scrubRounds();
+        return process == null ? 0 : process.audit().scrubRounds();
     }
 
     public boolean knowsOfDamage() {
