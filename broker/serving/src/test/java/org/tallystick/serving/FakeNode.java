@@ -25,6 +25,7 @@ import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.MerklePath;
 import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.crypto.PrivateKeys;
+import org.tallystick.ledger.crypto.Signature;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.crypto.TagKey;
@@ -46,10 +47,14 @@ import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.log.Snapshot;
 import org.tallystick.ledger.log.Submission;
+import org.tallystick.ledger.proof.Bundle;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.LeafSet;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.QuorumProof;
+import org.tallystick.ledger.proof.SignedVote;
+import org.tallystick.ledger.proof.StatementProof;
 import org.tallystick.ledger.proof.WaitReport;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.Amendment;
@@ -105,6 +110,7 @@ final class FakeNode implements ServingHost, ShardThread {
     private final Map<Integer, ChainHead> heads = new TreeMap<>();
     private final List<Batch> everything = new ArrayList<>();
     private final List<Batch> governance = new ArrayList<>();
+    private final List<PrivateKeys> nodeKeys = new ArrayList<>();
     private final List<CertifiedRange> unsynced = new ArrayList<>();
 
     FakeNode() {
@@ -115,7 +121,8 @@ final class FakeNode implements ServingHost, ShardThread {
             authorities.add(SigningKey.generate(random));
             members.add(new Member("member-" + i, authorities.getLast().verifyingKey()));
             var address = new Address("localhost", 1);
-            nodes.add(new NodeEntry(PrivateKeys.generate(random).publicKeys(), address, address));
+            nodeKeys.add(PrivateKeys.generate(random));
+            nodes.add(new NodeEntry(nodeKeys.getLast().publicKeys(), address, address));
         }
         seat = new Seat(Roster.founding("test", members, List.of(new Group(nodes))), 0, 0);
         agreement = AgreementSecret.generate(random);
@@ -241,6 +248,19 @@ final class FakeNode implements ServingHost, ShardThread {
         for (int i = 0; i < batchCount; i++) {
             certifyRange(partition, 1, 100);
         }
+    }
+
+    /** Member 1's attestation of a first batch that holds this slice. */
+    QuorumProof attestation(Submission submission) {
+        ChainHead genesis =
+                ChainHead.genesis(seat.roster().exchange(), submission.header().partition());
+        Leaf leaf = Leaf.of(0, Batch.after(genesis, 0, 0, timeMillis, 0, List.of(submission.slice())));
+        var bundle = new Bundle(List.of(leaf));
+        var envelope = new MerkleTree(List.of(MerkleTree.leafHash(Phase.ATTEST.statement(bundle.id(), LeafSet.ALL))));
+        Signature signature =
+                nodeKeys.get(1).signing().sign(StatementProof.message(seat.roster(), 0, 1, 1, envelope.root()));
+        var vote = new SignedVote(LeafSet.ALL, new StatementProof(1, envelope.path(0), signature));
+        return new QuorumProof(Phase.ATTEST, leaf, bundle.pathOf(0), List.of(vote));
     }
 
     long height(int partition) {

@@ -7,6 +7,7 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.message.RecoveryBases;
 import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.evidence.Evidence;
 import org.tallystick.ledger.proof.KeptHead;
 import org.tallystick.ledger.wire.PartitionHeight;
 import org.tallystick.ledger.wire.QueryError;
@@ -147,5 +148,19 @@ class QueryHandlerTest {
                 .extracting(latest ->
                         Objects.requireNonNull(latest.proof()).header().nextSequence())
                 .containsExactly(2L);
+    }
+
+    @Test
+    void trueEvidenceIsAcknowledged() {
+        var evidence = new Evidence(
+                0,
+                node.attestation(node.slice(node.customs, 1, 0, "a")),
+                node.attestation(node.slice(node.customs, 1, 0, "b")),
+                List.of());
+
+        client.ask(new ToNode.Accuse(7, evidence));
+        node.run();
+
+        assertThat(client.received()).endsWith(new ToClient.EvidenceAccepted(7));
     }
 }
