@@ -44,3 +44,13 @@ The engine had its own binary heap, an intrusive linked list and a lock-free sta
 `withFewSignatureChecks` let a subscriber check f signatures in place of 2f + 1. It [saved three fifths of a sparse reader's
 checks](cheap-clients.md#without-shared-verification), but no workload used it, and it let three liars invent a message where otherwise it takes five.
 It was a second path through the most important check, so it is gone.
+
+## One meaning for each field on the wire
+
+Three fields had a second meaning that only their readers knew. Each now has its own.
+
+| Before | Now |
+|---|---|
+| A negative `HistoryQuery.id` sent the reply to the store, and the largest one to the search for evidence. | `purpose`, which the reply repeats |
+| `Pong` also said that a node had accepted evidence. | `EvidenceAccepted` |
+| A node [accused itself](stopping-gracefully.md) to say that it was stopping. | `Opinion.isStopping`. A stopping node still counts among those who want it to lead nothing. |

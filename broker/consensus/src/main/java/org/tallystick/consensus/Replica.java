@@ -282,7 +282,8 @@ public final class Replica {
             case EvidenceNotice _ -> evidence.keep(inspected.proven());
             case LeaderVote shown ->
                 partitions.ifHosted(shown.vote().leaf().partition(), in -> evidence.onLeaderVote(sender, in, shown));
-            case HistoryReply reply when reply.id() == HistoryQuery.FOR_COMPARISON -> evidence.onAnswer(sender, reply);
+            case HistoryReply reply
+            when reply.purpose() == HistoryQuery.Purpose.COMPARISON -> evidence.onAnswer(sender, reply);
             case HistoryReply reply -> {
                 follow(reply);
                 catchUp.onReply(peer, reply);

@@ -475,7 +475,7 @@ final class MemoryGroup {
                         .findFirst()
                         .ifPresent(ranges::add);
             }
-            send(to, new HistoryReply(query.id(), ranges));
+            send(to, new HistoryReply(query.purpose(), query.id(), ranges));
         }
 
         @Override

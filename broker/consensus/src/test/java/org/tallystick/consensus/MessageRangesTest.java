@@ -15,6 +15,7 @@ import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.HistoryQuery;
+import org.tallystick.consensus.message.HistoryQuery.Purpose;
 import org.tallystick.consensus.message.LockQuery;
 import org.tallystick.consensus.message.NewView;
 import org.tallystick.consensus.message.NewViews;
@@ -42,14 +43,15 @@ class MessageRangesTest {
     @Test
     void aNumberThatCannotBeReadCannotBeSent() {
         Map<String, LongFunction<PeerMessage>> fields = Map.of(
-                "queried height", n -> new HistoryQuery(0, List.of(new Height(1, n))),
+                "queried height", n -> new HistoryQuery(Purpose.CATCH_UP, 0, List.of(new Height(1, n))),
                 "certified height", n -> new LockQuery(new Height(1, n)),
                 "view asked for", n -> signed(List.of(new Statement.AskView(1, n, true))),
                 "reported view", n -> signed(List.of(new Statement.ViewChange(n, leaf, List.of()))),
                 "lock", n -> signed(List.of(new Statement.ViewChange(1, new Leaf(1, 0, n, hash), List.of()))),
                 "counter", n -> signed(List.of(new Statement.Progress(n, 0))),
                 "new view", n -> new NewViews(List.of(new NewView(n, leaf, null, List.of()))),
-                "heartbeat", n -> new Heartbeat(0, n, true, true, null, new Heartbeat.Opinion(0, n, 0, 0), List.of()),
+                "heartbeat",
+                        n -> new Heartbeat(0, n, true, true, null, new Heartbeat.Opinion(0, false, n, 0, 0), List.of()),
                 "proposed view", n -> proposal(n, 0),
                 "batch's offset", n -> proposal(0, n));
 
@@ -61,7 +63,8 @@ class MessageRangesTest {
 
     @Test
     void aListThatIsTooLongToReadCannotBeSent() {
-        assertLongest(HistoryQuery.MAX_PARTITIONS, n -> new HistoryQuery(0, nCopies(n, new Height(1, 0))));
+        assertLongest(
+                HistoryQuery.MAX_PARTITIONS, n -> new HistoryQuery(Purpose.CATCH_UP, 0, nCopies(n, new Height(1, 0))));
         assertLongest(Rejoin.MAX_PARTITIONS, n -> new Rejoin(0, nCopies(n, 1)));
         assertLongest(Relay.MAX_SUBMISSIONS, n -> new Relay(nCopies(n, slice)));
         assertLongest(NewViews.MAX_VIEWS, n -> new NewViews(nCopies(n, new NewView(1, leaf, null, List.of()))));

@@ -373,7 +373,7 @@ class ProgressTest {
         follower.reaches = (to, message) -> {
             if (to >= 5 && message instanceof HistoryQuery query) {
                 answerAt.put(to, group.now + (to == 5 ? 0 : SECOND * 45 / 100));
-                answers.put(to, new HistoryReply(query.id(), List.of()));
+                answers.put(to, new HistoryReply(query.purpose(), query.id(), List.of()));
                 return false;
             }
             return true;

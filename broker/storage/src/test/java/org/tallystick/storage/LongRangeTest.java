@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.catchup.HistoryServer;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.message.HistoryQuery;
+import org.tallystick.consensus.message.HistoryQuery.Purpose;
 import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
@@ -162,7 +163,7 @@ class LongRangeTest {
     private void repair(Store store) {
         assertThat(TestStore.scrubAll(store)).hasSize(1);
         HistoryReply reply = new HistoryServer(archived(new TestStore(2)), SampleRecords.SEAT::roster, _ -> {})
-                .answer(new HistoryQuery(1, store.damage()));
+                .answer(new HistoryQuery(Purpose.CATCH_UP, 1, store.damage()));
         assertThat(store.repair(
                         reply.ranges().getFirst(),
                         reply.starts().stream().findFirst().orElse(null)))

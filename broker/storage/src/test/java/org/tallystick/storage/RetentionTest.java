@@ -18,6 +18,7 @@ import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.env.DiskSpace;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.HistoryQuery;
+import org.tallystick.consensus.message.HistoryQuery.Purpose;
 import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
@@ -126,7 +127,7 @@ class RetentionTest {
         TestStore.scrubAll(store);
         for (int round = 0; round < 200 && !store.damage().isEmpty(); round++) {
             HistoryReply reply = new HistoryServer(peer, SampleRecords.SEAT::roster, _ -> {})
-                    .answer(new HistoryQuery(1, store.damage().subList(0, 1)));
+                    .answer(new HistoryQuery(Purpose.CATCH_UP, 1, store.damage().subList(0, 1)));
             store.repair(
                     reply.ranges().getFirst(),
                     reply.starts().stream().findFirst().orElse(null));

@@ -5,6 +5,7 @@ import java.util.List;
 import org.tallystick.consensus.inspect.InspectedMessage;
 import org.tallystick.consensus.inspect.Inspector;
 import org.tallystick.consensus.message.BadSignature;
+import org.tallystick.consensus.message.HistoryQuery.Purpose;
 import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.LockChain;
 import org.tallystick.consensus.message.PeerMessage;
@@ -31,7 +32,7 @@ final class PeerMessageSubject implements Subject {
     public List<byte[]> seeds() {
         var messages = new ArrayList<>(Recording.HONEST.peerMessages);
         CertifiedRange range = Recording.HONEST.ranges().getLast();
-        messages.add(new HistoryReply(1, List.of(range)));
+        messages.add(new HistoryReply(Purpose.CATCH_UP, 1, List.of(range)));
         messages.add(new LockChain(range.certificate(), range.batches()));
         messages.add(new WaitNotice(WaitReport.sign(
                 Recording.FOUNDERS.roster(),

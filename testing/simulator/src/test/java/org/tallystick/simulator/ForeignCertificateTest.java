@@ -74,6 +74,7 @@ class ForeignCertificateTest {
                 return List.of(
                         message instanceof HistoryReply reply
                                 ? new HistoryReply(
+                                        reply.purpose(),
                                         reply.id(),
                                         reply.ranges().stream()
                                                 .map(range -> forge(range))

@@ -17,6 +17,7 @@ import org.tallystick.consensus.health.PerPartition;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.HistoryQuery;
+import org.tallystick.consensus.message.HistoryQuery.Purpose;
 import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.ledger.governance.Catalog;
@@ -169,7 +170,7 @@ public final class CatchUp {
             List<Height> after = asked.stream()
                     .map(partition -> new Height(partition.id, partition.certifiedHeight()))
                     .toList();
-            env.effects().send(peer.member, new HistoryQuery(source.queryId, after));
+            env.effects().send(peer.member, new HistoryQuery(Purpose.CATCH_UP, source.queryId, after));
         }
     }
 

@@ -8,6 +8,7 @@ import org.tallystick.consensus.health.Peer;
 import org.tallystick.consensus.health.Peers;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.HistoryQuery;
+import org.tallystick.consensus.message.HistoryQuery.Purpose;
 import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.proof.CertifiedRange;
@@ -48,7 +49,8 @@ public final class GovernanceFetcher {
                 others.stream().filter(peer -> peer.governanceHeight() > height).toList();
         if (!ahead.isEmpty()) {
             var after = new Height(Catalog.GOVERNANCE_PARTITION, height);
-            env.effects().send(inTurn(ahead, steps).member, new HistoryQuery(QUERY_ID, List.of(after)));
+            env.effects()
+                    .send(inTurn(ahead, steps).member, new HistoryQuery(Purpose.CATCH_UP, QUERY_ID, List.of(after)));
         }
     }
 

@@ -11,6 +11,7 @@ import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.durable.History;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.HistoryQuery;
+import org.tallystick.consensus.message.HistoryQuery.Purpose;
 import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Limits;
@@ -43,7 +44,7 @@ public final class HistoryServer {
         var ranges = new ArrayList<CertifiedRange>();
         var starts = new ArrayList<LogStart>();
         int bytes = 0;
-        int rangeBytes = query.id() == HistoryQuery.FOR_COMPARISON ? 1 : RANGE_BYTES;
+        int rangeBytes = query.purpose() == Purpose.COMPARISON ? 1 : RANGE_BYTES;
         for (Height after : query.after()) {
             Part part = read(after.partition(), after.height(), rangeBytes).orElse(null);
             if (part == null) {
@@ -58,13 +59,13 @@ public final class HistoryServer {
                 starts.add(part.start());
             }
         }
-        return new HistoryReply(query.id(), ranges, starts);
+        return new HistoryReply(query.purpose(), query.id(), ranges, starts);
     }
 
     /** For a node of a child group, which gets nothing but the governance log. */
     public Optional<HistoryReply> governanceAfter(long height) {
         return read(Catalog.GOVERNANCE_PARTITION, height, RANGE_BYTES)
-                .map(part -> new HistoryReply(0, List.of(part.range())));
+                .map(part -> new HistoryReply(Purpose.CATCH_UP, 0, List.of(part.range())));
     }
 
     private Optional<Part> read(int partition, long afterHeight, int softLimitBytes) {

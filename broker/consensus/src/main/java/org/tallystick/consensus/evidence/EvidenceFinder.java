@@ -16,6 +16,7 @@ import org.tallystick.consensus.env.Environment;
 import org.tallystick.consensus.message.EvidenceNotice;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.HistoryQuery;
+import org.tallystick.consensus.message.HistoryQuery.Purpose;
 import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.LeaderVote;
 import org.tallystick.ledger.crypto.SignatureCache;
@@ -130,9 +131,7 @@ public final class EvidenceFinder {
         if (inquiries.size() > BURST) {
             inquiries.pollFirstEntry();
         }
-        env.effects()
-                .broadcast(
-                        new HistoryQuery(HistoryQuery.FOR_COMPARISON, List.of(new Height(partition.id, height - 1))));
+        env.effects().broadcast(new HistoryQuery(Purpose.COMPARISON, 0, List.of(new Height(partition.id, height - 1))));
     }
 
     public void onAnswer(int sender, HistoryReply reply) {

@@ -29,6 +29,7 @@ public final class Heartbeats {
     private long announcedAt = Clock.NEVER;
     private boolean saidFit;
     private long saidAccused;
+    private boolean saidStopping;
 
     public Heartbeats(Environment env, Core core, HeightTable certified, Peers peers, FlushTimer flushes) {
         this.env = env;
@@ -57,6 +58,7 @@ public final class Heartbeats {
         boolean hasNews = env.since(announcedAt) < BRISK_MICROS
                 || isFit != saidFit
                 || accused != saidAccused
+                || peers.isLeaving != saidStopping
                 || peers.others().stream().anyMatch(peer -> peer.wantsSurvey || !peer.isSurveyed);
         if (!hasNews && env.since(sentAt) < env.tuning().silenceMicros() / QUIET_BEATS_PER_SILENCE) {
             return;
@@ -64,6 +66,7 @@ public final class Heartbeats {
         sentAt = env.now();
         saidFit = isFit;
         saidAccused = accused;
+        saidStopping = peers.isLeaving;
         number++;
         List<Height> changed = PackedHeights.of(certified.takeUnannounced());
         for (Peer peer : peers.others()) {
@@ -72,7 +75,11 @@ public final class Heartbeats {
             boolean wantsSurvey = !peer.isSurveyed || !peers.isAlive(peer.member);
             peer.wantsSurvey = false;
             var opinion = new Heartbeat.Opinion(
-                    accused, flushes.flushingForMicros(), env.now(), env.now() + peer.clockOffsetMicros);
+                    accused,
+                    peers.isLeaving,
+                    flushes.flushingForMicros(),
+                    env.now(),
+                    env.now() + peer.clockOffsetMicros);
             env.effects()
                     .send(peer.member, new Heartbeat(env.boot(), number, isFit, wantsSurvey, survey, opinion, heights));
         }

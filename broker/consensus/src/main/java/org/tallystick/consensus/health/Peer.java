@@ -49,6 +49,7 @@ public final class Peer {
 
     // From its latest heartbeat.
     long accused;
+    private boolean isLeaving;
     long syncingMicros;
     long clockOffsetMicros;
 
@@ -76,6 +77,7 @@ public final class Peer {
 
     void hear(Heartbeat.Opinion opinion, long now) {
         accused = opinion.accused();
+        isLeaving = opinion.isStopping();
         syncingMicros = opinion.syncingMicros();
         clockOffsetMicros = opinion.clockMicros() - now;
         // Before the survey, the echo may be of an earlier start's clock.
@@ -89,9 +91,13 @@ public final class Peer {
         return heardAt - announcedAt < Heartbeats.BRISK_MICROS / 2 && announcedAt != Clock.NEVER;
     }
 
-    /** A member that is about to stop accuses itself. */
     boolean isLeaving() {
-        return (accused >> member & 1) != 0;
+        return isLeaving;
+    }
+
+    /** Whether it thinks that the member should lead nothing. Of itself, it thinks so only when it is about to stop. */
+    boolean objectsTo(int leader) {
+        return leader == member ? isLeaving : (accused >> leader & 1) != 0;
     }
 
     boolean isCaughtUpWith() {

@@ -169,7 +169,7 @@ public final class Peers {
 
     /** One bit for each member that this node thinks should lead nothing. */
     long accused() {
-        long accused = isLeaving ? 1L << env.self() : 0;
+        long accused = 0;
         for (Peer peer : others) {
             boolean isMissed = standing == Standing.CURRENT && !keepsInTouch(peer);
             if (isMissed || accusations.accuses(peer.member)) {
@@ -253,12 +253,12 @@ public final class Peers {
     }
 
     private void countAccusers() {
-        long own = accused();
+        long own = accused() | (isLeaving ? 1L << env.self() : 0);
         widelyAccused = 0;
         for (Peer suspect : byMember) {
             long accusers = own >> suspect.member & 1;
             for (Peer peer : others) {
-                accusers += isAlive(peer.member) ? peer.accused >> suspect.member & 1 : 0;
+                accusers += isAlive(peer.member) && peer.objectsTo(suspect.member) ? 1 : 0;
             }
             if (accusers > env.seat().maxFaulty()) {
                 widelyAccused |= 1L << suspect.member;

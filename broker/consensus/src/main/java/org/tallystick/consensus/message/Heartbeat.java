@@ -57,23 +57,29 @@ public record Heartbeat(
     }
 
     /**
-     * @param accused bit m is set if the sender thinks that member m should lead nothing. Its own bit means that it is stopping
+     * @param accused bit m is set if the sender thinks that member m should lead nothing
+     * @param isStopping the sender is about to stop, and wants to be handed no partition
      * @param syncingMicros for how long the sender's present sync has been under way
      * @param clockMicros the sender's monotonic time
      * @param echoMicros the receiver's last such time, plus how long the sender has had it, which shows the round trip
      */
-    public record Opinion(long accused, long syncingMicros, long clockMicros, long echoMicros) implements Encodable {
+    public record Opinion(long accused, boolean isStopping, long syncingMicros, long clockMicros, long echoMicros)
+            implements Encodable {
         public Opinion {
             requireU64(syncingMicros);
         }
 
         static Opinion read(ByteReader in) {
-            return new Opinion(in.i64(), in.u64(), in.i64(), in.i64());
+            return new Opinion(in.i64(), in.bool(), in.u64(), in.i64(), in.i64());
         }
 
         @Override
         public void write(ByteWriter out) {
-            out.i64(accused).i64(syncingMicros).i64(clockMicros).i64(echoMicros);
+            out.i64(accused)
+                    .bool(isStopping)
+                    .i64(syncingMicros)
+                    .i64(clockMicros)
+                    .i64(echoMicros);
         }
     }
 

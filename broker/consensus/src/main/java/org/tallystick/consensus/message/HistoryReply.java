@@ -5,6 +5,7 @@ import static org.tallystick.ledger.codec.MalformedException.requireAtMost;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.tallystick.consensus.message.HistoryQuery.Purpose;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.proof.CertifiedRange;
@@ -15,7 +16,8 @@ import org.tallystick.ledger.proof.LogStart;
  *
  * @param starts where the height asked for is trimmed; that partition's range then follows the trim point
  */
-public record HistoryReply(long id, List<CertifiedRange> ranges, List<LogStart> starts) implements PeerMessage {
+public record HistoryReply(Purpose purpose, long id, List<CertifiedRange> ranges, List<LogStart> starts)
+        implements PeerMessage {
     static final int TYPE = 11;
 
     public HistoryReply {
@@ -23,8 +25,8 @@ public record HistoryReply(long id, List<CertifiedRange> ranges, List<LogStart> 
         requireAtMost(HistoryQuery.MAX_PARTITIONS, starts);
     }
 
-    public HistoryReply(long id, List<CertifiedRange> ranges) {
-        this(id, ranges, List.of());
+    public HistoryReply(Purpose purpose, long id, List<CertifiedRange> ranges) {
+        this(purpose, id, ranges, List.of());
     }
 
     public Map<Integer, LogStart> startsByPartition() {
@@ -40,6 +42,7 @@ public record HistoryReply(long id, List<CertifiedRange> ranges, List<LogStart> 
 
     static HistoryReply readBody(ByteReader in) {
         return new HistoryReply(
+                in.oneOf(Purpose.values()),
                 in.i64(),
                 in.list(HistoryQuery.MAX_PARTITIONS, CertifiedRange::read),
                 in.list(HistoryQuery.MAX_PARTITIONS, LogStart::read));
@@ -47,6 +50,6 @@ public record HistoryReply(long id, List<CertifiedRange> ranges, List<LogStart> 
 
     @Override
     public void write(ByteWriter out) {
-        out.u8(TYPE).i64(id).list(ranges).list(starts);
+        out.u8(TYPE).u8(purpose.ordinal()).i64(id).list(ranges).list(starts);
     }
 }

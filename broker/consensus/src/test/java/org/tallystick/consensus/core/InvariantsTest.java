@@ -38,7 +38,8 @@ class InvariantsTest {
         var survey = new Heartbeat.Survey(bare.env.boot(), null);
         for (int member = 1; member < 5; member++) {
             core.onHeartbeat(
-                    member, new Heartbeat(1, 1, true, false, survey, new Heartbeat.Opinion(0, 0, 0, 0), List.of()));
+                    member,
+                    new Heartbeat(1, 1, true, false, survey, new Heartbeat.Opinion(0, false, 0, 0, 0), List.of()));
         }
         core.ensureViewSigned(partition);
         core.flush();

@@ -132,8 +132,7 @@ public final class NodeAssembly {
 
     /** Passes on a peer's message that the {@link #inspector} has accepted. Any thread may call this. */
     public void deliver(InspectedMessage inspected, ReplicaQueue sendersInbox) {
-        // The replica numbers its queries from 1 up, and repairs count down.
-        if (inspected.message() instanceof HistoryReply reply && reply.id() < 0) {
+        if (inspected.message() instanceof HistoryReply reply && reply.purpose() == HistoryQuery.Purpose.REPAIR) {
             scrubber.onReply(inspected.sender(), reply);
         } else {
             sendersInbox.add(replica -> replica.onPeerMessage(inspected));

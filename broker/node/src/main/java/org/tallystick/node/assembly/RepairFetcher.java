@@ -10,6 +10,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.HistoryQuery;
+import org.tallystick.consensus.message.HistoryQuery.Purpose;
 import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.LogStart;
@@ -60,7 +61,7 @@ final class RepairFetcher {
             lastAsked = (lastAsked + 1) % seat.size();
             if (lastAsked != seat.member() && askedNanos.putIfAbsent(lastAsked, nowNanos) == null) {
                 queries++;
-                peers.send(lastAsked, new HistoryQuery(-queries, someOf(places)));
+                peers.send(lastAsked, new HistoryQuery(Purpose.REPAIR, queries, someOf(places)));
                 return;
             }
         }

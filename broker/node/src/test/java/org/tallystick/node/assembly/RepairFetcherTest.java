@@ -78,7 +78,7 @@ class RepairFetcherTest implements PeerSender, RepairFetcher.Damaged {
     @Override
     public void send(int member, PeerMessage message) {
         var query = (HistoryQuery) ByteReader.decode(message.encode(), PeerMessage::read);
-        assertThat(query.id()).isNegative();
+        assertThat(query.purpose()).isEqualTo(HistoryQuery.Purpose.REPAIR);
         asked.add(member);
         askedFor.addAll(query.after());
     }

@@ -24,11 +24,12 @@ final class CatchUpLies extends LieFamily {
             case Heartbeat heartbeat -> List.of(falsify(peer, heartbeat));
             case HistoryReply reply
             when !reply.ranges().isEmpty() && liar.always(Lie.NEWS_WITHHELD) && liar.told(Lie.NEWS_WITHHELD) ->
-                List.of(new HistoryReply(reply.id(), List.of()));
+                List.of(new HistoryReply(reply.purpose(), reply.id(), List.of()));
             case HistoryReply _, LockChain _ when liar.tells(Lie.HISTORY_WITHHELD) -> List.of();
             case HistoryReply reply
             when !reply.starts().isEmpty() && liar.tells(Lie.FALSE_LOG_START) ->
                 List.of(new HistoryReply(
+                        reply.purpose(),
                         reply.id(),
                         reply.ranges(),
                         reply.starts().stream().map(liar.trims::forge).toList()));
@@ -61,7 +62,7 @@ final class CatchUpLies extends LieFamily {
         } else {
             ranges.set(index, forger.forge(range));
         }
-        return new HistoryReply(reply.id(), ranges, starts);
+        return new HistoryReply(reply.purpose(), reply.id(), ranges, starts);
     }
 
     private Heartbeat falsify(int peer, Heartbeat real) {
@@ -91,7 +92,7 @@ final class CatchUpLies extends LieFamily {
         Heartbeat.Opinion opinion = real.opinion();
         if (liar.tells(Lie.FALSE_ACCUSATION)) {
             long accused = dice.nextBoolean() ? -1 : 1L << peer;
-            opinion = new Heartbeat.Opinion(accused, 1L << 61, Long.MAX_VALUE, Long.MIN_VALUE);
+            opinion = new Heartbeat.Opinion(accused, accused == -1, 1L << 61, Long.MAX_VALUE, Long.MIN_VALUE);
         }
         return new Heartbeat(real.boot(), real.number(), isFit, real.wantsSurvey(), survey, opinion, heights);
     }

@@ -10,6 +10,7 @@ import org.tallystick.consensus.inspect.Inspector;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.HistoryQuery;
+import org.tallystick.consensus.message.HistoryQuery.Purpose;
 import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.LockChain;
 import org.tallystick.consensus.message.LockQuery;
@@ -170,8 +171,8 @@ public final class ExtremeLies extends LieFamily implements ExtremeValues.Keys {
         return List.of(
                 new Proposal(List.of(forger.entry(view, range.last(), null))),
                 new LockChain(range.certificate(), range.batches()),
-                new HistoryReply(dice.nextLong(4), List.of(range)),
-                new HistoryQuery(1, List.of(before)),
+                new HistoryReply(Purpose.CATCH_UP, dice.nextLong(4), List.of(range)),
+                new HistoryQuery(Purpose.CATCH_UP, 1, List.of(before)),
                 new LockQuery(before),
                 new ViewQuery(partition),
                 new Rejoin(liar.progress().boot(), List.of(partition)),

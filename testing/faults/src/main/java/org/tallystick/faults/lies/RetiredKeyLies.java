@@ -60,7 +60,7 @@ public final class RetiredKeyLies extends LieFamily {
     public List<PeerMessage> say(int peer, PeerMessage message) {
         if (message instanceof HistoryReply reply && !reply.ranges().isEmpty()) {
             return List.of(forge(reply.ranges().getFirst())
-                    .<PeerMessage>map(range -> new HistoryReply(reply.id(), List.of(range)))
+                    .<PeerMessage>map(range -> new HistoryReply(reply.purpose(), reply.id(), List.of(range)))
                     .orElse(message));
         }
         return List.of(message instanceof Heartbeat heartbeat ? withForgedCounter(peer, heartbeat) : message);

@@ -9,6 +9,7 @@ import org.tallystick.consensus.message.BadSignature;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.HistoryQuery;
+import org.tallystick.consensus.message.HistoryQuery.Purpose;
 import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.LockQuery;
 import org.tallystick.consensus.message.NewView;
@@ -70,7 +71,10 @@ public final class SpamLies extends LieFamily {
                 new Rejoin(dice.nextBoolean() ? liar.progress().boot() : dice.nextLong(), partitions),
                 new ViewQuery(partition),
                 new LockQuery(new Height(partition, 0)),
-                new HistoryQuery(dice.nextLong(), List.of(new Height(partition, 0))));
+                new HistoryQuery(
+                        Purpose.values()[dice.nextInt(Purpose.values().length)],
+                        dice.nextLong(),
+                        List.of(new Height(partition, 0))));
     }
 
     /** One message for each lane. They are new each time, so that no cache of signatures helps the victim. */
@@ -85,7 +89,8 @@ public final class SpamLies extends LieFamily {
             messages.add(new Relay(List.of(new Submission(slice, real.authenticator()))));
             messages.add(new Proposal(
                     List.of(new Proposal.Entry(nextViewLed(target), range.first(), List.of(real.authenticator())))));
-            messages.add(new HistoryReply(dice.nextLong(), List.of(range)));
+            messages.add(new HistoryReply(
+                    Purpose.values()[dice.nextInt(Purpose.values().length)], dice.nextLong(), List.of(range)));
         }
         return messages;
     }

@@ -13,6 +13,7 @@ import org.tallystick.consensus.inspect.InspectedMessage;
 import org.tallystick.consensus.message.BadSignature;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.HistoryQuery;
+import org.tallystick.consensus.message.HistoryQuery.Purpose;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.evidence.ProvenOffence;
@@ -261,7 +262,8 @@ final class SimulatedNode implements Platform, PeerSender {
                 .network()
                 .machines()
                 .get(member);
-        var question = new HistoryQuery(0, List.of(new Height(Catalog.GOVERNANCE_PARTITION, afterHeight)));
+        var question =
+                new HistoryQuery(Purpose.CATCH_UP, 0, List.of(new Height(Catalog.GOVERNANCE_PARTITION, afterHeight)));
         context.network().sendAcrossGroups(machine, parent, question, () -> {
             SimulatedNode asked = parent.process();
             if (asked != null) {
