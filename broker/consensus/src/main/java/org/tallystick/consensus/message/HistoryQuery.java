@@ -26,11 +26,6 @@ public record HistoryQuery(Purpose purpose, long id, List<Height> after) impleme
         requireAtMost(MAX_PARTITIONS, after);
     }
 
-    @Override
-    public Lane lane() {
-        return Lane.HISTORY;
-    }
-
     static HistoryQuery readBody(ByteReader in) {
         return new HistoryQuery(in.oneOf(Purpose.values()), in.i64(), in.list(MAX_PARTITIONS, Height::read));
     }

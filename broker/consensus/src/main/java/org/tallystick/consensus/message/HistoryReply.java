@@ -35,11 +35,6 @@ public record HistoryReply(Purpose purpose, long id, List<CertifiedRange> ranges
         return byPartition;
     }
 
-    @Override
-    public Lane lane() {
-        return Lane.HISTORY;
-    }
-
     static HistoryReply readBody(ByteReader in) {
         return new HistoryReply(
                 in.oneOf(Purpose.values()),
