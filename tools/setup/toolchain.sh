@@ -1,9 +1,11 @@
-# Sourced by ./tally, ./check and a release's launcher. Finds a JDK 25 and Maven, or says how to get them.
+# Sourced by ./tally, ./check and a release's launcher. Finds a JDK 25 and Maven. In a checkout, it downloads
+# whichever is missing into .tools/. A release downloads nothing, and says how to get Java.
 # It must run on macOS's bash 3.2 as well.
 
 required_java=25
 # A release only runs Java, so its launcher sets this to "java".
 java_tool=${java_tool:-javac}
+download=$(cd "$(dirname "${BASH_SOURCE[0]}")" && pwd -P)/download
 
 java_major_version() {
     sed -n 's/^JAVA_VERSION="\([0-9]*\).*/\1/p' "$1/release" 2>/dev/null || true
@@ -22,8 +24,8 @@ jdk_candidates() {
         "${SDKMAN_DIR:-${HOME:-}/.sdkman}"/candidates/java/* "${HOME:-}"/.jdks/*
 }
 
-# Exports JAVA_HOME. A JDK 25 wins over a later one, which the build's tools may not know yet.
-# TALLY_JAVA_HOME names the one JDK to consider.
+# Exports JAVA_HOME. TALLY_JAVA_HOME names the one JDK to consider. Without it, a checkout downloads a JDK 25 rather than
+# use a later one, which the build's tools may not know yet.
 find_jdk() {
     local candidate version later=""
     while IFS= read -r candidate; do
@@ -36,7 +38,13 @@ find_jdk() {
             later=$candidate
         fi
     done <<<"${TALLY_JAVA_HOME:-$(jdk_candidates)}"
-    if [ -n "$later" ]; then
+    if [ -z "${TALLY_JAVA_HOME:-}" ] && [ -x "$download" ]; then
+        if candidate=$("$download" "jdk-$(uname -s)-$(uname -m)"); then
+            [ ! -d "$candidate/Contents/Home" ] || candidate=$candidate/Contents/Home
+            export JAVA_HOME=$candidate
+            return
+        fi
+    elif [ -n "$later" ]; then
         export JAVA_HOME=$later
         return
     fi
@@ -53,16 +61,23 @@ MESSAGE
     exit 1
 }
 
-# Sets $maven.
+maven_candidates() {
+    printf '%s\n' "$(command -v mvn || true)" "${MAVEN_HOME:-}/bin/mvn" /opt/homebrew/bin/mvn \
+        "${SDKMAN_DIR:-${HOME:-}/.sdkman}/candidates/maven/current/bin/mvn"
+}
+
+# Sets $maven. Call find_jdk first.
 find_maven() {
-    for maven in "$(command -v mvn || true)" "${MAVEN_HOME:-}/bin/mvn" /opt/homebrew/bin/mvn \
-        "${SDKMAN_DIR:-${HOME:-}/.sdkman}/candidates/maven/current/bin/mvn"; do
-        if [ -n "$maven" ] && [ -x "$maven" ]; then
-            # Maven's own libraries would make the JDK print warnings that have nothing to do with this project.
-            export MAVEN_OPTS="--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Djansi.noreset=true ${MAVEN_OPTS:-}"
+    # Maven's own libraries would make the JDK print warnings that have nothing to do with this project.
+    export MAVEN_OPTS="--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Djansi.noreset=true ${MAVEN_OPTS:-}"
+    while IFS= read -r maven; do
+        if [ -x "$maven" ] && [[ $("$maven" -B --version </dev/null 2>&1) =~ Apache\ Maven\ (3\.([89]|[1-9][0-9])|[4-9]) ]]; then
             return
         fi
-    done
+    done <<<"$(maven_candidates)"
+    if maven=$("$download" maven)/bin/mvn; then
+        return
+    fi
     cat >&2 <<MESSAGE
 Tallystick is built with Maven 3.8 or later, and none was found. Install it, then run this again:
 

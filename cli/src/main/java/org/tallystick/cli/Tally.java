@@ -17,6 +17,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
         name = "tally",
         description = "Tallystick: a message broker that rival organizations run together.%n",
+        versionProvider = Tally.Version.class,
         synopsisSubcommandLabel = "COMMAND",
         subcommands = {
             DemoCommand.class,
@@ -55,6 +56,18 @@ public final class Tally {
             scope = ScopeType.INHERIT,
             description = "Show this help.")
     private boolean help;
+
+    @SuppressWarnings("UnusedVariable") // Read by picocli.
+    @Option(names = "--version", versionHelp = true, description = "Show the version.")
+    private boolean version;
+
+    /** The version that the build wrote into the jar's manifest. */
+    static final class Version implements CommandLine.IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {"Tallystick " + Tally.class.getPackage().getImplementationVersion()};
+        }
+    }
 
     private Tally() {}
 

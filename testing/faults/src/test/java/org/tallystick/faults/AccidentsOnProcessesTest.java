@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.client.model.ClientOptions;
@@ -18,6 +19,7 @@ import org.tallystick.faults.machine.MemberProcess;
 import org.tallystick.ledger.wire.Standing;
 
 /** On real processes, each fault that is nobody's ill will does what it says, and the log survives it. */
+@Tag("slow")
 class AccidentsOnProcessesTest {
     @TempDir
     Path folder;

@@ -7,12 +7,14 @@ import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.MemberChange.Reason;
 
 /** On real processes, two of seven members tell each lie. It must be felt, and must do no harm. */
+@Tag("slow")
 class LiesOnProcessesTest {
     private static final List<Integer> LIARS = List.of(1, 6);
 

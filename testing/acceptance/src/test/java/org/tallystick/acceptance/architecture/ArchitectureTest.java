@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
@@ -35,6 +36,7 @@ import org.tallystick.consensus.message.Envelope;
 import org.tallystick.ledger.crypto.SigningKey;
 
 /** The rules of docs/architecture.md that the compiler cannot check. */
+@Tag("quick")
 class ArchitectureTest {
     /** What each module may use besides itself. */
     private static final Map<String, List<String>> MAY_USE = Map.ofEntries(

@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,6 +45,7 @@ import org.tallystick.node.local.FreePorts;
 
 /** Four members with two groups of real processes, to which a third is added. */
 @Timeout(600)
+@Tag("slow")
 class ManyGroupsTest {
     private static final int MEMBERS = 4;
 

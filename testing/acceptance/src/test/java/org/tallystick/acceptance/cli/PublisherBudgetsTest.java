@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.acceptance.cli.TallyProcess.Result;
@@ -26,6 +27,7 @@ import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.node.local.LocalExchange;
 
 /** Four real nodes, and a topic in which each member's apps may have 6 publisher IDs, and one app 3. */
+@Tag("slow")
 class PublisherBudgetsTest {
     private static final String TOPIC = "payments";
     private static final int CUSTOMS = 0;

@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -38,6 +39,7 @@ import org.tallystick.node.recovery.RecoveryReview;
 
 /** Recovery beyond f as docs/recovery.md tells it, through {@code ./tally} and on the shipped node alone. */
 @Timeout(900)
+@Tag("slow")
 class RecoverCommandTest {
     private static final List<Integer> ALL = List.of(0, 1, 2, 3, 4, 5, 6);
     private static final List<Integer> THREE = ALL.subList(0, 3);

@@ -7,11 +7,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.acceptance.cli.TallyProcess.Result;
 
 /** What {@code ./tally} does before, or without, an exchange. */
+@Tag("quick")
 class ScriptTest {
     @TempDir
     Path folder;
@@ -56,6 +58,15 @@ class ScriptTest {
                         .out())
                 .contains("demo", "publish", "bench");
         Files.delete(link);
+    }
+
+    @Test
+    void theVersionIsThatOfTheBuild() throws IOException {
+        String version = tally("--version").succeeded().out().strip();
+
+        assertThat(version).startsWith("Tallystick ");
+        assertThat(Files.readString(TallyProcess.ROOT.resolve("pom.xml")))
+                .contains("<version>" + version.substring("Tallystick ".length()) + "</version>");
     }
 
     @Test

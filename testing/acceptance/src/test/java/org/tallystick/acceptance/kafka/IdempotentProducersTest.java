@@ -17,6 +17,7 @@ import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.compress.Compression;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.acceptance.cli.TallyProcess;
@@ -26,6 +27,7 @@ import org.tallystick.faults.Fault;
 
 /** Producers that live longer than any publisher ID, and more of them than a partition has room for. */
 @SuppressWarnings("NullAway.Init")
+@Tag("slow")
 class IdempotentProducersTest {
     @TempDir
     static Path folder;

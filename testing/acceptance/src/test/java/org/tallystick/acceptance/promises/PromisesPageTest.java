@@ -11,10 +11,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.tallystick.checker.Violation;
 
 /** Keeps docs/promises.md from naming checks that are gone. */
+@Tag("quick")
 class PromisesPageTest {
     private static final Path ROOT = Path.of("../..");
     private static final Pattern TEST_NAME = Pattern.compile("`(\\w+Test)(?:#(\\w+))?`");

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -22,6 +23,7 @@ import org.tallystick.bench.workload.Workload;
 
 /** Whole runs on seven real node processes. They judge what happened, never how fast. */
 @Timeout(value = 10, unit = TimeUnit.MINUTES)
+@Tag("slow")
 class RunsTest {
     private static final String WORKLOADS = "src/test/resources/workloads/";
 

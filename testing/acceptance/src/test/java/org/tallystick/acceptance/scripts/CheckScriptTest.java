@@ -1,0 +1,103 @@
+package org.tallystick.acceptance.scripts;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import javax.tools.ToolProvider;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.acceptance.cli.TallyProcess.Result;
+
+/** That {@code ./check} fails when it should, and says why, on a small repository whose Maven only pretends to build. */
+class CheckScriptTest {
+    private static final String CLASS_PATH = System.getProperty("java.class.path");
+
+    @TempDir
+    Path folder;
+
+    private ScratchCheckout checkout;
+
+    @BeforeEach
+    void makeARepositoryThatPasses() throws IOException {
+        checkout = ScratchCheckout.with(folder, "check", "tools/run-tests", "tools/setup/toolchain.sh");
+        checkout.writeScript("bin/promtool", "");
+        checkout.writeScript("tools/planted-bugs", "");
+        mavenFailsAt("nothing");
+        addTest("core/one", "", "GoodTest", "@Test void holds() {}");
+    }
+
+    @Test
+    void everyFailureIsNamedAtTheEndAndHidesNoOther() throws IOException {
+        addTest("core/one", "", "WrongTest", "@Test void first() { assert false; } @Test void fine() {}");
+        addTest("core/one", "", "SetUpTest", "@BeforeAll static void up() { assert false; } @Test void unrun() {}");
+        addTest("core/two", "", "ExitTest", "@Test void leaves() { System.exit(0); }");
+        addTest("core/two", "", "EmptyTest", "");
+        checkout.write("core/unbuilt/src/test/java/UnbuiltTest.java", "");
+        addTest("testing/acceptance", "", "LateTest", "@Test void last() { Assertions.fail(\"the reason\"); }");
+        checkout.writeScript("tools/planted-bugs", "echo stale; exit 1");
+        mavenFailsAt("spotless* | *lint");
+
+        Result result = check("--full");
+
+        assertThat(result.exitCode()).isEqualTo(1);
+        assertThat(result.out()).contains("the reason", "2 passed, 7 failed").doesNotContain("All checks passed");
+        List<String> end = result.lines().reversed().subList(0, 10);
+        assertThat(String.join("\n", end))
+                .contains("WrongTest:first()", "SetUpTest", "ExitTest", "EmptyTest", "UnbuiltTest", "LateTest:last()")
+                .contains("stale", "The formatting", "static analysis");
+    }
+
+    @Test
+    void aFailureOfTheAnalysisAloneFailsTheCheck() throws IOException {
+        mavenFailsAt("lint");
+
+        check("").failedSaying("1 passed, 0 failed", "FAILED  The build with static analysis");
+    }
+
+    @Test
+    void onlyTheFullCheckRunsSlowTestsAndUntaggedAcceptanceTests() throws IOException {
+        addTest("core/one", "@Tag(\"slow\")", "SlowTest", "@Test void holds() {}");
+        addTest("testing/acceptance", "", "UntaggedTest", "@Test void holds() {}");
+        addTest("testing/acceptance", "@Tag(\"quick\")", "QuickTest", "@Test void holds() {}");
+
+        assertThat(check("").succeeded().err())
+                .contains("GoodTest", "QuickTest")
+                .doesNotContain("Slow", "Untagged");
+        assertThat(check("--full").succeeded().out()).contains("4 passed, 0 failed", "All checks passed");
+        assertThat(check("--full core/one/").succeeded().out()).contains("2 passed, 0 failed");
+    }
+
+    @Test
+    void wrongArgumentsAreRefused() {
+        check("--ful").failedSaying("no option --ful");
+        check("core/one core/typo").failedSaying("no folder or file core/typo");
+        check("tools").failedSaying("No test was selected");
+    }
+
+    private Result check(String arguments) {
+        return checkout.run("PATH=$PWD/bin:$PATH CHECK_JOBS=2 ./check " + arguments);
+    }
+
+    private void mavenFailsAt(String pattern) throws IOException {
+        checkout.writeScript("bin/mvn", """
+                case "$*" in
+                *--version*) echo Apache Maven 3.9.0 ;;
+                *%s*) exit 1 ;;
+                *package*) for target in */*/target; do cp classpath "$target/test.classpath"; done ;;
+                esac""".formatted(pattern));
+        checkout.write("classpath", CLASS_PATH);
+    }
+
+    private void addTest(String module, String tag, String name, String body) throws IOException {
+        Path source = checkout.write(
+                module + "/src/test/java/" + name + ".java",
+                "import org.junit.jupiter.api.*;\n%s\nclass %s { %s }".formatted(tag, name, body));
+        String classes = folder.resolve(module + "/target/test-classes").toString();
+        assertThat(ToolProvider.getSystemJavaCompiler()
+                        .run(null, null, null, "-proc:none", "-cp", CLASS_PATH, "-d", classes, source.toString()))
+                .isZero();
+    }
+}

@@ -1,0 +1,96 @@
+package org.tallystick.acceptance.scripts;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaModifier;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.acceptance.cli.TallyProcess;
+
+/** {@code ./check} picks tests by their files' names. This looks at the compiled classes, to find any that it would miss. */
+@Tag("quick")
+class TestSelectionTest {
+    private static final String TEST_ANNOTATION =
+            "org\\.junit\\.(.*\\.)?(\\w*Test|TestFactory|TestTemplate)" + "|net\\.jqwik\\.api\\.(Property|Example)";
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void theFullCheckRunsEveryClassThatHasATest() throws IOException {
+        Set<String> listed = list("--full").stream()
+                .map(file -> file.replaceAll(".*/src/test/java/|\\.java$", "").replace('/', '.'))
+                .collect(Collectors.toSet());
+        List<JavaClass> withTests = new ClassFileImporter()
+                .importPaths(compiledTests()).stream()
+                        .filter(TestSelectionTest::declaresATest)
+                        .toList();
+
+        assertThat(withTests).extracting(JavaClass::getName).contains(TestSelectionTest.class.getName());
+        assertThat(withTests.stream().filter(type -> !isRun(type, listed)).map(JavaClass::getName))
+                .as("classes whose tests no command runs, because they are not in a file of their own named *Test.java")
+                .isEmpty();
+    }
+
+    @Test
+    void theQuickCheckHasTheSimulatorAndRealProcessesAndTheFullOneHasItAll() {
+        List<String> quick = list();
+
+        assertThat(quick)
+                .anyMatch(file -> file.startsWith("testing/simulator/"))
+                .anyMatch(file -> file.matches(".*/acceptance/promises/(?!PromisesPage).*"));
+        assertThat(list("--full")).containsAll(quick).doesNotHaveDuplicates();
+    }
+
+    private List<String> list(String... options) {
+        String script = TallyProcess.ROOT.resolve("tools/run-tests").toString();
+        List<String> command =
+                Stream.concat(Stream.of(script, "--list"), Stream.of(options)).toList();
+        return TallyProcess.start(folder, Map.of(), command)
+                .finish()
+                .succeeded()
+                .lines();
+    }
+
+    private static List<Path> compiledTests() throws IOException {
+        try (Stream<Path> top = Files.list(TallyProcess.ROOT)) {
+            return top.flatMap(path -> Stream.concat(Stream.of(path), children(path)))
+                    .map(module -> module.resolve("target/test-classes"))
+                    .filter(Files::isDirectory)
+                    .toList();
+        }
+    }
+
+    private static Stream<Path> children(Path path) {
+        String[] names = path.toFile().list();
+        return names == null ? Stream.empty() : Stream.of(names).map(path::resolve);
+    }
+
+    private static boolean declaresATest(JavaClass type) {
+        return type.getMethods().stream()
+                .flatMap(method -> method.getAnnotations().stream())
+                .anyMatch(annotation -> annotation.getRawType().getName().matches(TEST_ANNOTATION));
+    }
+
+    private static boolean isRun(JavaClass type, Set<String> listed) {
+        if (type.getModifiers().contains(JavaModifier.ABSTRACT)) {
+            return type.getSubclasses().stream().anyMatch(subclass -> isRun(subclass, listed));
+        }
+        if (type.isInnerClass() && type.isAnnotatedWith(Nested.class)) {
+            return isRun(type.getEnclosingClass().orElseThrow(), listed);
+        }
+        return listed.contains(type.getName());
+    }
+}

@@ -1,0 +1,2 @@
+/** Tests of the scripts that fetch the toolchain and run the tests. */
+package org.tallystick.acceptance.scripts;
