@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,6 +26,7 @@ import org.tallystick.node.local.LocalNode;
 import org.tallystick.storage.StoreOptions;
 
 /** Whole exchanges on real processes, of sizes other than the usual seven. */
+@Tag("slow")
 class LocalExchangeTest {
     @TempDir
     Path folder;

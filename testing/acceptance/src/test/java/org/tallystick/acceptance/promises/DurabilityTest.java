@@ -4,14 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.time.Duration;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.faults.Fault;
 
 /** P1: a message is acknowledged only once a quorum has it on disk, and then survives any crash. */
-@Tag("quick")
 class DurabilityTest {
     private static final Integer[] ALL_SEVEN = {0, 1, 2, 3, 4, 5, 6};
 

@@ -50,7 +50,7 @@ class TestSelectionTest {
 
         assertThat(quick)
                 .anyMatch(file -> file.startsWith("testing/simulator/"))
-                .anyMatch(file -> file.matches(".*/acceptance/promises/(?!PromisesPage).*"));
+                .anyMatch(file -> file.contains("/acceptance/client/"));
         assertThat(list("--full")).containsAll(quick).doesNotHaveDuplicates();
     }
 
