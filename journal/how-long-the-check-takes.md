@@ -1,33 +1,65 @@
-# How long the check takes
+# How long the check takes, and what it needs
 
-`./check` should be quick enough to run before every push, and must pass on 2 cores. Nearly all its time goes to tests that
-start seven real nodes.
+A newcomer should get from a fresh machine to a passing check with one command, and a developer should be able to run a check before
+every commit. The aims are 4 minutes on 32 cores and 15 on 2 for `./check`, and 15 minutes on 32 cores for `./check --full`.
 
-It runs one module and one test class for every 8 cores, up to 4 of each. Each figure is from one run, includes the static
-analysis, and was taken on a 32-core machine that other work shared. The 2-core run was pinned to two of those cores, and began with
-an empty Maven repository. Both runs passed.
+## The problem
 
-| Module | 32 cores, 264d650 | 2 cores, a85a84c |
-|---|---|---|
-| ledger | 14 s | 14 s |
-| transport | 13 s | 15 s |
-| client | 16 s | 16 s |
-| consensus | 18 s | 16 s |
-| storage | 36 s | 42 s |
-| serving | 13 s | 8 s |
-| node | 71 s | 132 s |
-| cli | 11 s | 7 s |
-| simulator | 51 s | 38 s |
-| adversary | 73 s | 207 s |
-| checker | 14 s | 13 s |
-| bench | 178 s | 342 s |
-| acceptance | 171 s | 938 s |
-| fuzz | 60 s | 30 s |
-| **From start to end** | **9 min 33 s** | **30 min 41 s** |
+There used to be one command, which let Maven run the tests: one module and one class for every 8 cores, up to 4 of each. Each figure
+is from one run that passed, on a 32-core machine that other work shared.
 
+| Commit | Cores | Acceptance tests | From start to end |
+|---|---|---|---|
+| 264d650 | 32 | 2 min 51 s | 9 min 33 s |
+| a85a84c | 2, with an empty Maven repository | 15 min 38 s | 30 min 41 s |
+| The last before the split | 32 | 14 min 35 s | 21 min 21 s |
+
+Maven starts a module only after the tests of those that it depends on. So the acceptance tests began after six minutes, and were skipped
+altogether if one earlier test failed. The last run kept only 7 of its 32 cores busy on average.
+
+## The decision
+
+Maven builds everything once, with the static analysis. `tools/run-tests` then starts JUnit's console launcher for each class, with the folder,
+class path and options that Surefire gives it. No test's code, limits or timing changed, apart from a tag on some classes.
+
+1. The first stage is all of `./check`: the unit tests, the simulator and a few classes on real processes. It runs one class for every 4 cores.
+2. The second stage belongs to `--full`. It runs one class for every 5 cores, and at most 6. The classes tagged `slow` start first,
+   because the longest takes about 9 minutes by itself. More than 6 would gain little for the same reason.
+
+The stages do not overlap, because the simulator's seeds take every core, and real nodes have time limits.
+
+We considered several Maven runs side by side, and did not try it. They could not share one limit on the number of exchanges, and each would
+need the other modules' jars installed in a repository. A plain `mvn test` still works, for one class or for all.
+
+Picking tests by file name can miss one in silence. So `TestSelectionTest` reads the compiled classes and fails for any test that `--full` would not run.
 Exchanges that run side by side could take each other's ports while a node is down. So `FreePorts` holds the UDP port of the
 same number as a claim that other processes can see.
 
-**Not tried.** Maven starts a module only after the tests of those that it depends on, so `node`, `faults`, `bench` and
-`acceptance` run in a row. Building first and then testing them all at once should save several minutes on 32 cores, and nothing on 2.
-There, only fewer starts of an exchange would help.
+## Measurements
+
+@@@
+
+**A wrong guess.** We first gave each class a JVM of its own on every machine. On 2 cores the check then took 17 min 29 s and 30 minutes of
+processor time, since each JVM compiles the same code again. The client's tests took 52 s that way and 21 s in one JVM, those of consensus 119 and 63 s, and
+the simulator's 303 and 124 s. The machine was less busy for the second figures, so they overstate the gain. Now, where only one class runs at a time, a module's
+classes share a JVM in the first stage. We also moved two classes of real processes, of 83 and 84 s on 2 cores, to `--full`.
+
+## Fetching the JDK and Maven
+
+The scripts use the machine's own JDK 25 and Maven if it has them, so that a machine behind a mirror or without a network works as before. Otherwise
+`tools/setup/download` fetches them into `.tools/`, where the other test tools already were. Maven's own wrapper would not have fetched a JDK,
+so we would have had two mechanisms. An archive is checked before it is opened, and is unpacked beside its folder and then renamed. Concurrent and killed
+downloads therefore need no lock. One that is killed with SIGKILL leaves a `partial.*` folder, which nothing reads.
+
+The checksums are pinned in the repository, because one that is fetched beside its archive proves only that the transfer was whole.
+
+| Archive | Where its SHA-256 came from | Fetched from its real address? |
+|---|---|---|
+| Maven 3.9.16 | Computed from the archive, whose SHA-512 matched the one published beside it | Yes |
+| Temurin 25.0.3+9, Linux, x64 and ARM | Adoptium's own `adoptium/containers`, `25/jdk/ubuntu/noble/Dockerfile` at f39414c9 | No |
+| The same, macOS on ARM | Second hand: five other projects' scripts and notes pin this value | No |
+| The same, macOS on x64 | Second hand: one other project, whose other three values match the above | No |
+
+**Not tested.** We could not reach the JDK's site, and had no Mac or ARM machine. `DownloadTest` uses a server on loopback. We also ran `./check`
+with the machine's JDKs, Maven, Node.js and `apt-get` hidden, a real JDK on a loopback server, and an empty Maven repository. If a pinned value is wrong, the
+download is refused, and the message says how to install a JDK by hand.

@@ -51,6 +51,18 @@ class CheckScriptTest {
     }
 
     @Test
+    void whereClassesTakeTurnsAModulesShareOneJvmAndAllOfThemRun() throws IOException {
+        addTest("core/one", "", "WrongTest", "@Test void first() { assert false; }");
+        addTest("core/one", "@Tag(\"slow\")", "SlowTest", "@Test void holds() {}");
+        addTest("core/two", "", "OtherTest", "@Test void holds() {}");
+
+        Result result = checkout.run("PATH=$PWD/bin:$PATH CHECK_JOBS=1 ./check");
+
+        assertThat(result.exitCode()).isEqualTo(1);
+        assertThat(result.out()).contains("FAILED  WrongTest:first()  [target/check/core.one]", "2 passed, 1 failed");
+    }
+
+    @Test
     void aFailureOfTheAnalysisAloneFailsTheCheck() throws IOException {
         mavenFailsAt("lint");
 
