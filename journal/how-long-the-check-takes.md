@@ -22,11 +22,12 @@ altogether if one earlier test failed. The last run kept only 7 of its 32 cores 
 Maven builds everything once, with the static analysis. `tools/run-tests` then starts JUnit's console launcher for each class, with the folder,
 class path and options that Surefire gives it. No test's code, limits or timing changed, apart from a tag on some classes.
 
-1. The first stage is all of `./check`: the unit tests, the simulator and a few classes on real processes. It runs one class for every 4 cores.
+1. The first stage is all of `./check`: the unit tests, the simulator, the fuzzer's short campaign and a few classes on real processes. It runs one class for every 4 cores.
 2. The second stage belongs to `--full`. It runs one class for every 5 cores, and at most 6. The classes tagged `slow` start first,
    because the longest takes about 9 minutes by itself. More than 6 would gain little for the same reason.
+   The model's check and the check that the planted bugs still apply each take one of those places.
 
-The stages do not overlap, because the simulator's seeds take every core, and real nodes have time limits.
+The stages do not overlap, because the simulator and the fuzzer take many cores, and real nodes have time limits.
 
 We considered several Maven runs side by side, and did not try it. They could not share one limit on the number of exchanges, and each would
 need the other modules' jars installed in a repository. A plain `mvn test` still works, for one class or for all.

@@ -7,14 +7,12 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.tallystick.fuzz.subject.Subject;
 
 /** The share of fuzzing that every build does. */
-@Tag("slow")
 class FuzzTest {
     /** An input that once failed goes into the folder named after its target. */
     private static final Path FINDS = Path.of("src/test/resources/finds");

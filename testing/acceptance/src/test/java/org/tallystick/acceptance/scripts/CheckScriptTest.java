@@ -25,6 +25,7 @@ class CheckScriptTest {
         checkout = ScratchCheckout.with(folder, "check", "tools/run-tests", "tools/setup/toolchain.sh");
         checkout.writeScript("bin/promtool", "");
         checkout.writeScript("tools/planted-bugs", "");
+        checkout.writeScript("testing/model/check", "");
         mavenFailsAt("nothing");
         addTest("core/one", "", "GoodTest", "@Test void holds() {}");
     }
@@ -38,16 +39,17 @@ class CheckScriptTest {
         checkout.write("core/unbuilt/src/test/java/UnbuiltTest.java", "");
         addTest("testing/acceptance", "", "LateTest", "@Test void last() { Assertions.fail(\"the reason\"); }");
         checkout.writeScript("tools/planted-bugs", "echo stale; exit 1");
+        checkout.writeScript("testing/model/check", "echo forked; exit 1");
         mavenFailsAt("spotless* | *lint");
 
         Result result = check("--full");
 
         assertThat(result.exitCode()).isEqualTo(1);
-        assertThat(result.out()).contains("the reason", "2 passed, 7 failed").doesNotContain("All checks passed");
-        List<String> end = result.lines().reversed().subList(0, 10);
+        assertThat(result.out()).contains("the reason", "2 passed, 8 failed").doesNotContain("All checks passed");
+        List<String> end = result.lines().reversed().subList(0, 11);
         assertThat(String.join("\n", end))
                 .contains("WrongTest:first()", "SetUpTest", "ExitTest", "EmptyTest", "UnbuiltTest", "LateTest:last()")
-                .contains("stale", "The formatting", "static analysis");
+                .contains("stale", "forked", "The formatting", "static analysis");
     }
 
     @Test
