@@ -37,7 +37,7 @@ import org.tallystick.node.local.LocalExchange;
 import org.tallystick.node.recovery.RecoveryFolder;
 import org.tallystick.node.recovery.RecoveryReview;
 
-/** Recovery beyond f as docs/recovery.md tells it, through {@code ./tally} and on the shipped node alone. */
+/** Recovery beyond f as docs/guides/recovery.md tells it, through {@code ./tally} and on the shipped node alone. */
 @Timeout(900)
 @Tag("slow")
 class RecoverCommandTest {
