@@ -24,7 +24,7 @@ class path and options that Surefire gives it. No test's code, limits or timing 
 
 1. The first stage is all of `./check`: the unit tests, the simulator, the fuzzer's short campaign and a few classes on real processes. It runs one class for every 4 cores.
 2. The second stage belongs to `--full`. It runs one class for every 5 cores, and at most 6. The classes tagged `slow` start first,
-   because the longest takes about 9 minutes by itself. More than 6 would gain little for the same reason.
+   so that none is left to run alone at the end. We stopped at 6 because they then keep about 20 cores busy, and their tests have time limits.
    The model's check and the check that the planted bugs still apply each take one of those places.
 
 The stages do not overlap, because the simulator and the fuzzer take many cores, and real nodes have time limits.

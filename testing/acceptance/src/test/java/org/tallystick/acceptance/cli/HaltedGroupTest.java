@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.acceptance.cli.TallyProcess.Result;
@@ -24,6 +25,7 @@ import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.Founding;
 
 /** Every node is up and current, and yet nothing can be published. Each tool must say so, whatever two liars say. */
+@Tag("slow")
 class HaltedGroupTest {
     private static final List<String> NODE_OPTIONS =
             List.of("-Xms256m", "-Xmn128m", "-Xmx768m", "-XX:TieredStopAtLevel=1");

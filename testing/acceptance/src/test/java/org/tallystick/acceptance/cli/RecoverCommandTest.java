@@ -39,7 +39,7 @@ import org.tallystick.node.recovery.RecoveryReview;
 
 /** Recovery beyond f as docs/guides/recovery.md tells it, through {@code ./tally} and on the shipped node alone. */
 @Timeout(900)
-@Tag("slow")
+@Tag("split")
 class RecoverCommandTest {
     private static final List<Integer> ALL = List.of(0, 1, 2, 3, 4, 5, 6);
     private static final List<Integer> THREE = ALL.subList(0, 3);

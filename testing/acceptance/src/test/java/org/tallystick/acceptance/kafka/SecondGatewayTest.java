@@ -22,6 +22,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.SaslAuthenticationException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.acceptance.cli.TallyProcess;
@@ -33,6 +34,7 @@ import org.tallystick.faults.control.Fault;
 
 /** One gateway at a time serves an app: a second is refused while the first answers, and takes over when it does not. */
 @SuppressWarnings("NullAway.Init")
+@Tag("slow")
 class SecondGatewayTest {
     @TempDir
     static Path folder;

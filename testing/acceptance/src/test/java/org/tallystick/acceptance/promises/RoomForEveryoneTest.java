@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,6 +56,7 @@ import org.tallystick.transport.Transport;
 import org.tallystick.transport.TransportException;
 
 /** P9 on real processes: what one member or app uses up is its own, and time or a vote gives it back. */
+@Tag("slow")
 class RoomForEveryoneTest {
     private static final int BANK = 2;
     private static final int MAX_CLIENTS = 64;

@@ -65,6 +65,15 @@ class CheckScriptTest {
     }
 
     @Test
+    void eachTestOfASplitClassRunsOnceAndByItself() throws IOException {
+        String alone = "\n@Test\nvoid %s() { assert runs++ == 0; }";
+        String body = "static int runs;" + alone.formatted("one") + alone.formatted("oneMore");
+        addTest("testing/acceptance", "@Tag(\"split\")", "SplitTest", body);
+
+        assertThat(check("--full testing/acceptance").succeeded().out()).contains("2 passed, 0 failed");
+    }
+
+    @Test
     void aFailureOfTheAnalysisAloneFailsTheCheck() throws IOException {
         mavenFailsAt("lint");
 

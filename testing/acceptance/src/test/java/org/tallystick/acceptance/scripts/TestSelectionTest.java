@@ -3,6 +3,7 @@ package org.tallystick.acceptance.scripts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaMethod;
 import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import java.io.IOException;
@@ -31,7 +32,8 @@ class TestSelectionTest {
     @Test
     void theFullCheckRunsEveryClassThatHasATest() throws IOException {
         Set<String> listed = list("--full").stream()
-                .map(file -> file.replaceAll(".*/src/test/java/|\\.java$", "").replace('/', '.'))
+                .map(file ->
+                        file.replaceAll("[^:]*/src/test/java/|\\.java$", "").replace('/', '.'))
                 .collect(Collectors.toSet());
         List<JavaClass> withTests = new ClassFileImporter()
                 .importPaths(compiledTests()).stream()
@@ -40,7 +42,7 @@ class TestSelectionTest {
 
         assertThat(withTests).extracting(JavaClass::getName).contains(TestSelectionTest.class.getName());
         assertThat(withTests.stream().filter(type -> !isRun(type, listed)).map(JavaClass::getName))
-                .as("classes whose tests no command runs, because they are not in a file of their own named *Test.java")
+                .as("classes with a test that no command runs: tools/run-tests says what it looks for")
                 .isEmpty();
     }
 
@@ -79,8 +81,11 @@ class TestSelectionTest {
     }
 
     private static boolean declaresATest(JavaClass type) {
-        return type.getMethods().stream()
-                .flatMap(method -> method.getAnnotations().stream())
+        return type.getMethods().stream().anyMatch(TestSelectionTest::isATest);
+    }
+
+    private static boolean isATest(JavaMethod method) {
+        return method.getAnnotations().stream()
                 .anyMatch(annotation -> annotation.getRawType().getName().matches(TEST_ANNOTATION));
     }
 
@@ -91,6 +96,11 @@ class TestSelectionTest {
         if (type.isInnerClass() && type.isAnnotatedWith(Nested.class)) {
             return isRun(type.getEnclosingClass().orElseThrow(), listed);
         }
-        return listed.contains(type.getName());
+        // A class that is split is listed test by test.
+        List<String> tests = type.getAllMethods().stream()
+                .filter(TestSelectionTest::isATest)
+                .map(method -> method.getName() + ":" + type.getName())
+                .toList();
+        return listed.contains(type.getName()) || (!tests.isEmpty() && listed.containsAll(tests));
     }
 }
