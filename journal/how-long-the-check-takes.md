@@ -38,7 +38,18 @@ same number as a claim that other processes can see.
 
 ## Measurements
 
-@@@
+Other work shared the machine during each of these runs, so none of them says whether the aims are met.
+
+| Command | Cores | Load average | From start to end | Processor time |
+|---|---|---|---|---|
+| `./check` | 32 | 30 to 60 | 5 min 1 s | 46 min |
+| `./check`, before the change under "A wrong guess" | 2, with nothing downloaded yet | 20 to 30 | 17 min 29 s | 30 min |
+| `./check --full`, without the model, and before the change under "The longest class" | 32 | 35 to 98 | 19 min 4 s | 187 min |
+
+No test missed a time limit in them. Two tests failed in the second run and three in the third, on names and a path that a renaming had missed.
+
+**The longest class.** `RecoverCommandTest` had grown from five tests to nine, and took 15 of those 19 minutes by itself. Each of its tests starts
+its own exchange, so it is now tagged `split`, and each is a job of its own.
 
 **A wrong guess.** We first gave each class a JVM of its own on every machine. On 2 cores the check then took 17 min 29 s and 30 minutes of
 processor time, since each JVM compiles the same code again. The client's tests took 52 s that way and 21 s in one JVM, those of consensus 119 and 63 s, and
