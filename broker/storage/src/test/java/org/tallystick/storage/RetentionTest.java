@@ -18,6 +18,7 @@ import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.env.DiskSpace;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.HistoryQuery;
+import org.tallystick.consensus.message.HistoryQuery.Purpose;
 import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
@@ -126,7 +127,7 @@ class RetentionTest {
         TestStore.scrubAll(store);
         for (int round = 0; round < 200 && !store.damage().isEmpty(); round++) {
             HistoryReply reply = new HistoryServer(peer, SampleRecords.SEAT::roster, _ -> {})
-                    .answer(new HistoryQuery(1, store.damage().subList(0, 1)));
+                    .answer(new HistoryQuery(Purpose.CATCH_UP, 1, store.damage().subList(0, 1)));
             store.repair(
                     reply.ranges().getFirst(),
                     reply.starts().stream().findFirst().orElse(null));
@@ -198,7 +199,7 @@ class RetentionTest {
         Map.of(reserve - 1, DiskSpace.EXHAUSTED, reserve, DiskSpace.LOW, 2 * reserve, DiskSpace.ENOUGH)
                 .forEach((free, expected) -> {
                     testStore.disk.freeBytes = free;
-                    assertThat(store.diskSpace()).isEqualTo(expected);
+                    assertThat(store.diskSpace(1000)).isEqualTo(expected);
                 });
     }
 
@@ -213,7 +214,7 @@ class RetentionTest {
                         .forEach(i -> batches.add(batchSource.batch(partition, i % 4, new byte[1024])));
             }
             store.appendAndSync(batchSource.certified(batches));
-            store.diskSpace();
+            store.diskSpace(1000);
             testStore.runBackground();
         }
     }

@@ -169,7 +169,7 @@ public final class Peers {
 
     /** One bit for each member that this node thinks should lead nothing. */
     long accused() {
-        long accused = isLeaving ? 1L << env.self() : 0;
+        long accused = 0;
         for (Peer peer : others) {
             boolean isMissed = standing == Standing.CURRENT && !keepsInTouch(peer);
             if (isMissed || accusations.accuses(peer.member)) {
@@ -253,12 +253,12 @@ public final class Peers {
     }
 
     private void countAccusers() {
-        long own = accused();
+        long own = accused() | (isLeaving ? 1L << env.self() : 0);
         widelyAccused = 0;
         for (Peer suspect : byMember) {
             long accusers = own >> suspect.member & 1;
             for (Peer peer : others) {
-                accusers += isAlive(peer.member) ? peer.accused >> suspect.member & 1 : 0;
+                accusers += isAlive(peer.member) && peer.objectsTo(suspect.member) ? 1 : 0;
             }
             if (accusers > env.seat().maxFaulty()) {
                 widelyAccused |= 1L << suspect.member;
@@ -282,7 +282,10 @@ public final class Peers {
         }
     }
 
-    /** A liar that overstates what it holds is never caught up with, but the honest members are enough without it. */
+    /**
+     * A node is current, and answers clients, only once it holds what the rest of a quorum had (P7). Without a quorum in reach it is
+     * cut off (P5). A liar that overstates what it holds is never caught up with, but the honest members are enough without it.
+     */
     private Standing judge() {
         int inTouch = 1;
         int caughtUpWith = 1;

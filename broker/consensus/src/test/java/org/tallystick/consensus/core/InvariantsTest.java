@@ -38,7 +38,8 @@ class InvariantsTest {
         var survey = new Heartbeat.Survey(bare.env.boot(), null);
         for (int member = 1; member < 5; member++) {
             core.onHeartbeat(
-                    member, new Heartbeat(1, 1, true, false, survey, new Heartbeat.Opinion(0, 0, 0, 0), List.of()));
+                    member,
+                    new Heartbeat(1, 1, true, false, survey, new Heartbeat.Opinion(0, false, 0, 0, 0), List.of()));
         }
         core.ensureViewSigned(partition);
         core.flush();
@@ -110,7 +111,7 @@ class InvariantsTest {
                         t -> t.partition.attest(t.voted(t.second, Phase.COMMIT, 5))),
                 bug("silent attests nothing", t -> t.forgotten().attest(t.voted(t.first, Phase.COMMIT, 5))),
                 bug("silent asks for nothing", t -> t.forgotten().ask(1, true)),
-                bug("silent reports no lock", t -> t.forgotten().announce(List.of())),
+                bug("silent announces no view change", t -> t.forgotten().announce(List.of())),
                 bug("the certified log is one chain", t -> t.certify(t.second, t.second)),
                 bug("the certified log ends in its certificate", t -> t.certify(t.first, t.second)),
                 bug("starts only a view that it has entered since its restart", t -> {
