@@ -2,6 +2,7 @@ package org.tallystick.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -87,6 +88,41 @@ class SkippedLeadersTest {
 
         assertThat(view()).isEqualTo(MEMBERS);
         assertThat(renewalAskedFor).isZero();
+    }
+
+    /**
+     * A replica that joins one honest complaint and two liars' asks without blame takes the change for a planned one. If its timer
+     * ran on through that, the liars could have each honest leader blamed at once for the time that the one before had wasted.
+     */
+    @Test
+    void aNewLeaderGetsAWholeTimeoutForWorkThatAnotherWasBlamedFor() {
+        var complaints = new ArrayList<Long>();
+        dupe.reaches = (_, message) -> {
+            if (message instanceof Envelope envelope
+                    && envelope.statements().stream()
+                            .anyMatch(said ->
+                                    said instanceof Statement.AskView ask && ask.blames() && ask.view() > view())) {
+                complaints.add(group.now);
+            }
+            return message instanceof Heartbeat;
+        };
+        group.submit(DUPE, 0, 0, List.of(LOG), new CreateTopic("topic", 1).encode());
+        group.runFor(SECOND / 10);
+        IntStream.range(0, 5).forEach(member -> tell(member, DUPE, new Statement.AskView(LOG, 3, true)));
+        group.runFor(9 * SECOND / 10);
+
+        tell(HOME, DUPE, new Statement.AskView(LOG, 4, true));
+        LIARS.forEach(liar -> tell(liar, DUPE, new Statement.AskView(LOG, 4, false)));
+        group.runFor(SECOND / 100);
+        tell(1, DUPE, new Statement.AskView(LOG, 4, false));
+        group.runUntil(() -> view() == 4);
+        long enteredAt = group.now;
+        complaints.clear();
+        group.runUntil(() -> !complaints.isEmpty());
+
+        assertThat(complaints.getFirst() - enteredAt)
+                .as("the time that the honest leader got")
+                .isGreaterThan(9 * SECOND / 10);
     }
 
     /** A liar keeps in touch and starts its views, and does nothing else that it should. */

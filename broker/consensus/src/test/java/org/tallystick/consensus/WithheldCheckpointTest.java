@@ -1,0 +1,73 @@
+package org.tallystick.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.tallystick.consensus.message.Heartbeat;
+import org.tallystick.consensus.message.Proposal;
+import org.tallystick.consensus.message.Statement;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Submission;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.LeafSet;
+import org.tallystick.ledger.proof.Phase;
+
+/**
+ * One liar leads the governance log, and never proposes the checkpoint without which a new topic cannot be used. It logs a record of
+ * its own now and again, and keeps each from two honest replicas in turn. Those are behind until they have fetched it.
+ */
+class WithheldCheckpointTest {
+    private static final long SECOND = 1_000_000;
+    private static final int MEMBERS = 7;
+    private static final int LOG = Catalog.GOVERNANCE_PARTITION;
+
+    private final MemoryGroup group = new MemoryGroup(MEMBERS);
+    private final MemoryGroup.Host liar = group.hosts.getFirst();
+    private final MemoryGroup.App liarsApp = group.newApp(0, "filler");
+
+    @Test
+    void aLeaderCannotPutACheckpointOffByLeavingEachReplicaBehindInTurn() {
+        liar.sends = message -> message instanceof Heartbeat;
+        propose(0, new CreateTopic("topic", 1).encode());
+        group.runFor(2 * SECOND);
+        assertThat(log()).as("the topic's creation").hasSize(1);
+
+        for (int turn = 1; turn < 60 && log().stream().allMatch(batch -> batch.checkpoint() == null); turn++) {
+            propose(turn, new byte[1]);
+            group.runFor(2 * SECOND);
+        }
+
+        assertThat(log().stream().filter(batch -> batch.checkpoint() != null).map(Batch::height))
+                .as("the checkpoints among %d batches after %d s", log().size(), group.now / SECOND)
+                .isNotEmpty();
+        assertThat(group.now).isLessThan(20 * SECOND);
+    }
+
+    private void propose(int turn, byte[] record) {
+        ChainHead head = log().isEmpty()
+                ? ChainHead.genesis(group.roster.exchange(), LOG)
+                : log().getLast().head();
+        Submission slice = liarsApp.slice(LOG, turn, List.of(record));
+        Batch batch = Batch.after(head, 0, 0, group.wallMillis(), head.height(), List.of(slice.slice()));
+        var proposal = new Proposal(List.of(new Proposal.Entry(0, batch, List.of(slice.authenticator()))));
+        IntStream.range(1, MEMBERS).filter(to -> to % 3 != turn % 3).forEach(to -> liar.deliver(to, proposal));
+        liar.sends = _ -> true;
+        Stream.of(Phase.values())
+                .forEach(phase ->
+                        liar.lie(new Statement.Vote(phase, proposal.bundle().id(), LeafSet.ALL)));
+        liar.sends = message -> message instanceof Heartbeat;
+    }
+
+    private List<Batch> log() {
+        return Objects.requireNonNullElse(group.hosts.getLast().log.get(LOG), List.<CertifiedRange>of()).stream()
+                .flatMap(range -> range.batches().stream())
+                .toList();
+    }
+}
