@@ -60,10 +60,10 @@ public final class CheckpointTimers {
             cursor = (cursor + 1) % all.size();
             Partition partition = all.get(cursor);
             if (!checkpoints.mayBeDue(partition, env.wallMillis(), partitions.governanceHeightToPropose())
-                    || peers.standing() != Standing.CURRENT
-                    || lag.isBehind(partition)) {
+                    || peers.standing() != Standing.CURRENT) {
                 timeout.timesOf(partition).checkpointDueSince = Clock.NEVER;
-            } else {
+            } else if (!lag.isBehind(partition)) {
+                // Being behind does not restart the timer, because a leader can leave each replica behind in turn.
                 onDue(partition);
             }
         }

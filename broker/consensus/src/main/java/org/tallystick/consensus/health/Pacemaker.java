@@ -182,7 +182,9 @@ public final class Pacemaker {
 
     public void onEntered(Partition partition, int formerLeader, CoreListener.Cause cause) {
         PartitionTimes times = timeout.timesOf(partition);
-        boolean leaderFailed = partition.leader() != formerLeader && !times.wasPlanned(partition.view());
+        // Liars can make one honest complaint look like a plan. The new leader must get its time all the same (P8).
+        boolean leaderFailed =
+                partition.leader() != formerLeader && (!times.wasPlanned(partition.view()) || isInTrouble(partition));
         if (cause == CoreListener.Cause.QUORUM_ASKED && leaderFailed) {
             peers.onDeposed(formerLeader, times.timedOutAt > oldestLiveAsk(partition));
         }
