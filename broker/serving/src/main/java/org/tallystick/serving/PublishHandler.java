@@ -25,8 +25,8 @@ final class PublishHandler {
     private static final int UNCHARGED_PUBLISHERS = 4;
 
     /**
-     * A connection is dropped after this many forgeries, because each may cost a signature check, and handshakes are
-     * paced.
+     * A connection is dropped after more than this many forgeries, because each may cost a signature check, and
+     * handshakes are paced. A slice that lacks this node's tag, and was turned away unchecked, counts as one too.
      */
     static final int MAX_FORGERIES = 8;
 

@@ -11,7 +11,10 @@ import org.tallystick.ledger.wire.QueryError;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
-/** The conversation with one client. Use it only on its shard's thread. */
+/**
+ * One client's connection. It is unrelated to the session number in a slice's header. Use it only on its shard's
+ * thread.
+ */
 public final class Session {
     private static final int FRAME_OVERHEAD_BYTES = 128;
     /** Deliveries are written at once when this much has gathered, because a larger write saves nothing more. */

@@ -293,7 +293,10 @@ public final class Core {
         amnesia.endIfRejoined();
     }
 
-    /** Hands all that has been recorded and said to the disk, unless it has not answered the last. Nothing else leads to a signature. */
+    /**
+     * Hands all that has been recorded and said to the disk, unless the last flush is still under way. Nothing else
+     * leads to a signed envelope.
+     */
     public void flush() {
         shared.invariants().checkIntact();
         if (!groupCommit().isFlushing()) {

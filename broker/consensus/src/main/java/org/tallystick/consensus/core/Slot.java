@@ -20,7 +20,7 @@ public final class Slot {
     final int index;
     public final Leaf leaf;
     final Batch batch;
-    /** True if its slices are known to come from their publishers. */
+    /** True if its slices are known to come from their publishers. This has nothing to do with admission control. */
     final boolean isAdmitted;
     /** True if a tag may have stood in for a signature. */
     final boolean hasTags;

@@ -102,7 +102,10 @@ final class SliceAuthenticator {
                 true);
     }
 
-    /** True if every slice is vouched for by its tag, and nothing in the message calls for a publisher's signature. */
+    /**
+     * True if every slice is vouched for by its tag, and nothing in the message calls for a publisher's signature. In
+     * the normal case this is the only check of authorship (P6), because {@link #admits} is then not called.
+     */
     boolean tagsSuffice(PeerMessage message) {
         return switch (message) {
             case Relay relay -> !relay.isLate() && tagsSuffice(relay);

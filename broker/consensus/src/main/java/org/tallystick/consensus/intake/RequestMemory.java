@@ -6,7 +6,11 @@ import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.roster.Seat;
 
-/** Bounds the memory that waiting slices take: for this node's clients, for each of their apps, and for each peer (P9). */
+/**
+ * Bounds the memory that waiting slices take (P9). There is a bound for each peer and one for all of this node's
+ * clients. Within the latter, each publisher ID has a bound, and so do each other member's apps together. One app has
+ * no bound of its own, since it may use several IDs.
+ */
 final class RequestMemory {
     private static final long LOCAL_BYTES = 32L * Limits.MIB;
     private static final long PUBLISHER_BYTES = 6L * Limits.MIB;

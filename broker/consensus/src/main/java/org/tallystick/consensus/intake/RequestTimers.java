@@ -17,7 +17,11 @@ import org.tallystick.consensus.health.Peers;
 import org.tallystick.consensus.health.PerPartition;
 import org.tallystick.ledger.wire.Standing;
 
-/** Times the leaders of the partitions that have work. Only a certificate stops a timer, so no leader can keep a slice out (P6). */
+/**
+ * Times the leaders of the partitions that have work. Nothing that a leader says stops a timer short of a certificate,
+ * so no leader can keep a slice out (P6). A leader is excused while this replica finds that the slice could not be
+ * logged anyway, as when a disk or a share is full, its app is over its rate, or it is not next in sequence.
+ */
 public final class RequestTimers {
     /** An overloaded replica has the most to look at, and the least need to look often. */
     private static final int STEPS_PER_PATIENCE = 25;

@@ -43,7 +43,10 @@ public final class Requests {
     private final RequestMemory memory;
     private final RelayWindows windows;
 
-    /** Relayed slices for partitions that this replica may be about to hear of. */
+    /**
+     * Relayed slices for partitions that this replica may be about to hear of. All peers share this queue, so one can
+     * push out another's slices, which their homes must then send again.
+     */
     private final ArrayDeque<PublisherQueue.Request> early = new ArrayDeque<>();
 
     private long earlyBytes;

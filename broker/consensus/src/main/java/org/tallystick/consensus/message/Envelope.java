@@ -58,6 +58,7 @@ public final class Envelope implements PeerMessage {
         return signature;
     }
 
+    /** Returns the proof that this envelope's signer made the statement at that index. */
     public StatementProof endorsementOf(int index) {
         return new StatementProof(signer, tree.path(index), signature);
     }

@@ -17,7 +17,10 @@ import org.tallystick.ledger.proof.Leaf;
 public final class Proposal implements PeerMessage {
     static final int TYPE = 1;
 
-    /** One batch, with an admission for each of its slices, or with none if it is inherited from an earlier view. */
+    /**
+     * One batch, with an authenticator for each of its slices. There are none if it is a checkpoint, or is inherited
+     * from an earlier view.
+     */
     public record Entry(long view, Batch batch, List<Authenticator> authenticators) implements Encodable {
         public Entry {
             requireU64(view);

@@ -85,7 +85,11 @@ public final class Sequencer<M extends OutgoingRecord> {
 
     /** Hears what became of each slice. */
     public interface Listener<M extends OutgoingRecord> {
-        /** The slice need not be sent any more. */
+        /**
+         * The slice need not be sent any more. The flag says that the log holds its first sequence number, which does
+         * not mean that its messages were acknowledged: other bytes may be there, or the receipt may have been
+         * trimmed.
+         */
         void onSettled(InFlightSlice<M> slice, boolean isNumberLogged);
 
         void onRenumbered(int times);

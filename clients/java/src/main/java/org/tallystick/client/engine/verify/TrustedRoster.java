@@ -86,7 +86,10 @@ public final class TrustedRoster {
         topicsByFirstPartition.put(topic.firstPartition(), topic);
     }
 
-    /** A proof about a topic that the client does not use is believed for nothing, so it need not be judged. */
+    /**
+     * Any group passes for a topic that {@link #learnHosts} has not been told of. So a caller must tell it of a topic
+     * before believing any proof about that topic (P10).
+     */
     private boolean mayHost(int group, int partition) {
         Map.Entry<Integer, Topic> nearest =
                 roster.groups().size() == 1 ? null : topicsByFirstPartition.floorEntry(partition);

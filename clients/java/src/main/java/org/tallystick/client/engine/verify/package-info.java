@@ -11,5 +11,7 @@
  *
  * <p>Other packages pass on what members send, unchecked. What has been checked leaves as a type that only this package can
  * construct, such as {@link org.tallystick.client.engine.verify.VerifiedRange}.
+ * Receipts, messages and gaps are the exception. Their constructors are public, and {@code EngineArchitectureTest}
+ * keeps the rest of the engine from calling them.
  */
 package org.tallystick.client.engine.verify;
