@@ -49,7 +49,8 @@ Two of the new lies leave a liar nothing to tell the others with, so only one se
 
 - The real node's spam signed its bad envelope for the next group. After a change of the roster that throws in the liar, if there
   is no such group. The envelope is now signed with a key that is nobody's.
-- A liar crashed when it made a rival of an accomplice's proposal that had the largest possible date.
+- A liar crashed twice on its accomplices' extreme values: when it made a rival of a proposal with the largest date, and when it
+  answered a slice with the largest sequence number.
 - One of the newly drawn seeds kept a change of keys from ever being complete, with lies that were all old. Two liars withheld the
   checkpoint and asked for every view. Each honest leader handed the partition back to its first choice before it had made the
   checkpoint, and its one ask with theirs was f + 1. Its story fails with a probation of 2 s, and not with the default of 15 s. The rule that no

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.TopicList;
 import org.tallystick.config.ClientProfile;
+import org.tallystick.config.Folders;
 import org.tallystick.config.RosterFile;
 import org.tallystick.ledger.audit.AuditReport;
 import org.tallystick.ledger.audit.AuditedLog;

@@ -1,6 +1,5 @@
 package org.tallystick.node;
 
-import org.tallystick.ledger.roster.Address;
 import org.tallystick.node.assembly.PeerSender;
 import org.tallystick.node.clients.ClientInterceptors;
 import org.tallystick.node.peers.PeerReceiver;
@@ -22,11 +21,6 @@ public interface Interceptors extends ClientInterceptors {
     /** Smaller ones let a test fill a disk with little data. */
     default StoreOptions storeSizes() {
         return StoreOptions.DEFAULT;
-    }
-
-    /** Where to connect to a peer. Asked at each attempt. Each connection carries messages from the end that made it. */
-    default Address peerAddress(int member, Address listed) {
-        return listed;
     }
 
     /** Returns what the node sends through. */

@@ -73,7 +73,7 @@ final class RealPlatform implements Platform {
                 rosters, seat.groupId(), seat.member(), config.keys().signing());
         peerLoops = parts.add(new PeerLoops(seat.member(), threads.peers()), PeerLoops::close);
         clientLoops = parts.add(new Transport("clients", threads.clients()), Transport::close);
-        outbound = new OutboundPeers(seat, self, peerLoops, interceptors::peerAddress, statistics);
+        outbound = new OutboundPeers(seat, self, peerLoops, statistics);
         peers = interceptors.toPeers(outbound);
         parents = new ParentLinks(seat, self, peerLoops, statistics);
 

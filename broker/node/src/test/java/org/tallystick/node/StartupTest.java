@@ -82,7 +82,7 @@ class StartupTest {
                             authorities.getLast().verifyingKey()),
                     List.of(files.roster().group(0).node(member))));
         }
-        Roster roster = MemberFile.assemble(files.roster().name(), madeUp);
+        Roster roster = MemberFile.assemble(files.roster().name(), MemberFile.USUAL_DISK_GIB, madeUp);
         var signatures = new ArrayList<RosterSignature>();
         for (int member = 0; member < files.size(); member++) {
             signatures.add(RosterSignature.sign(roster, madeUp.get(member), authorities.get(member)));

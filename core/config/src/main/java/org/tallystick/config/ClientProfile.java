@@ -51,10 +51,6 @@ public record ClientProfile(Roster roster, PrivateKeys keys, Credential credenti
         JsonFile.writeSecret(file, json);
     }
 
-    public ClientProfile withHome(int member) {
-        return new ClientProfile(roster, keys, credential, member);
-    }
-
     /** The same app, with a roster that may give other addresses. */
     public ClientProfile withRoster(Roster other) {
         return new ClientProfile(other, keys, credential, home);

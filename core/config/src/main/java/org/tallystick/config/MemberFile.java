@@ -39,10 +39,6 @@ public record MemberFile(Member member, List<NodeEntry> nodes) {
         JsonFile.write(file, json);
     }
 
-    public static Roster assemble(String name, List<MemberFile> files) {
-        return assemble(name, USUAL_DISK_GIB, files);
-    }
-
     /** Anyone may do this, and need not be trusted: the result counts for nothing until each member has signed it. */
     public static Roster assemble(String name, int diskGib, List<MemberFile> files) {
         if (files.size() < Group.MIN_SIZE || files.size() > Group.MAX_SIZE) {

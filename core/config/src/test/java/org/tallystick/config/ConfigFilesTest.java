@@ -15,7 +15,8 @@ import org.tallystick.ledger.roster.Address;
 
 class ConfigFilesTest {
     private final TestRoster exchange = new TestRoster(1);
-    private final ClientProfile profile = exchange.app("desk").withHome(3);
+    private final ClientProfile issued = exchange.app("desk");
+    private final ClientProfile profile = new ClientProfile(issued.roster(), issued.keys(), issued.credential(), 3);
 
     @TempDir
     Path folder;

@@ -37,7 +37,7 @@ class FoundingFilesTest {
             new MemberFile(member, List.of(newNode(), newNode())).write(file);
             members.add(MemberFile.read(file));
         }
-        roster = MemberFile.assemble("tidewater", members);
+        roster = MemberFile.assemble("tidewater", MemberFile.USUAL_DISK_GIB, members);
         for (int i = 0; i < 4; i++) {
             signatures.add(RosterSignature.sign(roster, members.get(i), authorities.get(i)));
         }
@@ -50,7 +50,7 @@ class FoundingFilesTest {
     private Roster withFirstMember(Member member, NodeEntry... nodes) {
         var changed = new ArrayList<>(members);
         changed.set(0, new MemberFile(member, List.of(nodes)));
-        return MemberFile.assemble("tidewater", changed);
+        return MemberFile.assemble("tidewater", MemberFile.USUAL_DISK_GIB, changed);
     }
 
     private void assertFirstWillNotSign(Roster draft, String reason) {

@@ -72,13 +72,6 @@ record IdentityClaim(int version, Digest exchange, RemoteIdentity peer, int keyE
                 key.sign(message(roster.exchange(), self, keyEpoch, tlsKey)));
     }
 
-    /** Returns who holds {@code tlsKey}. That the other end holds it is what the TLS handshake has shown. */
-    static RemoteIdentity verify(byte[] encoded, PublicKey tlsKey, Roster roster) throws TransportException {
-        Holder holder = decode(encoded).check(tlsKey, roster);
-        holder.requireCurrent(roster);
-        return holder.peer;
-    }
-
     static IdentityClaim decode(byte[] encoded) throws TransportException {
         try {
             int version = new ByteReader(encoded).u16();
@@ -99,6 +92,7 @@ record IdentityClaim(int version, Digest exchange, RemoteIdentity peer, int keyE
         return exchange.equals(roster.exchange()) && keyEpoch > roster.epoch();
     }
 
+    /** Returns who holds {@code tlsKey}. That the other end holds it is what the TLS handshake has shown. */
     Holder check(PublicKey tlsKey, Roster roster) throws TransportException {
         if (!exchange.equals(roster.exchange())) {
             throw new TransportException(

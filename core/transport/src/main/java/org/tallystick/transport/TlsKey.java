@@ -22,7 +22,6 @@ import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
-import org.tallystick.ledger.roster.Roster;
 import org.tallystick.transport.TransportException.Reason;
 
 /**
@@ -62,11 +61,6 @@ final class TlsKey {
         } catch (IOException | OperatorCreationException | GeneralSecurityException e) {
             throw new IllegalStateException("Cannot make a TLS certificate", e);
         }
-    }
-
-    /** Returns who the certificate's key belongs to. */
-    static RemoteIdentity verify(X509Certificate certificate, Roster roster) throws TransportException {
-        return IdentityClaim.verify(claimIn(certificate), certificate.getPublicKey(), roster);
     }
 
     static byte[] claimIn(X509Certificate certificate) throws TransportException {

@@ -1,6 +1,7 @@
 package org.tallystick.transport;
 
 import java.io.ByteArrayInputStream;
+import java.security.PublicKey;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
@@ -38,13 +39,22 @@ public final class CertificateSubject implements Subject {
     public void run(byte[] input) {
         byte[] bytes = Subject.restOf(input);
         try {
-            RemoteIdentity peer = Subject.choiceOf(input, 2) == CLAIM
-                    ? IdentityClaim.verify(bytes, TlsKey.publicKey(), roster)
-                    : TlsKey.verify(parse(bytes), roster);
+            RemoteIdentity peer =
+                    Subject.choiceOf(input, 2) == CLAIM ? ownerOf(bytes, TlsKey.publicKey()) : ownerOf(parse(bytes));
             Subject.require(claims.stream().anyMatch(claim -> claim.peer().equals(peer)), "a forged identity passed");
         } catch (TransportException | CertificateException expected) {
             // The promised ways to fail.
         }
+    }
+
+    private RemoteIdentity ownerOf(X509Certificate certificate) throws TransportException {
+        return ownerOf(TlsKey.claimIn(certificate), certificate.getPublicKey());
+    }
+
+    private RemoteIdentity ownerOf(byte[] claim, PublicKey tlsKey) throws TransportException {
+        IdentityClaim.Holder holder = IdentityClaim.decode(claim).check(tlsKey, roster);
+        holder.requireCurrent(roster);
+        return holder.peer();
     }
 
     private static X509Certificate parse(byte[] bytes) throws CertificateException {

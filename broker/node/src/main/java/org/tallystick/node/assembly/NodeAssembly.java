@@ -11,6 +11,7 @@ import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.durable.EnvelopeSigner;
 import org.tallystick.consensus.durable.Flush;
 import org.tallystick.consensus.durable.RecoveredState;
+import org.tallystick.consensus.env.Effects;
 import org.tallystick.consensus.env.Tuning;
 import org.tallystick.consensus.inspect.AuthenticSlice;
 import org.tallystick.consensus.inspect.InspectedMessage;
@@ -18,22 +19,24 @@ import org.tallystick.consensus.inspect.Inspector;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.consensus.message.RecoveryBases;
 import org.tallystick.consensus.message.WaitNotice;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.WaitReport;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.Seat;
+import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.node.work.ReplicaQueue;
 import org.tallystick.node.work.Statistics;
 import org.tallystick.serving.AdmissionSizes;
 import org.tallystick.serving.DiskTask;
 import org.tallystick.serving.Serving;
-import org.tallystick.serving.ServingEffects;
 import org.tallystick.serving.ServingHost;
 import org.tallystick.serving.ShutdownSequence;
 import org.tallystick.storage.Store;
@@ -183,11 +186,7 @@ public final class NodeAssembly {
     }
 
     /** Sends each of the replica's effects to the part that carries it out. */
-    private final class ReplicaEffects implements ServingEffects {
-        @Override
-        public Serving serving() {
-            return serving;
-        }
+    private final class ReplicaEffects implements Effects {
 
         @Override
         public void send(int member, PeerMessage message) {
@@ -226,6 +225,31 @@ public final class NodeAssembly {
         public void certified(List<Batch> batches, Supplier<CertifiedRange> range) {
             observer.onCertified(batches, range);
             serving.certified(batches, range);
+        }
+
+        @Override
+        public void governanceCommitted(long height) {
+            serving.governanceCommitted(height);
+        }
+
+        @Override
+        public void passed(SliceHeader slice) {
+            serving.passed(slice);
+        }
+
+        @Override
+        public void refused(SliceHeader slice, Refusal reason) {
+            serving.refused(slice, reason);
+        }
+
+        @Override
+        public void waitReported(WaitReport report) {
+            serving.waitReported(report);
+        }
+
+        @Override
+        public void recoveryLearned(RecoveryBases recovery) {
+            serving.recoveryLearned(recovery);
         }
 
         @Override

@@ -1,16 +1,11 @@
 package org.tallystick.node.evidence;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.SYNC;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
-import static java.nio.file.StandardOpenOption.WRITE;
 import static org.tallystick.ledger.proof.InvalidProofException.check;
 
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -18,6 +13,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.tallystick.config.AtomicFile;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.InvalidProofException;
@@ -97,11 +93,9 @@ public final class EvidenceStore {
     /** A crash may lose the file, and the peers then bring the evidence again. It never leaves half of one. */
     private void write(ProvenOffence found) {
         Path file = folder.resolve(found.fileName());
-        Path draft = folder.resolve("draft");
+
         try {
-            Files.createDirectories(folder);
-            Files.write(draft, found.toFile(rosters.get()), CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
-            Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+            AtomicFile.write(file, found.toFile(rosters.get()), AtomicFile.FOR_ALL);
             LOG.error(
                     "Evidence: {}. No honest node does that. Anybody with the roster can check it: tally verify {}",
                     found.charge(),

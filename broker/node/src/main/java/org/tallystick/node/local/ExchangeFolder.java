@@ -122,10 +122,6 @@ public final class ExchangeFolder {
     }
 
     /** All that the node's processes have printed. */
-    public Path logFile(int member) {
-        return logFile(member, 0);
-    }
-
     public Path logFile(int member, int group) {
         return nodeFolder(member, group).resolve("node.log");
     }

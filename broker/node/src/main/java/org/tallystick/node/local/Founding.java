@@ -33,11 +33,7 @@ public final class Founding {
     public record Ports(Address peerAddress, Address clientAddress) {}
 
     /** A member, and its nodes by group. */
-    public record Site(String member, List<Ports> nodes) {
-        public Site(String member, Address peerAddress, Address clientAddress) {
-            this(member, List.of(new Ports(peerAddress, clientAddress)));
-        }
-    }
+    public record Site(String member, List<Ports> nodes) {}
 
     /** One member's secrets, and what it shows the others. */
     private record Founder(SigningKey authority, List<PrivateKeys> nodeKeys, MemberFile file) {
@@ -67,23 +63,13 @@ public final class Founding {
 
     /** @param diskGib the disk that each node is said to have */
     public static ExchangeFolder onLoopback(Path folder, int members, int groups, int diskGib) {
-        return onLoopback(
-                folder,
-                IntStream.range(0, members).mapToObj(Founding::usualName).toList(),
-                groups,
-                diskGib);
-    }
 
-    public static ExchangeFolder onLoopback(Path folder, List<String> memberNames) {
-        return onLoopback(folder, memberNames, 1, MemberFile.USUAL_DISK_GIB);
-    }
-
-    private static ExchangeFolder onLoopback(Path folder, List<String> memberNames, int groups, int diskGib) {
         return found(
                 folder,
                 "tidewater",
                 diskGib,
-                memberNames.stream()
+                IntStream.range(0, members)
+                        .mapToObj(Founding::usualName)
                         .map(name -> new Site(name, freePorts(groups)))
                         .toList());
     }

@@ -7,12 +7,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.config.Folders;
 import org.tallystick.config.KeyFile;
 
 /** One member's node on this machine, through all its restarts. Thread-safe. */
@@ -61,7 +60,7 @@ public final class LocalNode {
         try {
             // A killed process leaves its unpacked native libraries behind.
             Path temporary = folder.nodeFolder(member, group).resolve("tmp");
-            deleteTree(temporary);
+            Folders.delete(temporary);
             Files.createDirectories(temporary);
             KeyFile.makePrivate(folder.keyFile(member, group));
             running = ChildProcess.start(
@@ -105,7 +104,7 @@ public final class LocalNode {
     public synchronized void wipe() {
         kill();
         try {
-            deleteTree(folder.dataFolder(member, group));
+            Folders.delete(folder.dataFolder(member, group));
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot delete the data of " + name(), e);
         }
@@ -169,15 +168,5 @@ public final class LocalNode {
         ChildProcess released = isRunning() ? running : null;
         running = null;
         return released;
-    }
-
-    private static void deleteTree(Path root) throws IOException {
-        if (Files.exists(root)) {
-            try (Stream<Path> paths = Files.walk(root)) {
-                for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-                    Files.delete(path);
-                }
-            }
-        }
     }
 }

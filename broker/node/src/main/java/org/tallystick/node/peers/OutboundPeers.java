@@ -9,12 +9,9 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.tallystick.consensus.message.Lane;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.ledger.log.Limits;
-import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.node.assembly.PeerSender;
 import org.tallystick.node.work.Statistics;
@@ -32,11 +29,6 @@ public final class OutboundPeers implements PeerSender {
     private static final int MAX_UNENCODED_MESSAGES = 16_384;
     private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(5);
 
-    /** Where to connect to a member. */
-    public interface Directory {
-        Address addressOf(int member, Address listed);
-    }
-
     /** @param unencoded how many messages wait for the loop */
     private record Route(Loop loop, Map<Integer, OutboundLink> links, AtomicInteger unencoded) {}
 
@@ -45,7 +37,7 @@ public final class OutboundPeers implements PeerSender {
     private final LongAdder dropped;
     private volatile long absent;
 
-    public OutboundPeers(Seat seat, LocalIdentity self, PeerLoops loops, Directory directory, Statistics statistics) {
+    public OutboundPeers(Seat seat, LocalIdentity self, PeerLoops loops, Statistics statistics) {
         bytesSent = statistics.counter("peers.bytes-sent");
         dropped = statistics.counter("peers.messages-dropped");
         for (Lane lane : Lane.values()) {
@@ -53,24 +45,25 @@ public final class OutboundPeers implements PeerSender {
             Loop loop = transport.nextLoop();
             var limits = new LinkLimits(0, maxQueuedBytes(lane), maxQueuedBytes(lane), HANDSHAKE_TIMEOUT);
             var links = new TreeMap<Integer, OutboundLink>();
-            IntStream.range(0, seat.size())
-                    .filter(member -> member != seat.member())
-                    .forEach(member -> {
-                        var peer = new RemoteIdentity.Node(seat.groupId(), member);
-                        Supplier<Address> listed = () ->
-                                self.roster().group(seat.groupId()).node(member).peerAddress();
-                        Consumer<ConnectionHandler> dial = handler -> transport.connect(
-                                loop,
-                                self,
-                                peer,
-                                directory.addressOf(member, listed.get()),
-                                lane.ordinal(),
-                                limits,
-                                handler);
-                        links.put(
-                                member,
-                                new OutboundLink(lane, () -> self.roster().memberName(member), loop, dial));
-                    });
+            for (int member = 0; member < seat.size(); member++) {
+                if (member != seat.member()) {
+                    var peer = new RemoteIdentity.Node(seat.groupId(), member);
+                    // The address is looked up at each attempt, because a change of the roster may have moved the peer.
+                    Consumer<ConnectionHandler> dial = handler -> transport.connect(
+                            loop,
+                            self,
+                            peer,
+                            self.roster()
+                                    .group(peer.group())
+                                    .node(peer.member())
+                                    .peerAddress(),
+                            lane.ordinal(),
+                            limits,
+                            handler);
+                    links.put(
+                            member, new OutboundLink(lane, () -> self.roster().memberName(peer.member()), loop, dial));
+                }
+            }
             routes.add(new Route(loop, links, new AtomicInteger()));
         }
     }
