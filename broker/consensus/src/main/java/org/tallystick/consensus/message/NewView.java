@@ -13,15 +13,15 @@ import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.roster.Group;
 
 /**
- * A leader's proof that one partition's view may start from {@code base}: a quorum of reports, none with a higher lock.
+ * A leader's proof that one partition's view may start from {@code base}: a quorum of view changes, none with a higher lock.
  *
- * @param proof that the base is a real lock; left out when more than f of the reports name it
+ * @param proof that the base is a real lock; left out when more than f of the view changes name it
  */
-public record NewView(long view, Leaf base, @Nullable QuorumProof proof, List<Signed<Statement.ViewChange>> reports)
+public record NewView(long view, Leaf base, @Nullable QuorumProof proof, List<Signed<Statement.ViewChange>> viewChanges)
         implements Encodable {
     public NewView {
         requireU64(view);
-        requireAtMost(Group.MAX_SIZE, reports);
+        requireAtMost(Group.MAX_SIZE, viewChanges);
     }
 
     public int partition() {
@@ -38,6 +38,6 @@ public record NewView(long view, Leaf base, @Nullable QuorumProof proof, List<Si
 
     @Override
     public void write(ByteWriter out) {
-        out.i64(view).put(base).optional(proof).list(reports);
+        out.i64(view).put(base).optional(proof).list(viewChanges);
     }
 }
