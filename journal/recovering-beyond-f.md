@@ -59,5 +59,12 @@ worked out from a topic's last ID, and would have fallen to its least after any 
 
 A plan could not be logged once a signer's key had changed. Signing again would need five authorities, and reports under node keys that may be gone. So the log takes the keys of any one epoch, and the list says if they were retired.
 
+**Locks that a recovery gave up.** At first only their certificates were refused. The locks were allowed, because a leader must be able to take any lock that an honest member reports. Liars used one to wedge a partition on a lost
+governance height, and another to give a lost topic's partition IDs away. A special case stopped the first, but would have wedged an honest holder.
+Now one rule replaces it: such a lock is not adopted, starts no view, and is dropped by its holder, so no honest member reports one.
+
+The holder goes back to the lock of an empty partition. Its head's certificate would be the natural choice, but the journal keeps only the highest lock. The low lock is safe, because the replica is silent until it has the base, and prepares
+only on top of what it has certified. The journal still holds the dropped lock until a higher one comes, and each restart drops it again. A liar can still put an abandoned lock in its report, and the planner cannot tell it from one that was committed.
+
 **What is left.** Logging the plan is a command of its own, because only an app can write a record to the governance log, and nothing forces the members to run it, though `tally status` asks them to. Other groups' copies of the governance log
 are not used in a recovery of group 0.

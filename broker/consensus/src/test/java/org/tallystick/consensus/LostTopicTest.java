@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -18,6 +19,8 @@ import org.tallystick.consensus.durable.RecoveredPartition;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.LockChain;
+import org.tallystick.consensus.message.NewView;
+import org.tallystick.consensus.message.NewViews;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.RecoveryBases;
@@ -143,6 +146,37 @@ class LostTopicTest {
                 .allMatch(batch -> batch.checkpoint() != null);
     }
 
+    /**
+     * A quorum prepared the creation of one topic, and a later view certified that of another in its place. The recovery loses the
+     * later one. A liar then shows the earlier lock, and a view inherits it without asking whether the log has stated the recovery.
+     */
+    @Test
+    void aSavedUpLockCannotGiveALostTopicsPartitionsToAnother() throws InvalidProofException {
+        group.runFor(SECOND);
+        MemoryGroup.Host liar = group.hosts.getFirst();
+        List<PeerMessage> overheard = overhear(false);
+        Proposal early = creationAtHeightOne(0);
+        overheard.add(early);
+        liar.broadcast(early);
+        group.runFor(SECOND / 10);
+        LockChain lock = firstLockIn(overheard);
+        overhear(true);
+        liar.sends = message -> !(message instanceof Proposal);
+        PlacementProof lost = create("sandbox");
+        loseEverything(1);
+        group.hosts.getFirst().sends = message -> !(message instanceof Proposal);
+        group.runFor(SECOND);
+
+        group.hosts.getFirst().broadcast(lock);
+        group.runFor(30 * SECOND);
+
+        assertThat(witness().height(LOG)).isPositive();
+        assertThat(catalog().placements().prove(lost.placement().firstPartition()))
+                .map(PlacementProof::placement)
+                .as("a second proven placement of the partition that %s has", lost.placement())
+                .isEmpty();
+    }
+
     /** The recovery keeps no batch that names more of the governance log than is kept, but a liar still has its PREPAREs. */
     @Test
     void aLockThatRestsOnLostDecisionsCannotWedgeAPartition() throws InvalidProofException {
@@ -164,6 +198,40 @@ class LostTopicTest {
         group.runFor(50 * SECOND);
 
         assertThat(witness().height(partition)).isGreaterThan(before);
+    }
+
+    /** Every member's disk still holds the lock. A lying leader starts its view from it, and an honest one must do without it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void membersLetGoOfALockThatTheRecoveryGaveUp(boolean leaderLies) throws InvalidProofException {
+        // With so many partitions, the replicas have not yet come round to releasing the lock's batch when the view
+        // starts.
+        group.createPartitions(6000);
+        List<CertifiedRange> kept = List.copyOf(logOf(LOG));
+        List<PeerMessage> overheard = overhear(true);
+        group.hosts.getFirst().sends = message -> !(message instanceof Proposal) || overheard.add(message);
+        group.govern(new CreateTopic("lost", 1));
+        LockChain lock = firstLockIn(overheard);
+        recover(1, kept, lock);
+        MemoryGroup.Host leader = group.hosts.getFirst();
+        var liesTold = new AtomicInteger();
+        leader.sends = message -> {
+            if (leaderLies && message instanceof NewViews starts && liesTold.getAndIncrement() == 0) {
+                NewView start = starts.views().getFirst();
+                var lie = new NewView(start.view(), lock.proof().leaf(), lock.proof(), start.reports());
+                var inherited = new Proposal.Entry(start.view(), lock.batches().getFirst(), List.of());
+                leader.peers().forEach(to -> leader.deliver(to, new NewViews(List.of(lie))));
+                leader.peers().forEach(to -> leader.deliver(to, new Proposal(List.of(inherited))));
+            }
+            return !leaderLies || !(message instanceof NewViews || message instanceof Proposal);
+        };
+        group.runFor(SECOND / 2);
+        group.submit(1, 0, 0, List.of(LOG), new CreateTopic("next", 1).encode());
+        group.runFor(30 * SECOND);
+
+        assertThat(liesTold.get() > 0).isEqualTo(leaderLies);
+        assertThat(catalog().topic("lost")).isEmpty();
+        assertThat(catalog().topic("next")).isPresent();
     }
 
     /** All that is sent to member 0 from now on. If the others do not hear each other's votes, only it can make a lock of them. */
@@ -210,8 +278,12 @@ class LostTopicTest {
         recover(number, List.of());
     }
 
-    /** Restarts every member with that much of the governance log, and nothing else. */
     private void recover(int number, List<CertifiedRange> kept) {
+        recover(number, kept, null);
+    }
+
+    /** Restarts every member with that much of the governance log, that lock above it, and nothing else. */
+    private void recover(int number, List<CertifiedRange> kept, @Nullable LockChain lock) {
         group.runFor(SECOND);
         group.hosts.forEach(host -> host.isUp = false);
         List<Batch> batches =
@@ -226,7 +298,7 @@ class LostTopicTest {
         var status = new JournalRecord.RecoveryStatus(number, counter, bases);
         for (int member = 0; member < group.hosts.size(); member++) {
             List<RecoveredPartition> stored =
-                    last.stream().map(range -> storedUpTo(range, batches)).toList();
+                    last.stream().map(range -> storedUpTo(range, batches, lock)).toList();
             group.restartFrom(member, new RecoveredState(counter, false, List.of(), batches, stored, status));
             if (!kept.isEmpty()) {
                 group.hosts.get(member).log.put(LOG, new ArrayList<>(kept));
@@ -234,7 +306,7 @@ class LostTopicTest {
         }
     }
 
-    private RecoveredPartition storedUpTo(CertifiedRange last, List<Batch> batches) {
+    private RecoveredPartition storedUpTo(CertifiedRange last, List<Batch> batches, @Nullable LockChain lock) {
         LogSummary summary = LogSummary.empty(ChainHead.genesis(group.roster.exchange(), LOG));
         batches.forEach(summary::add);
         return new RecoveredPartition(
@@ -243,10 +315,10 @@ class LostTopicTest {
                 0,
                 last.last().head(),
                 new SequenceTable(List.of()),
-                List.of(),
+                lock == null ? List.of() : lock.batches(),
                 null,
                 null,
-                last.certificate(),
+                lock == null ? last.certificate() : lock.proof(),
                 summary);
     }
 

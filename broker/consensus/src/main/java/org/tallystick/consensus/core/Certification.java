@@ -91,10 +91,7 @@ final class Certification {
         listener.onProof(partition, proof, batches);
         boolean needsBatches = leaf.height() > partition.certifiedHeight() && !batches.isEmpty();
         List<Batch> path = needsBatches ? partition.chain.pathThrough(batches) : partition.chain.pathTo(leaf);
-        if (path == null
-                || (!path.isEmpty()
-                        && (path.getLast().header().epoch() > keysThrough
-                                || restsOnLostDecisions(leaf, path.getLast())))) {
+        if (path == null || (!path.isEmpty() && path.getLast().header().epoch() > keysThrough)) {
             return false;
         }
         boolean certifies = proof.phase() == Phase.ATTEST && !path.isEmpty();
@@ -107,7 +104,8 @@ final class Certification {
             groupCommit.record(new JournalRecord.Adopted(proof.bare()));
             noteLiveBatches(partition, path);
             certify(partition, path, leaf, () -> proof);
-        } else if (leaf.outranks(partition.lock().leaf())) {
+        } else if (leaf.height() >= partition.certifiedHeight()
+                && leaf.outranks(partition.lock().leaf())) {
             groupCommit.record(new JournalRecord.Adopted(proof.bare()));
             partition.raiseLock(Lock.of(proof));
         }
@@ -117,22 +115,14 @@ final class Certification {
 
     /**
      * A replica takes no lock of a recovery's views unless it knows that the recovery has kept its certified head. Such a lock
-     * would hide for good that it is on a lost branch.
+     * would hide for good that it is on a lost branch. Nor does it take one that the recovery gave up: that may rest on lost
+     * decisions, or give a lost topic's partition IDs to another (P8, P10).
      */
     private boolean isBarredByRecovery(Partition partition, QuorumProof proof) {
         RecoveryBases recovery = eligibility.recovery().enacted();
         return recovery.endsBefore(proof.leaf().view())
                 || partition.holdsLostBatches()
-                || (proof.phase() == Phase.ATTEST && recovery.givesUp(proof.leaf()));
-    }
-
-    /**
-     * A lock from before a recovery may name a governance height that was lost. Every later batch would have to name that height
-     * too, and nobody could prepare one until the governance log had grown back.
-     */
-    private boolean restsOnLostDecisions(Leaf leaf, Batch last) {
-        return last.header().governanceHeight() > partitions.governanceHeight()
-                && eligibility.recovery().enacted().givesUp(leaf);
+                || recovery.givesUp(proof.leaf());
     }
 
     /** Liars can keep a certificate from this replica, but not an honest leader's proposal. So what it prepared counts as live. */

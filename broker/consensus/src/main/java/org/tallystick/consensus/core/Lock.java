@@ -10,7 +10,7 @@ import org.tallystick.ledger.proof.QuorumProof;
  * The highest leaf that a replica knows a quorum to have prepared. A certificate counts, as it implies such a quorum.
  * A replica holds every batch up to its lock.
  *
- * @param proof null only for the lock that a partition is born with
+ * @param proof null only for the lock that a partition is born with, and returns to if a recovery gives up its own
  */
 public record Lock(Leaf leaf, @Nullable Supplier<QuorumProof> proof) {
     static Lock at(ChainHead genesis) {

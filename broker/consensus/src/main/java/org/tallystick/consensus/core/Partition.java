@@ -54,7 +54,7 @@ import org.tallystick.ledger.roster.Seat;
  * certify, skipTo  as raiseLock                   move the certified head
  * releaseUnproven  may go to STARTED or ENTERED   lets go of batches that are neither locked nor committed
  * forget, rejoin   forget stops proposing         begin and end the silence of amnesia
- * followRecovery   may go to RESUMED or STARTED   enters a recovery's first view, silent until it holds the base
+ * followRecovery   may go to RESUMED or STARTED   enters a recovery's first view, silent until it holds the base; drops a lock that it gave up
  * speakIfCovered                                  ends that silence
  * </pre>
  */
@@ -116,7 +116,7 @@ public final class Partition {
     /** True until it {@link #holdsRecoveryBase}. */
     private boolean lacksRecoveryBase;
 
-    private final Lock recoveredLock;
+    private Lock recoveredLock;
     /** Of any later lock. Its leaf is not kept, as each object that a batch leaves behind lengthens the collector's pauses. */
     private @Nullable Supplier<QuorumProof> lockProof;
 
@@ -217,11 +217,12 @@ public final class Partition {
 
     /**
      * Starts the present view on top of {@code base}, if it holds the batches up to there. A replica that has prepared anything
-     * in this view takes no base for it again, because a lying leader could show one that contradicts that vote.
+     * in this view takes no base for it again, because a lying leader could show one that contradicts that vote. No view
+     * starts from what a recovery gave up.
      */
     boolean startFrom(Leaf base) {
         check(!isStarted(), "a view has one base");
-        return preparedView < view && backUpTo(base);
+        return preparedView < view && !recovery().givesUp(base) && backUpTo(base);
     }
 
     boolean startAsLeader(NewView start) {
@@ -300,7 +301,7 @@ public final class Partition {
 
     /** The caller holds the lock's batches and journals its proof. A quorum's votes in a view show that it began. */
     void raiseLock(Lock other) {
-        if (other.leaf().outranks(lockView, lockHeight)) {
+        if (lockHeight == 0 || other.leaf().outranks(lockView, lockHeight)) {
             lockProof = Objects.requireNonNull(other.proof());
             lockView = other.leaf().view();
             lockHeight = other.leaf().height();
@@ -368,6 +369,12 @@ public final class Partition {
      */
     void followRecovery() {
         RecoveryBases recovery = recovery();
+        if (recovery.givesUp(lock().leaf()) && !holdsLostBatches()) {
+            // No leader could cover that lock. Its view is kept, as that tells which recoveries the head came before.
+            recoveredLock = Lock.at(ChainHead.genesis(shared.seat.roster().exchange(), id));
+            lockProof = null;
+            lockHeight = 0;
+        }
         lacksRecoveryBase = !holdsRecoveryBase();
         if (recovery.number() == 0) {
             return;
