@@ -40,6 +40,20 @@ on disk: a block's start has 48 bytes a row where it had about 10, and a slice i
 
 On seven real nodes, 189,000 rows in 3,000 partitions, half of them under a name of 240 characters, took a node's live heap from 42 to 69 MB, and to 67 after a restart. That is 143 bytes a row.
 
+## When a chain's time has run ahead
+
+Clocks that dated one batch a day ahead made its partition refuse every expiring ID for a day. Homes still took the slices, so its leaders were replaced in vain.
+
+| Option | Why not |
+|---|---|
+| Let the chain's time fall again. | An ID whose row has gone would be taken again, against P4. |
+| Refuse only the IDs that a checkpoint has removed. | It mends one stray batch. An error that lasts two minutes makes such checkpoints. |
+| Every publisher first asks for the partition's time. | A round trip for each partition at every start, for a fault that most exchanges never have. |
+| **A refused publisher dates its next ID from the certified head.** | Chosen. The rule for IDs is unchanged, so nobody can lengthen a life by it. |
+
+The refused message needs a proof of absence, and so a checkpoint, and a time that stands still makes none due. So one is called for, with its parent's time. A batch of records may always bear that time, but a checkpoint may only
+if it is over 60 s ahead. Otherwise a liar could date a batch 30 s ahead and have a short retention trimmed by it. The [threat model](../docs/threat-model.md) lists what is left, which includes the Kafka gateway.
+
 ## The cost of a checkpoint
 
 A tree over all rows needs either a hash for each node, which doubles the memory, or hashing again whenever a row is inserted. Each member's rows are hashed in one pass

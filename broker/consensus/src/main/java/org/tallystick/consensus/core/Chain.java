@@ -144,6 +144,10 @@ public final class Chain {
         return certified.partition() == Catalog.GOVERNANCE_PARTITION && !backed.isEmpty();
     }
 
+    long lastCheckpointMillis() {
+        return summary.lastCheckpointMillis();
+    }
+
     long checkpointedUnder() {
         return summary.checkpointedUnder();
     }

@@ -16,25 +16,42 @@ public final class Checkpoints {
     private final Partitions partitions;
     private final Epochs epochs;
     private final Eligibility eligibility;
+    private final long toleranceMillis;
 
-    Checkpoints(Partitions partitions, Epochs epochs, Eligibility eligibility) {
+    Checkpoints(Partitions partitions, Epochs epochs, Eligibility eligibility, long toleranceMillis) {
         this.partitions = partitions;
         this.epochs = epochs;
         this.eligibility = eligibility;
+        this.toleranceMillis = toleranceMillis;
+    }
+
+    /**
+     * The time that a checkpoint should bear: the clock's, unless the chain is further ahead than liars could have dated it.
+     * Honest clocks did that, and the chain's time stands still until they have caught up with it (P8).
+     */
+    public long timeFor(Partition partition, long clockMillis) {
+        long chainMillis = partition.chain.tip().timeMillis();
+        return chainMillis > clockMillis + 2 * toleranceMillis ? chainMillis : clockMillis;
+    }
+
+    /** A time that stands still makes no checkpoint due, and publishers need one to prove that their IDs have expired by it. */
+    private boolean hasUnstatedTime(Partition partition, long clockMillis) {
+        return timeFor(partition, clockMillis) > Math.max(clockMillis, partition.chain.lastCheckpointMillis());
     }
 
     /** Tells cheaply whether {@link #next} may find one. */
-    public boolean mayBeDue(Partition partition, long timeMillis, long governanceHeight) {
-        return timeMillis >= partition.chain.checkpointDueAtMillis()
-                || isCalledFor(partition, governanceHeight)
+    public boolean mayBeDue(Partition partition, long clockMillis, long governanceHeight) {
+        return timeFor(partition, clockMillis) >= partition.chain.checkpointDueAtMillis()
+                || isCalledFor(partition, clockMillis, governanceHeight)
                 || partition.chain.sequences().hasEndedRows(governanceHeight);
     }
 
-    /** True if one is due whatever the time: after new keys, after a recovery, or because no receipt can name a new topic yet. */
-    public boolean isCalledFor(Partition partition, long governanceHeight) {
+    /** True if one is due at once: after new keys, a recovery or a date far ahead, or because no receipt can name a new topic yet. */
+    public boolean isCalledFor(Partition partition, long clockMillis, long governanceHeight) {
         return (!hasRekeyCheckpoint(partition) && epochs.rekeyHeight() <= governanceHeight)
                 || placementsOf(partition).lastGrowthUpTo(governanceHeight) > partition.chain.checkpointedUnder()
-                || hasUnstatedRecovery(partition);
+                || hasUnstatedRecovery(partition)
+                || hasUnstatedTime(partition, clockMillis);
     }
 
     /**
@@ -50,9 +67,9 @@ public final class Checkpoints {
      * The one checkpoint that may follow the tip with this time and governance height, or null if none is due. The first of an
      * epoch is due at once, and so is the first after a placement or a recovery.
      */
-    public @Nullable Checkpoint next(Partition partition, long timeMillis, long governanceHeight) {
+    public @Nullable Checkpoint next(Partition partition, long timeMillis, long clockMillis, long governanceHeight) {
         Placements placements = placementsOf(partition);
-        long dueSince = hasUnstatedRecovery(partition)
+        long dueSince = hasUnstatedRecovery(partition) || hasUnstatedTime(partition, clockMillis)
                 ? Long.MAX_VALUE
                 : Math.max(epochs.beginningAt(governanceHeight), placements.lastGrowthUpTo(governanceHeight));
         Retention retention = partition.retentionAt(governanceHeight);
@@ -67,11 +84,11 @@ public final class Checkpoints {
         long height = batch.header().governanceHeight();
         Retention retention = partition.retentionAt(height);
         long time = batch.header().timeMillis();
-        return Math.abs(time - clockMillis) <= retention.clockSlackMillis()
+        return (Math.abs(time - clockMillis) <= retention.clockSlackMillis() || time == timeFor(partition, clockMillis))
                 // Or a leader could go on trimming by a retention that has been lengthened.
                 && retention.equals(partition.retentionAt(
                         Math.max(height, partitions.rights().settledHeight())))
-                && Objects.requireNonNull(batch.checkpoint()).equals(next(partition, time, height));
+                && Objects.requireNonNull(batch.checkpoint()).equals(next(partition, time, clockMillis, height));
     }
 
     /** How many partitions have no certified checkpoint yet from after the last change of this group's keys. */

@@ -71,7 +71,7 @@ public final class Core {
                 seat, eligibility, groupCommit, holdings, new Invariants(), listener, new ArrayDeque<>());
         epochs = new Epochs(seat, effects);
         partitions = new Partitions(shared, clock, effects, recovered.governance());
-        checkpoints = new Checkpoints(partitions, epochs, eligibility);
+        checkpoints = new Checkpoints(partitions, epochs, eligibility, clockToleranceMillis);
         certification = new Certification(partitions, epochs, shared, effects);
         rounds = new Rounds(seat.size());
         var rules = new BatchRules(partitions, epochs, checkpoints, vetoes, clockToleranceMillis);

@@ -50,7 +50,8 @@ public final class CheckpointTimers {
     public boolean mayPropose(Partition partition, long governanceHeight) {
         Chain chain = partition.chain;
         return checkpoints.mayBeDue(partition, env.wallMillis(), governanceHeight)
-                && env.wallMillis() >= chain.tip().timeMillis()
+                && checkpoints.timeFor(partition, env.wallMillis())
+                        >= chain.tip().timeMillis()
                 && !chain.backsCheckpoint()
                 && (checkpoints.hasUnstatedRecovery(partition)
                         || env.since(partitionTimes.of(partition).leaderSince)
@@ -93,9 +94,9 @@ public final class CheckpointTimers {
      */
     private long allowedMicros(Partition partition) {
         long marginMicros = QUIET_MICROS + 4 * partition.chain.retention().clockSlackMillis() * 1000;
-        if (checkpoints.isCalledFor(partition, partitions.governanceHeightToPropose())) {
-            // No clock says when it is due. Until it is made, retired keys count for something or a topic cannot be
-            // used.
+        if (checkpoints.isCalledFor(partition, env.wallMillis(), partitions.governanceHeightToPropose())) {
+            // No clock says when it is due. Until it is made, retired keys count for something, or a topic or a
+            // partition cannot be used.
             if (!peers.isFit(partition.leader())) {
                 return 0;
             }

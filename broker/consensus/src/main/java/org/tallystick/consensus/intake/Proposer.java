@@ -163,8 +163,9 @@ public final class Proposer {
         Seat seat = env.seat();
         long governanceHeight = governanceHeightFor(partition);
         int epoch = core.epochs().at(governanceHeight);
+        long checkpointMillis = core.checkpoints().timeFor(partition, env.wallMillis());
         Checkpoint checkpoint = checkpointTimers.mayPropose(partition, governanceHeight)
-                ? core.checkpoints().next(partition, env.wallMillis(), governanceHeight)
+                ? core.checkpoints().next(partition, checkpointMillis, env.wallMillis(), governanceHeight)
                 : null;
         if (checkpoint != null) {
             return new Proposal.Entry(
@@ -173,7 +174,7 @@ public final class Proposer {
                             partition.chain.tip(),
                             seat.groupId(),
                             epoch,
-                            env.wallMillis(),
+                            checkpointMillis,
                             governanceHeight,
                             checkpoint),
                     List.of());

@@ -88,7 +88,7 @@ public final class Requests {
             if (isLocal(request)) {
                 env.effects().passed(header);
             }
-        } else if (!header.publisher().isValidAt(env.wallMillis())) {
+        } else if (!isValidAt(partition, header.publisher(), env.wallMillis())) {
             refuse(request, Refusal.ID_EXPIRED);
         } else if (isLocal(request) && !disk.space().takesSlicesFor(partition.id)) {
             refuse(request, Refusal.DISK_FULL);
@@ -339,7 +339,7 @@ public final class Requests {
     boolean isNext(Partition partition, PublisherQueue.Request request) {
         PublisherId publisher = request.header().publisher();
         return partition.chain.certifiedSequence(publisher).isFollowedBy(request.header())
-                && isValidForEveryLeader(publisher)
+                && isValidForEveryLeader(partition, publisher)
                 && !isOverQuota(partition, request);
     }
 
@@ -347,10 +347,16 @@ public final class Requests {
      * An honest leader's clock may differ from this one, and a liar may have moved the chain's time ahead of that. Without this
      * margin an app could have honest leaders blamed, by sending slices that expire between two clocks.
      */
-    private boolean isValidForEveryLeader(PublisherId publisher) {
+    private boolean isValidForEveryLeader(Partition partition, PublisherId publisher) {
         long marginMillis = 2 * env.tuning().clockToleranceMillis();
-        return publisher.isValidAt(env.wallMillis() - marginMillis)
-                && publisher.isValidAt(env.wallMillis() + marginMillis);
+        return isValidAt(partition, publisher, env.wallMillis() - marginMillis)
+                && isValidAt(partition, publisher, env.wallMillis() + marginMillis);
+    }
+
+    /** A chain's time never falls, so a leader whose clock is behind it dates the next batch by the chain. */
+    private static boolean isValidAt(Partition partition, PublisherId publisher, long clockMillis) {
+        return publisher.isValidAt(
+                Math.max(clockMillis, partition.chain.certified().timeMillis()));
     }
 
     private boolean isFull(Partition partition, PublisherQueue.Request request) {
@@ -459,7 +465,7 @@ public final class Requests {
         } else if (isOverQuota(partition, request)) {
             return Refusal.OVER_QUOTA;
         }
-        return isValidForEveryLeader(request.header().publisher()) ? Refusal.SEQUENCE_GAP : Refusal.BUSY;
+        return isValidForEveryLeader(partition, request.header().publisher()) ? Refusal.SEQUENCE_GAP : Refusal.BUSY;
     }
 
     /** Call once a turn, after its certificates. */

@@ -5,6 +5,7 @@ import org.tallystick.client.engine.route.QuorumQuery;
 import org.tallystick.client.engine.route.Route;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.ProvenAbsence;
+import org.tallystick.client.engine.verify.ProvenHead;
 import org.tallystick.client.engine.verify.Sequencer;
 import org.tallystick.client.engine.verify.TrustedRoster;
 import org.tallystick.client.model.ClientException;
@@ -16,11 +17,12 @@ final class ExpiryResolver {
     private final TrustedRoster trusted;
     private final Route route;
     private final DenialChecker denials;
+    private final PublisherIds ids;
     private final Sequencer<PendingMessage> sequencer;
     private final PublisherId publisher;
     private boolean isAsking;
 
-    /** Since when a quorum has been answering, with the ID expired by this client's clock too. */
+    /** Since when a quorum has been answering, with the ID expired by this client's clock or by a certified time. */
     private long answeredSinceMicros = Scheduler.NEVER;
 
     ExpiryResolver(
@@ -28,11 +30,13 @@ final class ExpiryResolver {
             TrustedRoster trusted,
             Route route,
             DenialChecker denials,
+            PublisherIds ids,
             Sequencer<PendingMessage> sequencer) {
         this.scheduler = scheduler;
         this.trusted = trusted;
         this.route = route;
         this.denials = denials;
+        this.ids = ids;
         this.sequencer = sequencer;
         this.publisher = sequencer.publisher();
     }
@@ -51,8 +55,21 @@ final class ExpiryResolver {
         }
     }
 
+    /** Call it at a refusal that this client's clock does not explain. The partition's own time may. */
+    void askForTime() {
+        if (!isAsking) {
+            isAsking = true;
+            var newest = new ProvenHead(trusted, sequencer.partition);
+            QuorumQuery.run(route, newest, answers -> {
+                isAsking = false;
+                ids.onCertifiedTime(sequencer.partition, newest.head().timeMillis());
+            });
+        }
+    }
+
     private void onAnswers(ProvenAbsence absence, int answers) {
-        boolean wasAnswered = answers >= route.members.quorum() && publisher.isExpiredAt(scheduler.wallMillis());
+        boolean wasAnswered = answers >= route.members.quorum()
+                && publisher.isExpiredAt(ids.timeIn(sequencer.partition, scheduler.wallMillis()));
         answeredSinceMicros = wasAnswered ? Math.min(answeredSinceMicros, scheduler.now()) : Scheduler.NEVER;
         if (!absence.isShown()) {
             finish();

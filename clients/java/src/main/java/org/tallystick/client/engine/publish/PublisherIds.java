@@ -1,5 +1,7 @@
 package org.tallystick.client.engine.publish;
 
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.Sequencer;
@@ -26,6 +28,12 @@ final class PublisherIds implements Sequencer.Ids {
     private final long firstSession;
     private @Nullable PublisherId current;
 
+    /** A partition's certified time, and the ID that is used there until this client's clock has reached that time. */
+    private record Ahead(long timeMillis, PublisherId id) {}
+
+    /** By partition. Only those whose time has expired an ID before this client's clock did. */
+    private final Map<Integer, Ahead> ahead = new HashMap<>();
+
     PublisherIds(Scheduler scheduler, AppId app, PublisherOptions.Ids choice) {
         this.scheduler = scheduler;
         this.app = app;
@@ -42,13 +50,39 @@ final class PublisherIds implements Sequencer.Ids {
     }
 
     /** Renews at half the life, which leaves the other half for the messages that are still on their way. */
-    @Override
-    public PublisherId current() {
+    PublisherId current() {
         long nowMillis = scheduler.wallMillis();
         if (current == null || (areRenewed() && current.isExpiredAt(nowMillis + lifeMillis / 2))) {
-            current = new PublisherId(app, scheduler.random().nextLong(PublisherId.INSTANCES), nowMillis + lifeMillis);
+            current = newIdAt(nowMillis);
         }
         return current;
+    }
+
+    @Override
+    public PublisherId current(int partition) {
+        Ahead known = ahead.isEmpty() ? null : ahead.get(partition);
+        return known != null && scheduler.wallMillis() < known.timeMillis ? known.id : current();
+    }
+
+    /**
+     * P8: a chain's time never falls, so a partition that wrong clocks once dated far ahead takes only IDs that are dated from that
+     * time. It must be a certified time, which liars cannot put more than the clock tolerance past an honest clock.
+     */
+    void onCertifiedTime(int partition, long timeMillis) {
+        if (timeMillis > timeIn(partition, scheduler.wallMillis())
+                && current(partition).isExpiredAt(timeMillis)) {
+            ahead.put(partition, new Ahead(timeMillis, areRenewed() ? newIdAt(timeMillis) : current()));
+        }
+    }
+
+    /** That reading of the clock, or the partition's time if that is known to be later. */
+    long timeIn(int partition, long clockMillis) {
+        Ahead known = ahead.get(partition);
+        return known == null ? clockMillis : Math.max(clockMillis, known.timeMillis);
+    }
+
+    private PublisherId newIdAt(long timeMillis) {
+        return new PublisherId(app, scheduler.random().nextLong(PublisherId.INSTANCES), timeMillis + lifeMillis);
     }
 
     @Override
@@ -57,14 +91,14 @@ final class PublisherIds implements Sequencer.Ids {
     }
 
     /** By this client's clock, allowing for others that run ahead of it. */
-    boolean mayHaveExpired(PublisherId publisher) {
-        return publisher.isExpiredAt(scheduler.wallMillis() + MARGIN_MILLIS);
+    boolean mayHaveExpired(PublisherId publisher, int partition) {
+        return publisher.isExpiredAt(timeIn(partition, scheduler.wallMillis() + MARGIN_MILLIS));
     }
 
     /** By this client's clock, allowing for others that run behind it. */
     @Override
-    public boolean hasSurelyExpired(PublisherId publisher) {
-        return publisher.isExpiredAt(scheduler.wallMillis() - MARGIN_MILLIS);
+    public boolean hasSurelyExpired(PublisherId publisher, int partition) {
+        return publisher.isExpiredAt(timeIn(partition, scheduler.wallMillis() - MARGIN_MILLIS));
     }
 
     @Override

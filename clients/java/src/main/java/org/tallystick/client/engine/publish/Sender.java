@@ -274,9 +274,10 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
         }
         if (reason == Refusal.FORBIDDEN) {
             denials.check(sequencer.partition, Right.PUBLISH, publisher, sequencer, sequencer::onForbidden);
-        } else if (reason == Refusal.ID_EXPIRED && ids.mayHaveExpired(publisher)) {
+        } else if (reason == Refusal.ID_EXPIRED && ids.mayHaveExpired(publisher, sequencer.partition)) {
             resolverOf(sequencer).ask();
         } else if (reason == Refusal.ID_EXPIRED && route.uses(from)) {
+            resolverOf(sequencer).askForTime();
             // Any number of members' clocks may be wrong for a while, so their word ends no message.
             results.blame(trusted.memberName(from.member)
                     + " says that the publisher ID has expired, or expires over"
@@ -320,7 +321,7 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
                 sequencer.partition,
                 (partition, known) -> known != null && known.isCurrent()
                         ? known
-                        : new ExpiryResolver(scheduler, trusted, route, denials, sequencer));
+                        : new ExpiryResolver(scheduler, trusted, route, denials, ids, sequencer));
     }
 
     private void askTheOthers(Link asked, Transmission sent) {

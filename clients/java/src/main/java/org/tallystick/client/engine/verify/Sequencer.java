@@ -54,13 +54,13 @@ import org.tallystick.ledger.wire.ToClient;
 public final class Sequencer<M extends OutgoingRecord> {
     /** The publisher's IDs and sessions. They come from its clock, and P1 and P4 hold however wrong that is. */
     public interface Ids {
-        /** The ID that new messages should go under. */
-        PublisherId current();
+        /** The ID that new messages to that partition should go under. */
+        PublisherId current(int partition);
 
         /** False if the application has chosen the ID. */
         boolean areRenewed();
 
-        boolean hasSurelyExpired(PublisherId publisher);
+        boolean hasSurelyExpired(PublisherId publisher, int partition);
 
         long firstSession();
 
@@ -132,7 +132,7 @@ public final class Sequencer<M extends OutgoingRecord> {
         this.results = results;
         this.listener = listener;
         this.session = ids.firstSession();
-        this.publisher = ids.current();
+        this.publisher = ids.current(partition);
     }
 
     public PublisherId publisher() {
@@ -202,7 +202,8 @@ public final class Sequencer<M extends OutgoingRecord> {
     }
 
     private boolean shouldRenew() {
-        return !publisher.equals(ids.current()) && (!hasLooseSlices || ids.hasSurelyExpired(publisher));
+        return !publisher.equals(ids.current(partition))
+                && (!hasLooseSlices || ids.hasSurelyExpired(publisher, partition));
     }
 
     /**
@@ -213,7 +214,7 @@ public final class Sequencer<M extends OutgoingRecord> {
      */
     public InFlightSlice<M> cut(int roomBytes, int bodyBytes) {
         if (pipeline.isEmpty() && shouldRenew()) {
-            publisher = ids.current();
+            publisher = ids.current(partition);
             hasLooseSlices = false;
             ownsNumbers = false;
             provenNextSequence = 0;

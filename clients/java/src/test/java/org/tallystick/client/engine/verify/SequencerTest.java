@@ -122,14 +122,19 @@ class SequencerTest implements Sequencer.Results<OutgoingRecord>, Sequencer.List
         return absence;
     }
 
-    private record OneId(PublisherId current) implements Sequencer.Ids {
+    private record OneId(PublisherId id) implements Sequencer.Ids {
+        @Override
+        public PublisherId current(int partition) {
+            return id;
+        }
+
         @Override
         public boolean areRenewed() {
             return false;
         }
 
         @Override
-        public boolean hasSurelyExpired(PublisherId publisher) {
+        public boolean hasSurelyExpired(PublisherId publisher, int partition) {
             return false;
         }
 
