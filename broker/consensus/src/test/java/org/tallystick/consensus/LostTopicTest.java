@@ -218,7 +218,7 @@ class LostTopicTest {
         leader.sends = message -> {
             if (leaderLies && message instanceof NewViews starts && liesTold.getAndIncrement() == 0) {
                 NewView start = starts.views().getFirst();
-                var lie = new NewView(start.view(), lock.proof().leaf(), lock.proof(), start.reports());
+                var lie = new NewView(start.view(), lock.proof().leaf(), lock.proof(), start.viewChanges());
                 var inherited = new Proposal.Entry(start.view(), lock.batches().getFirst(), List.of());
                 leader.peers().forEach(to -> leader.deliver(to, new NewViews(List.of(lie))));
                 leader.peers().forEach(to -> leader.deliver(to, new Proposal(List.of(inherited))));

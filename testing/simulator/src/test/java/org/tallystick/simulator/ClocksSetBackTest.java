@@ -105,7 +105,7 @@ class ClocksSetBackTest extends SevenMemberStory {
         exchange.runFor(10 * SECOND);
 
         long nowMillis = exchange.context().world().trueDateMillis();
-        assertThat(exchange.context().checker().messageRecord().log(brief.firstPartition()))
+        assertThat(exchange.context().messageRecord().log(brief.firstPartition()))
                 .filteredOn(batch -> batch.header().timeMillis() > nowMillis)
                 .isNotEmpty()
                 .allMatch(batch -> batch.checkpoint() == null);
