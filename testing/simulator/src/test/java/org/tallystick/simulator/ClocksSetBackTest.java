@@ -89,10 +89,10 @@ class ClocksSetBackTest extends SevenMemberStory {
         assertThat(readAt(CUSTOMS)).containsExactly("ahead");
     }
 
-    /** A liar can do what this leader's clock does. A checkpoint with that batch's time would trim the first record early. */
+    /** A liar can do what this leader's clock does. A checkpoint with that batch's time could trim records early. */
     @Test
     void aLeaderThatDatesABatchWithinTheToleranceGetsNoCheckpointAtThatTime() {
-        Topic brief = topicOf("brief", 1, new Retention(20_000, Retention.UNLIMITED));
+        Topic brief = topicOf("brief", 1, new Retention(60_000, Retention.UNLIMITED));
         SimulatedClock leaders =
                 member(LeaderSchedule.leader(brief.firstPartition(), 0, 7)).clock();
         var sender = new TestPublisher(exchange, teller, PublisherOptions.DEFAULT);
