@@ -60,8 +60,15 @@ final class PublisherIds implements Sequencer.Ids {
 
     @Override
     public PublisherId current(int partition) {
-        Ahead known = ahead.isEmpty() ? null : ahead.get(partition);
-        return known != null && scheduler.wallMillis() < known.timeMillis ? known.id : current();
+        Ahead known = ahead.get(partition);
+        if (known == null) {
+            return current();
+        } else if (scheduler.wallMillis() < known.timeMillis) {
+            return known.id;
+        }
+        // A partition numbers from 0 under each ID that it moves to, so it must not come back to this one (P4).
+        ahead.remove(partition);
+        return current();
     }
 
     /**
