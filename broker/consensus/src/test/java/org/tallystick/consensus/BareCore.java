@@ -32,6 +32,8 @@ public final class BareCore implements Clock {
     public final List<Batch> governance;
     /** All that has been broadcast, and the envelopes of all flushes. */
     public final List<PeerMessage> sent = new ArrayList<>();
+    /** The records of all flushes. */
+    public final List<JournalRecord> journal = new ArrayList<>();
 
     public long now;
 
@@ -43,7 +45,7 @@ public final class BareCore implements Clock {
         governance = Objects.requireNonNull(host.log.get(0)).stream()
                 .flatMap(range -> range.batches().stream())
                 .toList();
-        var signer = new EnvelopeSigner(host.seat, SigningKey.generate(new Random(1)), _ -> {});
+        var signer = new EnvelopeSigner(host.seat, SigningKey.generate(new Random(1)), journal::addAll);
         Effects effects = answering(Effects.class, (_, _, arguments) -> {
             switch (arguments[0]) {
                 case Flush flush -> sent.addAll(signer.syncAndSign(flush));
@@ -64,7 +66,7 @@ public final class BareCore implements Clock {
                 env,
                 env.tuning().clockToleranceMillis(),
                 stored,
-                answering(Vetoes.class, (_, _, _) -> true),
+                answering(Vetoes.class, (_, method, _) -> method.getReturnType() == long.class ? Clock.NEVER : true),
                 answering(PeerStatus.class, (_, _, _) -> true),
                 answering(CoreListener.class, (_, _, _) -> null));
         core.restore(stored);

@@ -175,8 +175,11 @@ public final class Core {
         }
     }
 
+    /** A replica that has itself forgotten does not know what it has asked for, so it notes no nonce (P7). */
     public void onRejoin(int member, long itsBoot, Partition partition) {
-        viewChanges.onRejoin(member, itsBoot, partition);
+        if (partition.maySpeak()) {
+            viewChanges.onRejoin(member, itsBoot, partition);
+        }
     }
 
     /** The last flush is on the disk, and these came of it. A replica's own votes count only from now (P1). */

@@ -40,7 +40,7 @@ import org.tallystick.ledger.roster.Seat;
  * Transition       Stage                          What else it does
  * (a restart)      to RESUMED or STARTED          takes up all that the journal holds
  * onCreated        STARTED to LEADING             only for the first leader of a partition that is new
- * ask                                             raises the highest view asked for; says AskView
+ * ask                                             raises the highest view asked for, within a limit; says AskView
  * enter            any to ENTERED                 raises the view, and backs nothing
  * announce                                        says ViewChange, with the lock
  * startFrom        RESUMED or ENTERED to STARTED  backs the chain up to the view's base
@@ -53,7 +53,7 @@ import org.tallystick.ledger.roster.Seat;
  * raiseLock        may enter, and may start       takes a quorum's proof as the lock
  * certify, skipTo  as raiseLock                   move the certified head
  * releaseUnproven  may go to STARTED or ENTERED   lets go of batches that are neither locked nor committed
- * forget, rejoin   forget stops proposing         begin and end the silence of amnesia
+ * forget, rejoin   forget stops proposing         begin and end the silence of amnesia; rejoin counts all up to that limit as asked for
  * followRecovery   may go to RESUMED or STARTED   enters a recovery's first view, silent until it holds the base; drops a lock that it gave up
  * speakIfCovered                                  ends that silence
  * </pre>
@@ -184,11 +184,11 @@ public final class Partition {
     /** Asking is not leaving. The view is journalled because an echo promises to lie above all that were asked for (P7). */
     void ask(long wantedView, boolean blames) {
         check(maySpeak(), "a replica that must be silent asks for nothing");
-        if (wantedView > askedView) {
-            askedView = wantedView;
-            record(new JournalRecord.View(id, view, askedView));
-        }
-        shared.groupCommit.say(new Statement.AskView(id, wantedView, blames));
+        // Of f + 1 supporters one is honest, so to join them goes no further than an honest replica has gone already.
+        boolean isJoining = viewVotes().supporters(wantedView, Long.MIN_VALUE, false) > shared.seat.maxFaulty();
+        long allowedView = isJoining ? wantedView : Math.min(wantedView, askLimit());
+        raiseAskedView(allowedView);
+        shared.groupCommit.say(new Statement.AskView(id, allowedView, blames));
     }
 
     /** Leaves the present view for good. */
@@ -358,7 +358,9 @@ public final class Partition {
         stopProposing();
     }
 
+    /** Its view is above all that were entered before its loss, so no ask that it has forgotten lies above the limit (P7). */
     void rejoin() {
+        raiseAskedView(askLimit());
         hasForgotten = false;
         markChanged();
     }
@@ -400,6 +402,18 @@ public final class Partition {
     }
 
     // The rest of this class holds parts of those transitions, questions, and state on which no vote depends.
+
+    /** The highest view that it may ask for on its own. Two rounds of leaders leave room for a complaint after a renewal. */
+    private long askLimit() {
+        return Math.max(askedView, view + 2L * shared.seat.size());
+    }
+
+    private void raiseAskedView(long atLeast) {
+        if (atLeast > askedView) {
+            askedView = atLeast;
+            record(new JournalRecord.View(id, view, askedView));
+        }
+    }
 
     private void startFromLock() {
         if (lockView == view) {
