@@ -29,6 +29,7 @@ import org.tallystick.ledger.crypto.SignatureCache;
 final class HeapWalk {
     private static final int OBJECT_BYTES = 32;
     private static final int REFERENCE_BYTES = 8;
+    private static final String NATIVE_KEY_LISTS = "com.amazon.corretto.crypto.provider.Janitor$";
 
     private static final ClassValue<List<Field>> REFERENCES = new ClassValue<>() {
         @Override
@@ -38,6 +39,7 @@ final class HeapWalk {
                 for (Field field : level.getDeclaredFields()) {
                     if (!Modifier.isStatic(field.getModifiers())
                             && !field.getType().isPrimitive()
+                            && !linksToOthersKeys(field)
                             && field.trySetAccessible()) {
                         fields.add(field);
                     }
@@ -67,6 +69,15 @@ final class HeapWalk {
                 || type == SignatureCache.class
                 || type.getName().startsWith("org.tallystick.simulator.")
                 || type.getName().startsWith("org.tallystick.storage.");
+    }
+
+    /**
+     * The native provider keeps an entry for every key in the process on shared lists, until the key is collected. A key's own
+     * entry counts. Its neighbours do not, because they belong to any node of any seed, and count where their keys are held.
+     */
+    private static boolean linksToOthersKeys(Field field) {
+        return field.getDeclaringClass().getName().startsWith(NATIVE_KEY_LISTS)
+                && field.getType().getName().startsWith(NATIVE_KEY_LISTS);
     }
 
     private void reach(@Nullable Object object) {
