@@ -1,16 +1,13 @@
 package org.tallystick.node.evidence;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.SYNC;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
-import static java.nio.file.StandardOpenOption.WRITE;
 import static org.tallystick.ledger.proof.InvalidProofException.check;
 
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -18,11 +15,13 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.tallystick.config.AtomicFile;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.Roster;
-import org.tallystick.node.work.Statistics;
+import org.tallystick.ledger.roster.Seat;
+import org.tallystick.node.work.Meters;
 import org.tallystick.node.work.Worker;
 
 /** The evidence that this node holds: one file for each case, which {@code tally verify} checks anywhere. Thread-safe. */
@@ -36,13 +35,15 @@ public final class EvidenceStore {
     private final Worker writer;
     private final Map<String, ProvenOffence> byFileName = new ConcurrentSkipListMap<>();
 
-    public EvidenceStore(Path dataFolder, Supplier<Roster> rosters, Worker writer, Statistics statistics) {
+    public EvidenceStore(Seat self, Path dataFolder, Supplier<Roster> rosters, Worker writer, MeterRegistry meters) {
         this.folder = dataFolder.resolve(FOLDER);
         this.rosters = rosters;
         this.writer = writer;
         for (int member = 0; member < rosters.get().members().size(); member++) {
             int seat = member;
-            statistics.gauge("evidence.cases." + seat, () -> casesAgainst(seat));
+            Gauge.builder("evidence.cases", () -> casesAgainst(seat))
+                    .tags(Meters.about(self, seat))
+                    .register(meters);
         }
     }
 
@@ -97,11 +98,9 @@ public final class EvidenceStore {
     /** A crash may lose the file, and the peers then bring the evidence again. It never leaves half of one. */
     private void write(ProvenOffence found) {
         Path file = folder.resolve(found.fileName());
-        Path draft = folder.resolve("draft");
+
         try {
-            Files.createDirectories(folder);
-            Files.write(draft, found.toFile(rosters.get()), CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
-            Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+            AtomicFile.write(file, found.toFile(rosters.get()), AtomicFile.FOR_ALL);
             LOG.error(
                     "Evidence: {}. No honest node does that. Anybody with the roster can check it: tally verify {}",
                     found.charge(),
