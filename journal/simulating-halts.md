@@ -83,6 +83,11 @@ nothing. With both, and with three times as many proposals changed, 3 of 630 did
 - It failed once more in 20,000 seeds (13714). An honest leader proposed 3 ms before the storm ended, found no quorum among wrong clocks, lost messages and a restart, and was timed out 9 s later, since timeouts may now outlast the 6 s that the check allowed.
   That too is an accident and no lie. The check now excuses a leader while a proposal of its own from that time is uncertified, and it is still in that view. Our first version waited for any old slice, which a lying leader could have kept waiting as cover.
 - The imitated scrub read 64 KiB a second, and could not finish a history of large messages. Its step now grows with the history.
+- The check on memory failed for three seeds of a long sweep (8469, 8475 and 8479). Alone they pass, and their nodes hold about 2 MiB. We suspected
+  the new shared assembly, but the path led through a key. The native Ed25519 provider keeps an entry for every key in the process on shared lists, and
+  the walk followed them, so a node was charged for the keys of all other seeds. With 130,000 unrelated keys on one list, 11 of 11 seeds failed.
+  The walk now counts a key's own entry and not its neighbours, and those seeds pass under the same limit. `HeapWalkTest` checks both halves of that rule.
+  The lists do not leak in a node: 400,000 keys, used and dropped, pass through a heap of 24 MiB.
 
 A later run of 20,000 seeds found a fault in the system (14172). A node that had lost all its peers said that it was cut off, and 60 ms later that it was current, because the silence that it allows had grown with its patience.
 What it served then was not marked as possibly stale. Now only hearing its peers again ends a cut-off, and that seed passes. Our first story for it also passed without the change, so `PeersTest` checks the rule itself, and fails without it.
