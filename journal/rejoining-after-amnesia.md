@@ -23,3 +23,15 @@
   later start to force another rejoin.
 
 **What is left.** With more than f nodes in amnesia at once, none can rejoin. See docs/threat-model.md.
+
+## Forgotten asks
+
+**Problem.** An echo lies above all that its sender remembers asking for, and a sender that has lost its own disk remembers too little.
+[The model](modelling-the-core.md) forked the log that way, with two losses in turn. The threat model had counted the second loss towards f.
+
+**Options.** Peers cannot tell a node what it asked for, since only a liar may have heard it. But a node can know how far it *may* have asked. So the core limits
+asks to 2n views ahead, except to join f + 1 members, and a node that rejoins counts all up to its limit as asked for. This needs no new message or record.
+A limit of n would cut short an ordinary complaint after a renewal. `ForgottenAskTest` fails without the limit, without its exception, and without the raise.
+
+**Cost.** A later rejoin that needs this node's echo takes up to three renewals in place of one. And until the partition has moved 2n views on, the node's complaints
+support all of those views, so two liars can use them to pass over honest leaders. That is at most 2n views for each real rejoin, which a liar cannot bring about.
