@@ -3,7 +3,7 @@
 **Problem.** The safety argument is on paper, and the simulator only samples runs. Our protocol departs from PBFT just where
 such arguments go wrong: heights are pipelined on a chain, a view inherits one leaf, a replica may let go of batches or switch
 chains within a view, and a replica that lost its disk comes back. We wanted every run within some bounds tried, in five
-minutes on four cores. The result is [testing/model](../testing/model/README.md). It found no flaw in the protocol.
+minutes on four cores. The result is [testing/model](../testing/model/README.md). It found one flaw in the protocol, the forgotten ask, which is now mended.
 
 **Spin, and one process.** Spin is a small Debian package that needs only gcc. We did not try Quint. The model has no channels
 and no process for each replica. What was signed is a set that only grows, and a step is enabled by what the set can prove. The liar has no state, as it has
@@ -31,16 +31,16 @@ and a counterexample is a real run with its replicas' names intact.
 
 - *The schedule hides some bugs.* A COMMIT in a view that the replica has left is never tried when views come one after another, so that
   planted bug passed. A second loss while a forgotten ask is in flight passed too, because asks are made only when needed. The schedule
-  is sound only for a protocol in which votes never go back, so that premise is now checked without it: with no batches, four views and three losses take 58,067 states.
+  is sound only for a protocol in which votes never go back, so that premise is now checked without it: with no batches, six views and three losses take 918,832 states. Eight views had not ended after 90 s.
   One search with batches also runs in any order.
 - *One planted bug was found before the first step.* Attesting on PREPAREs certified the empty log, which counts as prepared. The script
   now refuses a counterexample that has no steps.
 - *A broken lemma is weak evidence.* Nearly any change breaks one within a few steps. So the planted bugs must fork the log. The
   exception is the echo below an ask, whose fork takes 4.8 million states in any order, or half a minute. We saw that fork once, and the script settles for the lemma.
 
-**What it showed.** Each of the rules that [rejoining](rejoining-after-amnesia.md) had to add on paper about echoes is needed: without it the log forks. The threat
-model's two caveats about lost disks are real as well. An unnoticed loss forks the log at once. A forgotten ask breaks the lemma in three views, where
-an exhaustive search found no fork, and forks the log in four, as a search that we steered by hand showed:
+**What it showed.** Each of the rules that [rejoining](rejoining-after-amnesia.md) had to add on paper about echoes is needed: without it the log forks. The two
+caveats that the threat model then made about lost disks were real as well. An unnoticed loss forks the log at once. A forgotten ask broke the lemma in three views, where
+an exhaustive search found no fork, and forked the log in four, as a search that we steered by hand showed:
 
 1. A asks for view 3, loses its disk, and rejoins in view 1.
 2. B enters view 3 on its own ask, the liar's and A's old one. It announces an empty lock there, and loses its disk.
@@ -48,6 +48,7 @@ an exhaustive search found no fork, and forks the log in four, as a search that 
 4. B's old announcement lets view 3 start without that batch.
 
 The first rejoin had ended before the second loss, so waiting for it is not enough against a liar that can delay A's old ask for that long.
+A lost disk must not cost a right answer, so we [changed the protocol](rejoining-after-amnesia.md#forgotten-asks), and the old behaviour is now a planted bug.
 
 **Longer searches,** run once, outside the script:
 

@@ -225,8 +225,17 @@ inline release(r) {
 
 /* ---- Changing the view ---- */
 
-/* Partition.ask. Timers and blame are left out, so a replica may ask for any view at any time. */
-#define mayAsk(r, v)   (maySpeak(r) && (v) > replica[r].askedView)
+/*
+ * Partition.ask and Partition.askLimit: a replica asks for no view more than REACH above its own, unless it joins f + 1 members, who are
+ * the liar and one honest replica. Timers and blame are left out, so it may do so at any time. Without REACH it may ask for any view.
+ */
+#if defined(REACH) && !defined(BUG_ASK_BEYOND_THE_LIMIT)
+#define isInReach(r, v) \
+    ((v) <= replica[r].view + REACH || replica[0].highestAsk >= (v) || replica[1].highestAsk >= (v) || replica[2].highestAsk >= (v))
+#else
+#define isInReach(r, v) true
+#endif
+#define mayAsk(r, v)   (maySpeak(r) && (v) > replica[r].askedView && isInReach(r, v))
 
 inline ask(r, v) {
     replica[r].askedView = v
@@ -294,16 +303,8 @@ inline restart(r, holdsPrepared) {
 #define firstEchoView(r) (replica[r].askedView + 1)
 #endif
 
-/*
- * The threat model counts it towards f if a member loses its disk while a view change is in flight that another asked for before
- * its own loss. A loss from which no rejoin is possible is only silence, so those are left out as well.
- */
-#ifdef BEYOND_FORGOTTEN_ASK
-#define remembersItsAsks(r) true
-#else
-#define remembersItsAsks(r) (replica[r].highestAsk <= replica[r].askedView)
-#endif
-#define canEcho(r)     (maySpeak(r) && firstEchoView(r) <= LAST_VIEW && remembersItsAsks(r))
+/* A loss from which no rejoin is possible is only silence, so those are left out. */
+#define canEcho(r)     (maySpeak(r) && firstEchoView(r) <= LAST_VIEW)
 #define mayLoseDisk(r) (losses < LOSSES && canEcho(next(r)) && canEcho(previous(r)))
 
 inline emptyDisk(r) {
@@ -356,8 +357,11 @@ inline loseDisk(r) {
 #define mayRejoin(r)   (replica[r].hasForgotten && isCovered(r, next(r)) && isCovered(r, previous(r)))
 #endif
 
-/* Partition.rejoin */
+/* Partition.rejoin: it counts every view in its reach as asked for, which covers all the asks that it has forgotten. */
 inline rejoin(r) {
+#if defined(REACH) && !defined(BUG_FORGOTTEN_ASK)
+    replica[r].askedView = (replica[r].view + REACH < LAST_VIEW -> replica[r].view + REACH : LAST_VIEW);
+#endif
     replica[r].hasForgotten = false;
     dropNonce()
 }

@@ -22,6 +22,7 @@ c_track "&lastToLose" "1" "UnMatched"
 #define summarize() skip
 #else
 
+#define VIEW_BITS    (2 + VIEWS / 5)
 #define BATCH_BITS   (HEIGHTS + 1)
 #define SET_BITS     (LAST_BATCH - 1)
 #if LOSSES > 0
@@ -29,9 +30,9 @@ c_track "&lastToLose" "1" "UnMatched"
 #else
 #define ECHO_BITS    0
 #endif
-#define REPLICA_BITS (15 + 4 * BATCH_BITS + VIEWS * 2 * SET_BITS + LAST_VIEW * (5 + ECHO_BITS))
+#define REPLICA_BITS (7 + 4 * VIEW_BITS + 4 * BATCH_BITS + VIEWS * 2 * SET_BITS + LAST_VIEW * (5 + ECHO_BITS))
 #define REPLICA_BYTES ((REPLICA_BITS + 7) / 8)
-#define PROOF_BYTES  ((6 + VIEWS * 3 * SET_BITS + LAST_VIEW * 5 + 7) / 8)
+#define PROOF_BYTES  ((2 + 2 * VIEW_BITS + VIEWS * 3 * SET_BITS + LAST_VIEW * 5 + 7) / 8)
 
 byte summary[3 * REPLICA_BYTES + PROOF_BYTES];
 
@@ -129,10 +130,10 @@ c_code {
 
         Bits own[3] = {0}, shared = 0;
         for (int r = 0; r < 3; r++) {
-            put(&own[r], 2, replica[r].view);
-            put(&own[r], 2, losses < LOSSES ? replica[r].askedView : 0);
-            put(&own[r], 2, losses < LOSSES ? replica[r].highestAsk : 0);
-            put(&own[r], 2, replica[r].lockView);
+            put(&own[r], VIEW_BITS, replica[r].view);
+            put(&own[r], VIEW_BITS, losses < LOSSES ? replica[r].askedView : 0);
+            put(&own[r], VIEW_BITS, losses < LOSSES ? replica[r].highestAsk : 0);
+            put(&own[r], VIEW_BITS, replica[r].lockView);
             put(&own[r], 1, replica[r].hasForgotten);
             put(&own[r], 1, turn == r);
             put(&own[r], 1, isStarted[r]);
@@ -154,8 +155,8 @@ c_code {
             }
         }
         put(&shared, 2, losses);
-        put(&shared, 2, openView);
-        put(&shared, 2, turn > FREE ? turn - FREE : 0);
+        put(&shared, VIEW_BITS, openView);
+        put(&shared, VIEW_BITS, turn > FREE ? turn - FREE : 0);
 
         for (int v = 0; v < VIEWS; v++) {
             put(&shared, SET_BITS, renamedSet(proofs.prepared[v], name));

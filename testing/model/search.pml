@@ -1,7 +1,7 @@
 /* The search: any replica takes any step that protocol.pml allows, in any order. VIEWS, HEIGHTS and LOSSES bound it. */
 
-#if VIEWS < 1 || VIEWS > 4 || !defined(HEIGHTS) || HEIGHTS > 3 || !defined(LOSSES) || LOSSES > 3
-#error "Give -DVIEWS (1 to 4), -DHEIGHTS (0 to 3) and -DLOSSES (0 to 3)."
+#if VIEWS < 1 || VIEWS > 6 || !defined(HEIGHTS) || HEIGHTS > 3 || !defined(LOSSES) || LOSSES > 3
+#error "Give -DVIEWS (1 to 6), -DHEIGHTS (0 to 3) and -DLOSSES (0 to 3)."
 #endif
 
 #include "protocol.pml"
@@ -32,8 +32,12 @@ hidden byte R, V, B;
 #define inViews(at, guard, r)   at(guard, r, 0) at(guard, r, 1)
 #elif VIEWS == 3
 #define inViews(at, guard, r)   at(guard, r, 0) at(guard, r, 1) at(guard, r, 2)
-#else
+#elif VIEWS == 4
 #define inViews(at, guard, r)   at(guard, r, 0) at(guard, r, 1) at(guard, r, 2) at(guard, r, 3)
+#elif VIEWS == 5
+#define inViews(at, guard, r)   at(guard, r, 0) at(guard, r, 1) at(guard, r, 2) at(guard, r, 3) at(guard, r, 4)
+#else
+#define inViews(at, guard, r)   at(guard, r, 0) at(guard, r, 1) at(guard, r, 2) at(guard, r, 3) at(guard, r, 4) at(guard, r, 5)
 #endif
 #define chooseLeaf(guard)       if inViews(atBatches, guard, 0) inViews(atBatches, guard, 1) inViews(atBatches, guard, 2) fi
 #define chooseView(guard)       if inViews(atView, guard, 0) inViews(atView, guard, 1) inViews(atView, guard, 2) fi
