@@ -102,6 +102,23 @@ class SharesTest {
     }
 
     @Test
+    void aLiarsSlicesForUnknownPartitionsPushOutOnlyItsOwn() {
+        // The witness will lead partition 2. The slice is relayed only this once, and overtakes the news of its topic.
+        bank.deliver(2, new Relay(List.of(group.newApp(BANK, "payments").slice(2, 0, TINY)), false));
+        MemoryGroup.App flood = group.newApp(LIAR, "flood");
+        for (int sequence = 0; sequence < 12; sequence++) {
+            group.hosts.get(LIAR).deliver(2, new Relay(List.of(flood.slice(3, sequence, MEBIBYTE)), false));
+        }
+        group.runFor(10_000);
+
+        group.createPartitions(MEMBERS);
+        group.runFor(SECOND);
+
+        assertThat(witness.height(2)).isEqualTo(1);
+        assertThat(witness.height(3)).as("the liar's first slices are gone").isZero();
+    }
+
+    @Test
     void aMemberThatHasFilledItsShareOfTheDisksWaitsAloneUntilItsRecordsAreTrimmed() {
         group.createPartitions(MEMBERS);
         group.enact(new SetLimit(Limit.RETAINED_BYTES, "", 3L * Limits.MIB));

@@ -26,7 +26,7 @@ final class PublishHandler {
 
     /**
      * A connection is dropped after more than this many forgeries, because each may cost a signature check, and
-     * handshakes are paced. A slice that lacks this node's tag, and was turned away unchecked, counts as one too.
+     * handshakes are paced. A slice that was turned away unchecked is none: it cost no check, and may well be honest.
      */
     static final int MAX_FORGERIES = 8;
 
@@ -86,8 +86,11 @@ final class PublishHandler {
         if (sliceVerdict instanceof AuthenticSlice slice) {
             return admissionQueue.offer(slice, ageMicros) ? null : Refusal.BUSY;
         }
+        if (sliceVerdict == SliceVerdict.Declined.UNCHECKED) {
+            return Refusal.BUSY;
+        }
         forgeries++;
-        return sliceVerdict == SliceVerdict.Declined.UNCHECKED ? Refusal.BUSY : Refusal.NOT_AUTHENTIC;
+        return Refusal.NOT_AUTHENTIC;
     }
 
     /**

@@ -87,6 +87,7 @@ final class FakeNode implements ServingHost, ShardThread {
     final List<AuthenticSlice> submitted = new ArrayList<>();
     final List<Integer> damageReports = new ArrayList<>();
     final List<Integer> announcedWaits = new ArrayList<>();
+    final Inspector inspector;
     final App customs;
     final App bank;
     /** Another member's app. */
@@ -105,7 +106,6 @@ final class FakeNode implements ServingHost, ShardThread {
     private final List<SigningKey> authorities = new ArrayList<>();
     private final Seat seat;
     private final AgreementSecret agreement;
-    private final Inspector inspector;
     private Roster latest;
     private final Map<Integer, ChainHead> heads = new TreeMap<>();
     private final List<Batch> everything = new ArrayList<>();

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.tallystick.consensus.inspect.SliceVerdict;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.ToClient;
@@ -81,6 +83,21 @@ class PublishHandlerTest {
         customs.publish(forged);
 
         assertThat(customs.closedBecause).contains("not authentic");
+    }
+
+    @Test
+    void slicesTurnedAwayUncheckedAreNoForgeries() {
+        // The clock stands still, so this uses up the signature checks that the member's apps share.
+        Submission untagged = node.slice(node.customs, 1, 0, "release");
+        assertThat(IntStream.range(0, 2_000).mapToObj(_ -> node.inspector.inspect(untagged, false)))
+                .contains(SliceVerdict.Declined.UNCHECKED);
+
+        for (int i = 0; i <= PublishHandler.MAX_FORGERIES; i++) {
+            customs.publish(untagged);
+        }
+
+        assertThat(customs.closedBecause).isNull();
+        assertThat(customs.refusals()).hasSize(PublishHandler.MAX_FORGERIES + 1).containsOnly(Refusal.BUSY);
     }
 
     @Test

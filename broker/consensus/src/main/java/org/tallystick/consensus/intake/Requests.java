@@ -2,6 +2,7 @@ package org.tallystick.consensus.intake;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
@@ -26,7 +27,7 @@ import org.tallystick.ledger.wire.Refusal;
 
 /** Keeps publishers' slices from their arrival until their certificate, and gets them to the leader. */
 public final class Requests {
-    private static final long MAX_EARLY_BYTES = 8L * Limits.MIB;
+    private static final long MAX_EARLY_BYTES_PER_PEER = 8L * Limits.MIB;
 
     /** How long a slice from a peer waits under one leader before this replica shows it to all, as an honest home would have by then. */
     private static final long SHOW_TO_ALL_MICROS = 3_000_000;
@@ -44,12 +45,12 @@ public final class Requests {
     private final RelayWindows windows;
 
     /**
-     * Relayed slices for partitions that this replica may be about to hear of. All peers share this queue, so one can
-     * push out another's slices, which their homes must then send again.
+     * Relayed slices for partitions that this replica may be about to hear of. Each peer has a queue of its own, so that
+     * a liar can push out only its own slices (P9).
      */
-    private final ArrayDeque<PublisherQueue.Request> early = new ArrayDeque<>();
+    private final List<ArrayDeque<PublisherQueue.Request>> earlyByOrigin = new ArrayList<>();
 
-    private long earlyBytes;
+    private final long[] earlyBytesByOrigin;
 
     public Requests(
             Environment env,
@@ -72,6 +73,10 @@ public final class Requests {
         this.relays = relays;
         this.windows = new RelayWindows(env);
         this.memory = new RequestMemory(env.seat());
+        this.earlyBytesByOrigin = new long[env.seat().size()];
+        for (int origin = 0; origin < env.seat().size(); origin++) {
+            earlyByOrigin.add(new ArrayDeque<>());
+        }
     }
 
     /** Takes an authentic slice from a peer, or from a local client if the origin is this member. */
@@ -182,17 +187,19 @@ public final class Requests {
             refuse(request, Refusal.UNKNOWN_PARTITION);
             return;
         }
+        int origin = request.origin();
+        ArrayDeque<PublisherQueue.Request> early = earlyByOrigin.get(origin);
         early.add(request);
-        earlyBytes += request.submission().sizeBytes();
-        while (earlyBytes > MAX_EARLY_BYTES) {
-            earlyBytes -= early.removeFirst().submission().sizeBytes();
+        earlyBytesByOrigin[origin] += request.submission().sizeBytes();
+        while (earlyBytesByOrigin[origin] > MAX_EARLY_BYTES_PER_PEER) {
+            earlyBytesByOrigin[origin] -= early.removeFirst().submission().sizeBytes();
         }
     }
 
     public void retryEarly() {
-        List<PublisherQueue.Request> again = List.copyOf(early);
-        early.clear();
-        earlyBytes = 0;
+        List<PublisherQueue.Request> again = earlyByOrigin.stream().flatMap(ArrayDeque::stream).toList();
+        earlyByOrigin.forEach(ArrayDeque::clear);
+        Arrays.fill(earlyBytesByOrigin, 0);
         again.forEach(this::add);
     }
 

@@ -81,24 +81,23 @@ public final class TrustedRoster {
         verifier = new Verifier(roster, proofs, this::mayHost);
     }
 
-    /** From now on, only the groups that host the topic can certify its batches. */
+    /** From now on, the groups that host the topic can certify its batches. It must come from the verified governance log. */
     public void learnHosts(Topic topic) {
         topicsByFirstPartition.put(topic.firstPartition(), topic);
     }
 
     /**
-     * Any group passes for a topic that {@link #learnHosts} has not been told of. So a caller must tell it of a topic
-     * before believing any proof about that topic (P10).
+     * No group passes for a partition whose topic {@link #learnHosts} has not been told of. Otherwise a quorum of any one
+     * group could certify messages for it (P10).
      */
     private boolean mayHost(int group, int partition) {
-        Map.Entry<Integer, Topic> nearest =
-                roster.groups().size() == 1 ? null : topicsByFirstPartition.floorEntry(partition);
+        Map.Entry<Integer, Topic> nearest = topicsByFirstPartition.floorEntry(partition);
         if (nearest == null) {
-            return true;
+            return false;
         }
         Topic topic = nearest.getValue();
         int index = partition - topic.firstPartition();
-        return index >= topic.partitionCount() || topic.groupOf(index) == group;
+        return index < topic.partitionCount() && topic.groupOf(index) == group;
     }
 
     /** Checks that a range is part of its partition's log, wherever it starts. */

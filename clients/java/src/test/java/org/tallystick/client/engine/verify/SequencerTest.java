@@ -7,6 +7,7 @@ import static org.tallystick.client.engine.ScriptedExchange.SECOND_ID;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.tallystick.client.engine.CertifiedLog;
 import org.tallystick.client.engine.ScriptedExchange;
@@ -42,6 +43,11 @@ class SequencerTest implements Sequencer.Results<OutgoingRecord>, Sequencer.List
     private final List<String> outcomes = new ArrayList<>();
     private final Sequencer<OutgoingRecord> sequencer =
             new Sequencer<>(FIRST_ID, trusted, new OneId(publisher), this, this);
+
+    @BeforeEach
+    void learnTheTopic() {
+        trusted.learnHosts(log.catalog.topic(ScriptedExchange.TOPIC).orElseThrow());
+    }
 
     private InFlightSlice<OutgoingRecord> cut() {
         sequencer.add(message);
