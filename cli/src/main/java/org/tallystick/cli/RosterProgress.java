@@ -33,7 +33,8 @@ record RosterProgress(Roster roster, List<MemberStatus> nodes) {
     }
 
     private boolean isDone(MemberStatus node) {
-        return counter(node, "roster.epoch") >= roster.epoch() && counter(node, "roster.unsealed-partitions") == 0;
+        return counter(node, "roster.epoch") >= roster.epoch()
+                && counter(node, "roster.partitions-awaiting-rekey") == 0;
     }
 
     private static long counter(MemberStatus node, String name) {
@@ -51,7 +52,7 @@ record RosterProgress(Roster roster, List<MemberStatus> nodes) {
     }
 
     void print() {
-        var table = new Table("GROUP", "MEMBER", "KEY SINCE", "KNOWS OF", "UNSEALED", "VOTES");
+        var table = new Table("GROUP", "MEMBER", "KEY SINCE", "KNOWS OF", "AWAITING REKEY", "VOTES");
         for (MemberStatus node : nodes) {
             NodeStatus status = node.status();
             String name = roster.memberName(node.member());
@@ -64,7 +65,7 @@ record RosterProgress(Roster roster, List<MemberStatus> nodes) {
                         name,
                         since,
                         "epoch " + counter(node, "roster.epoch"),
-                        counter(node, "roster.unsealed-partitions"),
+                        counter(node, "roster.partitions-awaiting-rekey"),
                         status.abstaining() == 0 ? "yes" : "not yet");
             }
         }

@@ -56,7 +56,7 @@ final class RosterStore {
 
     void report(Worker timer, ReplicaInbox inbox, MeterRegistry meters) {
         Gauge.builder("roster.epoch", () -> latest.get().epoch()).register(meters);
-        Gauge.builder("roster.unsealed-partitions", () -> {
+        Gauge.builder("roster.partitions-awaiting-rekey", () -> {
                     Count last = count;
                     return last.epoch < latest.get().epoch() ? Math.max(1, last.awaiting) : last.awaiting;
                 })

@@ -110,9 +110,9 @@ final class LogReader {
         return new ToClient.LatestCheckpoint(query.id(), partition, latest, path, kept);
     }
 
-    /** The publisher's latest slice as {@code Logged}, or {@code Expired} if all its slices are trimmed. */
+    /** The publisher's latest slice as {@code Logged}, or {@code SliceTrimmed} if all its slices are trimmed. */
     Optional<ToClient> latestOf(int partition, PublisherId publisher) {
-        return latestSlice(partition, publisher).map(ToClient.class::cast).or(() -> expired(partition, publisher));
+        return latestSlice(partition, publisher).map(ToClient.class::cast).or(() -> sliceTrimmed(partition, publisher));
     }
 
     /** What the log holds under the slice's first sequence number, if anything, and then the publisher's latest. */
@@ -130,7 +130,7 @@ final class LogReader {
         var found = new ArrayList<ToClient>(2);
         holder.ifPresentOrElse(
                 found::add,
-                () -> expired(partition, publisher)
+                () -> sliceTrimmed(partition, publisher)
                         .filter(trim -> latest.isEmpty()
                                 || sequence < trim.proof().entry().nextSequence())
                         .ifPresent(found::add));
@@ -147,14 +147,14 @@ final class LogReader {
     }
 
     /** Where the publisher stood at the trim point, if it had published by then. */
-    private Optional<ToClient.Expired> expired(int partition, PublisherId publisher) {
+    private Optional<ToClient.SliceTrimmed> sliceTrimmed(int partition, PublisherId publisher) {
         return history.logStart(partition)
                 .flatMap(start -> start.sequences().stream()
                         .filter(entry -> entry.isOf(publisher))
                         .findFirst()
                         .map(entry -> new SequenceProof(
                                 entry, new SequenceTable(start.sequences()).prove(entry.key()), start.trim()))
-                        .map(ToClient.Expired::new));
+                        .map(ToClient.SliceTrimmed::new));
     }
 
     /** By the first checkpoint after the ID's expiry that is still kept. Null if there is none, or if the row had gone by then. */

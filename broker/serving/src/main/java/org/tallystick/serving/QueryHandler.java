@@ -35,7 +35,7 @@ final class QueryHandler {
                 id, partition, isOwn(query.publisher()), (log, _) -> switch (log.latestOf(partition, query.publisher())
                         .orElse(null)) {
                     case ToClient.Logged logged -> new ToClient.Latest(id, partition, logged.proof(), null);
-                    case ToClient.Expired expired -> new ToClient.Latest(id, partition, null, expired.proof());
+                    case ToClient.SliceTrimmed trimmed -> new ToClient.Latest(id, partition, null, trimmed.proof());
                     case null, default -> new ToClient.Latest(id, partition, null, null);
                 });
     }

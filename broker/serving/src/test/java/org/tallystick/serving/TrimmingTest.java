@@ -179,7 +179,8 @@ class TrimmingTest {
         client.ask(new ToNode.SequenceQuery(1, node.customs.publisher(), 1));
         resend(1);
 
-        SequenceProof proof = client.received(ToClient.Expired.class).getFirst().proof();
+        SequenceProof proof =
+                client.received(ToClient.SliceTrimmed.class).getFirst().proof();
         assertThat(proof.entry()).isEqualTo(new SequenceEntry(node.customs.publisher(), 0, 2));
         assertThat(proof.rows()
                         .areAllOf(
@@ -203,7 +204,7 @@ class TrimmingTest {
         };
         resend(0);
 
-        assertThat(client.received(ToClient.Expired.class)).hasSize(1);
+        assertThat(client.received(ToClient.SliceTrimmed.class)).hasSize(1);
         assertThat(client.offsetsLogged()).containsExactly(1L);
         assertThat(node.damageReports).isEmpty();
     }

@@ -214,7 +214,7 @@ public final class Inspector {
                             && header.epoch() == result.roster().seatHistory().epochAt(header.governanceHeight()),
                     "a batch is for another group or epoch");
             if (!entry.authenticators().isEmpty()) {
-                check(entry.authenticators().size() == entry.batch().slices().size(), "a batch lacks admissions");
+                check(entry.authenticators().size() == entry.batch().slices().size(), "a batch lacks authenticators");
                 admitted.set(i, tagsSuffice || sliceAuthenticator.admits(entry, result));
             }
             // No credential has been checked for the rest, and the replica keeps its accounts by member.

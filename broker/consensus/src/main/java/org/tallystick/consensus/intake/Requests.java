@@ -197,7 +197,8 @@ public final class Requests {
     }
 
     public void retryEarly() {
-        List<PublisherQueue.Request> again = earlyByOrigin.stream().flatMap(ArrayDeque::stream).toList();
+        List<PublisherQueue.Request> again =
+                earlyByOrigin.stream().flatMap(ArrayDeque::stream).toList();
         earlyByOrigin.forEach(ArrayDeque::clear);
         Arrays.fill(earlyBytesByOrigin, 0);
         again.forEach(this::add);

@@ -107,7 +107,7 @@ public record Receipt(Provenance provenance, byte[] record, MerklePath path, Sli
 
     /** The later of that roster and the one that the receipt proves. */
     public Roster latestRoster(Roster known) throws InvalidProofException {
-        return EpochProof.extend(known, provenance.setting().changes());
+        return EpochProof.extend(known, provenance.rosterProof().changes());
     }
 
     /**

@@ -246,7 +246,7 @@ public final class CertifiedLog {
         }
         Map<PublisherId, SequenceEntry> entries = entriesAt(header.partition(), trimHeight);
         SequenceEntry entry = Objects.requireNonNull(entries.get(header.publisher()));
-        return new ToClient.Expired(new SequenceProof(
+        return new ToClient.SliceTrimmed(new SequenceProof(
                 entry,
                 new SequenceTable(entries.values()).prove(entry.key()),
                 latestCheckpoint(header.partition()).orElseThrow()));

@@ -188,7 +188,7 @@ public final class ScriptedNode {
                         query.id(),
                         query.partition(),
                         latest instanceof ToClient.Logged logged ? logged.proof() : null,
-                        latest instanceof ToClient.Expired expired ? expired.proof() : null));
+                        latest instanceof ToClient.SliceTrimmed trimmed ? trimmed.proof() : null));
             } else if (request instanceof ToNode.CheckpointQuery query) {
                 answerCheckpoint(query);
             } else if (request instanceof ToNode.Fetch fetch) {

@@ -81,17 +81,19 @@ final class ExportVectors extends ProofVector.Maker {
         CertifiedRange ofLate = later.certified(later.batch(genesis, "Later"));
         valid(
                 "placement-keys-retired",
-                export(new Provenance(later.setting(), proofFactory.placement()), ofLate),
+                export(new Provenance(later.rosterProof(), proofFactory.placement()), ofLate),
                 "'conclusive':false");
 
         invalid(
                 "another-topic",
-                export(new Provenance(proofFactory.setting(), proofFactory.prove(proofFactory.placements(), 2)), start),
+                export(
+                        new Provenance(proofFactory.rosterProof(), proofFactory.prove(proofFactory.placements(), 2)),
+                        start),
                 "not in the topic");
         invalid("altered-topic", replace(good, ProofFactory.TOPIC, "customs.refusals"), "not in the checkpoint");
         invalid(
                 "another-groups-partition",
-                export(new Provenance(grown.setting(), proofFactory.placement()), grown.certified(ofGroupOne)),
+                export(new Provenance(grown.rosterProof(), proofFactory.placement()), grown.certified(ofGroupOne)),
                 "another group hosts");
         Credential selfMade = Credential.issue(
                 founding.exchange(),

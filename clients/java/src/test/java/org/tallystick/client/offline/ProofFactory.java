@@ -124,7 +124,7 @@ final class ProofFactory {
         return groups.get(group).get(member).signing();
     }
 
-    RosterProof setting() {
+    RosterProof rosterProof() {
         return RosterProof.of(roster, group);
     }
 
@@ -168,7 +168,7 @@ final class ProofFactory {
     }
 
     Provenance provenance() {
-        return new Provenance(setting(), placement());
+        return new Provenance(rosterProof(), placement());
     }
 
     /** For the app of seat 0, from the authority that now holds it. */

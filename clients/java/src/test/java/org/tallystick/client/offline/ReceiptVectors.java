@@ -189,7 +189,8 @@ final class ReceiptVectors extends ProofVector.Maker {
         ProofFactory grown = ProofFactory.ofSeven();
         grown.addGroup();
         Receipt added = grown.receipt(grown.certified(grown.batch(genesis, "From group 1")));
-        Charter charter = Objects.requireNonNull(added.provenance().setting().charter());
+        Charter charter =
+                Objects.requireNonNull(added.provenance().rosterProof().charter());
         valid("added-group", added.encode(), "'offset':'0'");
         invalid("charter-missing", with(added, null, List.of()), "no such group");
         invalid("charter-of-another-group", with(receipt, charter, List.of()), "another group");
@@ -205,7 +206,7 @@ final class ReceiptVectors extends ProofVector.Maker {
         ProofFactory later = rotated(2);
         later.changeSeat(3, "ferry-line");
         Receipt fresh = later.receipt(later.certified(later.batch(genesis, "In epoch 3")));
-        List<EpochProof> chain = fresh.provenance().setting().changes();
+        List<EpochProof> chain = fresh.provenance().rosterProof().changes();
         valid("after-changes", fresh.encode(), "'conclusive':true");
         valid("changes-known-already", fresh.encode(), later.roster, "'conclusive':true");
         valid("older-than-the-roster", receipt.encode(), later.roster, "'conclusive':true");
@@ -404,7 +405,7 @@ final class ReceiptVectors extends ProofVector.Maker {
     }
 
     private static byte[] with(Receipt receipt, PlacementProof placement) {
-        return with(receipt, new Provenance(receipt.provenance().setting(), placement));
+        return with(receipt, new Provenance(receipt.provenance().rosterProof(), placement));
     }
 
     private static byte[] with(Receipt receipt, Provenance provenance) {

@@ -13,7 +13,7 @@ import org.tallystick.ledger.proof.Verifier;
 import org.tallystick.ledger.roster.Roster;
 
 /** What a receipt or an export begins with: the proof of its topic and its group, and of the keys that it rests on. */
-public record Provenance(RosterProof setting, PlacementProof proof) implements Encodable {
+public record Provenance(RosterProof rosterProof, PlacementProof proof) implements Encodable {
     /** For a file about that partition, which the proof must cover. */
     public static Provenance of(Roster roster, PlacementProof proof, int partition) {
         return new Provenance(RosterProof.of(roster, proof.placement().groupOf(partition)), proof);
@@ -31,7 +31,7 @@ public record Provenance(RosterProof setting, PlacementProof proof) implements E
      * @return a verifier that knows the keys of that group
      */
     public Verifier verify(Roster known, BatchHeader batch) throws InvalidProofException {
-        Verifier verifier = setting.verifierFor(known, batch.group());
+        Verifier verifier = rosterProof.verifierFor(known, batch.group());
         try {
             proof.verify(verifier.trustingRetiredKeys());
         } catch (InvalidProofException e) {
@@ -58,6 +58,6 @@ public record Provenance(RosterProof setting, PlacementProof proof) implements E
 
     @Override
     public void write(ByteWriter out) {
-        out.put(setting).put(proof);
+        out.put(rosterProof).put(proof);
     }
 }

@@ -242,7 +242,7 @@ public sealed interface ToClient extends Encodable {
      * Takes the place of a {@link Logged} whose slice is trimmed. It proves that every sequence number below the entry's
      * was logged, though no longer with which bytes.
      */
-    record Expired(SequenceProof proof) implements ToClient {
+    record SliceTrimmed(SequenceProof proof) implements ToClient {
         @Override
         public void write(ByteWriter out) {
             out.u8(16).put(proof);
@@ -297,7 +297,7 @@ public sealed interface ToClient extends Encodable {
                         in.optional(InclusionProof::read),
                         in.optional(KeptHead::read));
             case 15 -> new Fetched(in.i64(), in.u32(), in.optional(CertifiedRange::read));
-            case 16 -> new Expired(SequenceProof.read(in));
+            case 16 -> new SliceTrimmed(SequenceProof.read(in));
             case 17 -> new Leaving();
             case 18 -> new Overloaded(in.list(Group.MAX_SIZE, WaitReport::read));
             case 19 -> new FinalSequence(in.i64(), in.u32(), in.optional(FinalSequenceProof::read));

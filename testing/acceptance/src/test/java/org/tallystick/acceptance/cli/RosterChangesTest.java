@@ -430,7 +430,7 @@ class RosterChangesTest {
     private boolean isDone(@Nullable NodeStatus status) {
         return status != null
                 && status.counters().getOrDefault("roster.epoch", -1L) == proposals
-                && status.counters().getOrDefault("roster.unsealed-partitions", -1L) == 0;
+                && status.counters().getOrDefault("roster.partitions-awaiting-rekey", -1L) == 0;
     }
 
     /** Returns the member whose approval is missing. */

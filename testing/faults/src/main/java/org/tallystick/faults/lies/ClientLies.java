@@ -64,7 +64,7 @@ final class ClientLies extends LieFamily {
         return switch (dice.nextInt(5)) {
             case 0, 1 -> acknowledgement(slice);
             case 2 -> acknowledgement(forger.altered(slice)); // "Your sequence number is taken."
-            case 3 -> new ToClient.Expired(liar.trims.inventExpiry(slice.header()));
+            case 3 -> new ToClient.SliceTrimmed(liar.trims.inventExpiry(slice.header()));
             default -> refusal(slice.header());
         };
     }
@@ -149,8 +149,8 @@ final class ClientLies extends LieFamily {
             when liar.tells(Lie.FALSE_ANSWER) -> new ToClient.HeadProof(head.id(), head.partition(), null);
             case ToClient.Fetched fetched
             when fetched.range() != null && liar.tells(Lie.FALSELY_TRIMMED) -> falseTrim(fetched.id(), fetched.range());
-            case ToClient.Expired(SequenceProof real)
-            when liar.tells(Lie.FALSELY_EXPIRED) -> new ToClient.Expired(liar.trims.forge(real));
+            case ToClient.SliceTrimmed(SequenceProof real)
+            when liar.tells(Lie.FALSELY_EXPIRED) -> new ToClient.SliceTrimmed(liar.trims.forge(real));
             case ToClient.FinalSequence(long id, int partition, FinalSequenceProof real)
             when real != null && liar.tells(Lie.FALSE_FINAL_SEQUENCE) -> {
                 var none = new MemberRows(real.rows().hashes(), List.of());

@@ -68,8 +68,8 @@ public final class TraceFormat {
             case ToClient.Fetched fetched ->
                 "fetched " + (fetched.range() == null ? "nothing" : range(fetched.range()));
             case ToClient.LatestCheckpoint latest -> "checkpoint p" + latest.partition();
-            case ToClient.Expired expired ->
-                "expired below #" + expired.proof().entry().nextSequence();
+            case ToClient.SliceTrimmed trimmed ->
+                "trimmed below #" + trimmed.proof().entry().nextSequence();
             case ToClient.HeadProof head ->
                 "head p" + head.partition() + " h"
                         + (head.proof() == null ? 0 : head.proof().header().height());

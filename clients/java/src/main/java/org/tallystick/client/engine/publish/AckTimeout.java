@@ -70,8 +70,8 @@ final class AckTimeout {
         }
     }
 
-    void onSettled(Transmission sent, boolean isAcknowledged) {
-        if (isAcknowledged) {
+    void onSettled(Transmission sent, boolean isNumberLogged) {
+        if (isNumberLogged) {
             newestAcknowledgedMicros = Math.max(newestAcknowledgedMicros, sent.waitingSinceMicros);
             SliceProof proof = sent.slice.proof();
             if (proof != null && !sent.slice.isPinned()) {

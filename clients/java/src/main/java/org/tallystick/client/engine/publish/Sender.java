@@ -243,11 +243,11 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
             if (sequencer != null) {
                 sequencer.onLogged(logged);
             }
-        } else if (message instanceof ToClient.Expired expired) {
+        } else if (message instanceof ToClient.SliceTrimmed trimmed) {
             Sequencer<PendingMessage> sequencer =
-                    sequencers.get(expired.proof().trim().partition());
+                    sequencers.get(trimmed.proof().trim().partition());
             if (sequencer != null) {
-                sequencer.onTrimmed(expired.proof());
+                sequencer.onTrimmed(trimmed.proof());
             }
         } else if (message instanceof ToClient.Refused refused) {
             Sequencer<PendingMessage> sequencer = sequencers.get(refused.partition());
@@ -332,11 +332,11 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
     }
 
     @Override
-    public void onSettled(InFlightSlice<PendingMessage> slice, boolean isAcknowledged) {
+    public void onSettled(InFlightSlice<PendingMessage> slice, boolean isNumberLogged) {
         Transmission sent = Objects.requireNonNull(unanswered.remove(slice));
         inFlightBytes -= sent.slice.costBytes();
         extraSlices -= sent.isExtra ? 1 : 0;
-        if (isAcknowledged) {
+        if (isNumberLogged) {
             holdMicros = FIRST_HOLD_MICROS;
             pacer.onAcknowledged(scheduler.now() - sent.waitingSinceMicros);
             congestion.onAcknowledged(scheduler.now() - sent.waitingSinceMicros);
@@ -349,7 +349,7 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
                 window.onAcknowledged(sent.slice.costBytes(), tookMicros, isShared);
             }
         }
-        ackTimeout.onSettled(sent, isAcknowledged);
+        ackTimeout.onSettled(sent, isNumberLogged);
         Sequencer<PendingMessage> sequencer = sequencer(slice.header.partition());
         if (sequencer.queuedCount() > 0) {
             picker.add(sequencer);

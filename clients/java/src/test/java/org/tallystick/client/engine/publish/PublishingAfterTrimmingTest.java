@@ -95,12 +95,12 @@ class PublishingAfterTrimmingTest {
     void aForgedExpiryDoesNotSwallowAMessage() {
         exchange.await(publisher.send(text("a")));
         exchange.trimEverything(FIRST_ID);
-        SequenceProof real = ((ToClient.Expired) exchange.log.shown(
+        SequenceProof real = ((ToClient.SliceTrimmed) exchange.log.shown(
                         exchange.log.lastLogged(FIRST_ID, any -> true).orElseThrow()))
                 .proof();
         var inflated = new SequenceEntry(real.entry().key(), real.entry().session(), 2);
         exchange.home().answersInstead =
-                slice -> new ToClient.Expired(new SequenceProof(inflated, real.rows(), real.trim()));
+                slice -> new ToClient.SliceTrimmed(new SequenceProof(inflated, real.rows(), real.trim()));
 
         assertThat(exchange.await(publisher.send(text("b"))).sequence()).isEqualTo(1);
         assertThat(app.reasons()).containsExactly("0 LYING");

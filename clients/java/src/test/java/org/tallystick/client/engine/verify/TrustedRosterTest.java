@@ -47,9 +47,13 @@ class TrustedRosterTest {
 
     private CertifiedRange certifiedIn(int partition) {
         var records = Records.of(List.of(new byte[1]));
-        var header = new SliceHeader(new PublisherId(identity.credential().app(), 0), partition, 0, 0, 1, records.root());
+        var header =
+                new SliceHeader(new PublisherId(identity.credential().app(), 0), partition, 0, 0, 1, records.root());
         List<Authorship> shares = Authorship.sign(
                 log.roster.exchange(), identity.credential(), identity.keys().signing(), List.of(header));
-        return log.certify(new Slice(header, shares.get(0), records), 0, log.roster.group(0).quorum());
+        return log.certify(
+                new Slice(header, shares.get(0), records),
+                0,
+                log.roster.group(0).quorum());
     }
 }
