@@ -19,6 +19,7 @@ import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.SequenceProof;
 import org.tallystick.ledger.proof.SliceProof;
+import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.wire.NodeStatus;
 import org.tallystick.ledger.wire.PartitionHeight;
 import org.tallystick.ledger.wire.QueryError;
@@ -64,7 +65,11 @@ final class ClientLies extends LieFamily {
         return switch (dice.nextInt(5)) {
             case 0, 1 -> acknowledgement(slice);
             case 2 -> acknowledgement(forger.altered(slice)); // "Your sequence number is taken."
-            case 3 -> new ToClient.Expired(liar.trims.inventExpiry(slice.header()));
+            // An accomplice's slice may name no member, and no table of sequence numbers can have a row for that.
+            case 3 ->
+                slice.header().publisher().app().member() < Group.MAX_SIZE
+                        ? new ToClient.Expired(liar.trims.inventExpiry(slice.header()))
+                        : refusal(slice.header());
             default -> refusal(slice.header());
         };
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
@@ -24,8 +25,14 @@ import org.tallystick.faults.control.Fault;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.log.Authenticator;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.SequenceEntry;
+import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.Bundle;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedRange;
@@ -37,8 +44,11 @@ import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.SequenceProof;
 import org.tallystick.ledger.proof.SignedVote;
 import org.tallystick.ledger.proof.Verifier;
+import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.wire.PartitionHeight;
 import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
 
 /** A lie that fails to decode, or a rival that is plainly invalid, would test nothing. */
 class LiesTest {
@@ -105,6 +115,40 @@ class LiesTest {
         assertRejected(trims.inventStartBefore(members.batchAfter(records.head())), LogStart::read, verifier::verify);
         assertRejected(trims.inventExpiry(records.slices().getFirst().header()), SequenceProof::read, verifier::verify);
         assertRejected(liar.forger.forge(checkpointed), CertifiedRange::read, verifier::verify);
+    }
+
+    /** An accomplice's app may send one, and the liar answers before its node's own checks. */
+    @Test
+    void aLiarAnswersASliceOfAMemberThatDoesNotExist() throws Exception {
+        var members = new TestMembers(folder);
+        Slice real = members.firstBatch(3).slices().getFirst();
+        var header =
+                new SliceHeader(ofNoMember(real), 3, 0, 0, 1, real.records().root());
+        var slice =
+                new Submission(new Slice(header, real.authorship(), real.records()), new Authenticator(new byte[0]));
+        var answers = new ArrayList<ToClient>();
+
+        members.liar(1, Fault.TAMPER).towards(answers::add).heed(new ToNode.Publish(Collections.nCopies(400, slice)));
+
+        assertThat(answers).isNotEmpty();
+    }
+
+    @Test
+    void aLogStartWithARowOfNoMemberFailsVerification() throws Exception {
+        var members = new TestMembers(folder);
+        Batch records = members.firstBatch(3);
+        LogStart truth = members.trimmedThrough(records);
+        var row = new SequenceEntry(ofNoMember(records.slices().getFirst()), 0, 1);
+
+        assertRejected(
+                new LogStart(truth.trim(), truth.history(), List.of(row)), LogStart::read, members.verifier()::verify);
+    }
+
+    private static PublisherId ofNoMember(Slice model) {
+        return new PublisherId(
+                new AppId(
+                        Group.MAX_SIZE, "desk", model.header().publisher().app().keys()),
+                0);
     }
 
     private static <T> T only(List<T> told) {
