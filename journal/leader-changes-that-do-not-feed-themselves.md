@@ -91,6 +91,16 @@ was still being worked off: members were accused of having been timed out of sev
 
 The runs of the simulator that followed these changes found a fault elsewhere. An administrator was told that a group had not been added if its keys changed before the answer was read.
 
+## A view change that a power cut interrupts
+
+The simulator found honest members accusing an honest leader 11 s after the last accident, with every liar switched off. Some replicas had entered a partition's next view
+just before a power cut, and its leader had not. The leader asked for that view again. They answered with an ask, which brought it in, but not with the ViewChanges that it had lost.
+Those were repeated only with a complaint, and the grace put that off. Meanwhile the partition's lock filled the leader's account of uncertified batches, which was 6 KiB in that run,
+so its other partitions stood still too, and it was timed out of them all at once.
+
+We first blamed the small account. But the one partition stalls with the real limit as well: for 7.1 s in `InterruptedViewChangeTest`. Now the answer in a view that has not started is the ViewChange,
+which counts as an ask anyway, and the same test takes less than 0.5 s. It needs no new timer or message.
+
 ## On four cores of a quiet machine
 
 The virtual machines above are slower than four cores of the 32-core machine on which the collapse was first seen. These runs used such a machine, with `taskset -c 0-3`, the default heap, and old and new in turn.

@@ -18,6 +18,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.EnvelopeSigner;
 import org.tallystick.consensus.durable.Flush;
 import org.tallystick.consensus.durable.JournalRecord;
@@ -298,6 +299,11 @@ final class MemoryGroup {
 
     /** Its disk holds what {@link #createPartitions} logged, and that vote without its batch. */
     void restartHavingPrepared(int member, Leaf prepared) {
+        restartInView(member, prepared.partition(), prepared.view(), prepared);
+    }
+
+    /** Its disk holds what {@link #createPartitions} logged, and that it has entered this view. */
+    void restartInView(int member, int partition, long view, @Nullable Leaf prepared) {
         List<CertifiedRange> ranges =
                 Objects.requireNonNull(hosts.get(member).log.get(0));
         List<Batch> batches =
@@ -316,16 +322,7 @@ final class MemoryGroup {
                 ranges.getLast().certificate(),
                 summary);
         var voted = new RecoveredPartition(
-                prepared.partition(),
-                prepared.view(),
-                prepared.view(),
-                null,
-                new SequenceTable(List.of()),
-                List.of(),
-                prepared,
-                null,
-                null,
-                null);
+                partition, view, view, null, new SequenceTable(List.of()), List.of(), prepared, null, null, null);
         long counter = Statement.Progress.counterAt(0, wallMillis() + 1);
         restartFrom(
                 member,

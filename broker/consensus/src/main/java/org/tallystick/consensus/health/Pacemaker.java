@@ -196,7 +196,10 @@ public final class Pacemaker {
         }
     }
 
-    /** Tells a member that asks for a view long past where the others are. */
+    /**
+     * Tells a member that asks for a view long past where the others are. If the view has not started here, the reminder is this
+     * replica's ViewChange, which counts as an ask too. Its leader may have lost the first one in a restart, and cannot start without it.
+     */
     private void remind(Partition partition, long askedFor, boolean blames) {
         PartitionTimes times = timeout.timesOf(partition);
         boolean mayBeReminder = blames && askedFor == partition.view();
@@ -206,7 +209,11 @@ public final class Pacemaker {
                 && env.since(quietSince) >= 2 * timeout.leastMicros()
                 && !isComplaining(partition)) {
             times.remindedAt = env.now();
-            core.ask(partition, partition.view(), true);
+            if (partition.isStarted()) {
+                core.ask(partition, partition.view(), true);
+            } else {
+                core.repeatViewChange(partition);
+            }
         }
     }
 
