@@ -71,7 +71,7 @@ public final class Core {
                 seat, eligibility, groupCommit, holdings, new Invariants(), listener, new ArrayDeque<>());
         epochs = new Epochs(seat, effects);
         partitions = new Partitions(shared, clock, effects, recovered.governance());
-        checkpoints = new Checkpoints(partitions, epochs, eligibility);
+        checkpoints = new Checkpoints(partitions, epochs, eligibility, clockToleranceMillis);
         certification = new Certification(partitions, epochs, shared, effects);
         rounds = new Rounds(seat.size());
         var rules = new BatchRules(partitions, epochs, checkpoints, vetoes, clockToleranceMillis);
@@ -293,7 +293,10 @@ public final class Core {
         amnesia.endIfRejoined();
     }
 
-    /** Hands all that has been recorded and said to the disk, unless it has not answered the last. Nothing else leads to a signature. */
+    /**
+     * Hands all that has been recorded and said to the disk, unless the last flush is still under way. Nothing else
+     * leads to a signed envelope.
+     */
     public void flush() {
         shared.invariants().checkIntact();
         if (!groupCommit().isFlushing()) {

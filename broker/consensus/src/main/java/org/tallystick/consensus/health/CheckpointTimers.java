@@ -47,7 +47,8 @@ public final class CheckpointTimers {
     public boolean mayPropose(Partition partition, long governanceHeight) {
         Chain chain = partition.chain;
         return checkpoints.mayBeDue(partition, env.wallMillis(), governanceHeight)
-                && env.wallMillis() >= chain.tip().timeMillis()
+                && checkpoints.timeFor(partition, env.wallMillis())
+                        >= chain.tip().timeMillis()
                 && !chain.backsCheckpoint()
                 && (checkpoints.hasUnstatedRecovery(partition)
                         || env.since(timeout.timesOf(partition).leaderSince)
@@ -60,10 +61,10 @@ public final class CheckpointTimers {
             cursor = (cursor + 1) % all.size();
             Partition partition = all.get(cursor);
             if (!checkpoints.mayBeDue(partition, env.wallMillis(), partitions.governanceHeightToPropose())
-                    || peers.standing() != Standing.CURRENT
-                    || lag.isBehind(partition)) {
+                    || peers.standing() != Standing.CURRENT) {
                 timeout.timesOf(partition).checkpointDueSince = Clock.NEVER;
-            } else {
+            } else if (!lag.isBehind(partition)) {
+                // Being behind does not restart the timer, because a leader can leave each replica behind in turn.
                 onDue(partition);
             }
         }
@@ -90,9 +91,9 @@ public final class CheckpointTimers {
      */
     private long allowedMicros(Partition partition) {
         long marginMicros = QUIET_MICROS + 4 * partition.chain.retention().clockSlackMillis() * 1000;
-        if (checkpoints.isCalledFor(partition, partitions.governanceHeightToPropose())) {
-            // No clock says when it is due. Until it is made, retired keys count for something or a topic cannot be
-            // used.
+        if (checkpoints.isCalledFor(partition, env.wallMillis(), partitions.governanceHeightToPropose())) {
+            // No clock says when it is due. Until it is made, retired keys count for something, or a topic or a
+            // partition cannot be used.
             if (!peers.isFit(partition.leader())) {
                 return 0;
             }

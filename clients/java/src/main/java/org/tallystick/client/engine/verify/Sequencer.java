@@ -54,13 +54,13 @@ import org.tallystick.ledger.wire.ToClient;
 public final class Sequencer<M extends OutgoingRecord> {
     /** The publisher's IDs and sessions. They come from its clock, and P1 and P4 hold however wrong that is. */
     public interface Ids {
-        /** The ID that new messages should go under. */
-        PublisherId current();
+        /** The ID that new messages to that partition should go under. */
+        PublisherId current(int partition);
 
         /** False if the application has chosen the ID. */
         boolean areRenewed();
 
-        boolean hasSurelyExpired(PublisherId publisher);
+        boolean hasSurelyExpired(PublisherId publisher, int partition);
 
         long firstSession();
 
@@ -85,7 +85,11 @@ public final class Sequencer<M extends OutgoingRecord> {
 
     /** Hears what became of each slice. */
     public interface Listener<M extends OutgoingRecord> {
-        /** The slice need not be sent any more. */
+        /**
+         * The slice need not be sent any more. The flag says that the log holds its first sequence number, which does
+         * not mean that its messages were acknowledged: other bytes may be there, or the receipt may have been
+         * trimmed.
+         */
         void onSettled(InFlightSlice<M> slice, boolean isNumberLogged);
 
         void onRenumbered(int times);
@@ -132,7 +136,7 @@ public final class Sequencer<M extends OutgoingRecord> {
         this.results = results;
         this.listener = listener;
         this.session = ids.firstSession();
-        this.publisher = ids.current();
+        this.publisher = ids.current(partition);
     }
 
     public PublisherId publisher() {
@@ -202,7 +206,8 @@ public final class Sequencer<M extends OutgoingRecord> {
     }
 
     private boolean shouldRenew() {
-        return !publisher.equals(ids.current()) && (!hasLooseSlices || ids.hasSurelyExpired(publisher));
+        return !publisher.equals(ids.current(partition))
+                && (!hasLooseSlices || ids.hasSurelyExpired(publisher, partition));
     }
 
     /**
@@ -213,7 +218,7 @@ public final class Sequencer<M extends OutgoingRecord> {
      */
     public InFlightSlice<M> cut(int roomBytes, int bodyBytes) {
         if (pipeline.isEmpty() && shouldRenew()) {
-            publisher = ids.current();
+            publisher = ids.current(partition);
             hasLooseSlices = false;
             ownsNumbers = false;
             provenNextSequence = 0;
