@@ -169,7 +169,7 @@ public final class Replica {
         requests = new Requests(env, partitions, core.epochs(), backlogs, timeout, disk, diskShares, quotas, relays);
 
         pacemaker = new Pacemaker(env, core, peers, timeout, requests::hasBlamedSlices, evidence::onBlamingLeader);
-        checkpointTimers = new CheckpointTimers(env, partitions, core.checkpoints(), peers, timeout, lag, pacemaker);
+        checkpointTimers = new CheckpointTimers(env, partitions, core.checkpoints(), peers, timeout, pacemaker);
         preferredLeaders = new PreferredLeaders(env, partitions, peers, pacemaker);
         shutdown = new ControlledShutdown(env, partitions, peers, pacemaker);
         rejoins = new Rejoins(env, core, peers, pacemaker);

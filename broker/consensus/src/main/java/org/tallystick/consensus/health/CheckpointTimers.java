@@ -23,7 +23,6 @@ public final class CheckpointTimers {
     private final Checkpoints checkpoints;
     private final Peers peers;
     private final LeaderTimeout timeout;
-    private final Lag lag;
     private final Pacemaker pacemaker;
     private int cursor;
 
@@ -33,14 +32,12 @@ public final class CheckpointTimers {
             Checkpoints checkpoints,
             Peers peers,
             LeaderTimeout timeout,
-            Lag lag,
             Pacemaker pacemaker) {
         this.env = env;
         this.partitions = partitions;
         this.checkpoints = checkpoints;
         this.peers = peers;
         this.timeout = timeout;
-        this.lag = lag;
         this.pacemaker = pacemaker;
     }
 
@@ -54,6 +51,7 @@ public final class CheckpointTimers {
                                 >= timeout.timesOf(partition).backOff(QUIET_MICROS));
     }
 
+    /** A replica that is behind in the partition times its leader all the same, because liars can keep it so. */
     public void tick() {
         List<Partition> all = partitions.all();
         for (int i = 0; i < Math.min(LOOKED_AT_PER_TICK, all.size()); i++) {
@@ -62,8 +60,7 @@ public final class CheckpointTimers {
             if (!checkpoints.mayBeDue(partition, env.wallMillis(), partitions.governanceHeightToPropose())
                     || peers.standing() != Standing.CURRENT) {
                 timeout.timesOf(partition).checkpointDueSince = Clock.NEVER;
-            } else if (!lag.isBehind(partition)) {
-                // Being behind does not restart the timer, because a leader can leave each replica behind in turn.
+            } else {
                 onDue(partition);
             }
         }

@@ -176,7 +176,7 @@ public final class RequestTimers {
                 requests.resendToLeader(partition, queue);
             }
             boolean isLongOverdue = isLongOverdue(queue, allowed);
-            if ((waited < allowed && !isLeaderDown && !isLongOverdue) || lag.isBehind(partition)) {
+            if (!isLongOverdue && ((waited < allowed && !isLeaderDown) || lag.isBehind(partition))) {
                 continue;
             }
             if (!disk.space().takesSlicesFor(partition.id) || disk.isStoreFull()) {
@@ -190,7 +190,7 @@ public final class RequestTimers {
                 queue.restartTimer(env.now());
             } else if (!requests.isNext(partition, queue.first())) {
                 queue.wasHeldBack = true;
-                if (waited >= 2 * allowed && !isStuck(partition)) {
+                if (waited >= 2 * allowed && !isStuck(partition) && !lag.isBehind(partition)) {
                     requests.giveUp(partition, queue);
                     queues.remove();
                     partition.markChanged();
@@ -229,6 +229,7 @@ public final class RequestTimers {
     /**
      * True after f + 1 timeouts, under however many leaders. The slice is then shown to all without waiting for the present leader (P6).
      * Liars could otherwise end each view just before it is late there, and nobody but its home would ever know of it.
+     * It is then also timed by a replica that is behind, because liars that lead can keep more than f replicas so for ever.
      */
     private boolean isLongOverdue(PublisherQueue queue, long allowed) {
         return env.since(Math.max(queue.since, timeout.currentSince()))
