@@ -366,6 +366,7 @@ final class MemoryGroup {
         final List<SliceHeader> passed = new ArrayList<>();
         boolean isUp = true;
         long heldBytes;
+        long clockErrorMillis;
         long syncMicros = TRIP_MICROS;
         /** What it sends before then arrives only after. */
         long holdsBackUntil;
@@ -432,7 +433,7 @@ final class MemoryGroup {
         private void later(long micros, Runnable input) {
             events.add(new Event(now + micros, order++, () -> {
                 if (isUp) {
-                    replica.setTime(now, wallMillis());
+                    replica.setTime(now, wallMillis() + clockErrorMillis);
                     input.run();
                     long next = replica.finishTurn();
                     if (next < wakeAt || wakeAt <= now) {

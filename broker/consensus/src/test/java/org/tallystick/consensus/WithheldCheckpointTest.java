@@ -7,6 +7,8 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Statement;
@@ -48,6 +50,39 @@ class WithheldCheckpointTest {
                 .as("the checkpoints among %d batches after %d s", log().size(), group.now / SECOND)
                 .isNotEmpty();
         assertThat(group.now).isLessThan(20 * SECOND);
+    }
+
+    /**
+     * Each of two liars dates the chain as far ahead as it may, and falls silent when its checkpoint is due. No honest leader proposes
+     * one until its clock has caught up. The third in a row would just be in time, but its clock is a few seconds slow.
+     */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 6_000})
+    void liarsCannotPutACheckpointOffByDatingTheChainAhead(long slowMillis) {
+        group.hosts.getLast().clockErrorMillis = -slowMillis;
+        for (MemoryGroup.Host host : List.of(liar, group.hosts.get(3))) {
+            host.clockErrorMillis = 29_900;
+            long[] silentUntil = {0};
+            host.sends = message -> {
+                if (message instanceof Proposal proposal
+                        && proposal.entries().getFirst().batch().checkpoint() != null) {
+                    silentUntil[0] = group.now + 2 * SECOND;
+                }
+                return group.now >= silentUntil[0];
+            };
+        }
+
+        for (int turn = 0; turn < 200 && log().stream().allMatch(batch -> batch.checkpoint() == null); turn++) {
+            byte[] record = turn == 0 ? new CreateTopic("topic", 1).encode() : new byte[1];
+            group.hosts.get(1).submit(List.of(liarsApp.slice(LOG, turn, List.of(record))));
+            group.runFor(SECOND);
+        }
+
+        assertThat(log().stream().filter(batch -> batch.checkpoint() != null).map(Batch::height))
+                .as(
+                        "the checkpoints among %d batches, in view %s",
+                        log().size(), liar.replica.views().get(LOG))
+                .isNotEmpty();
     }
 
     private void propose(int turn, byte[] record) {
