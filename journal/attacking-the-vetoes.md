@@ -48,4 +48,5 @@ A second review of the same proof asked who can restart each timer, who can stop
 |---|---|---|
 | One lying leader proposes no checkpoint. Every 2 s it logs a record of its own, and keeps it from two replicas in turn. A replica that was behind cleared its checkpoint timer. | No checkpoint in 120 s and 60 batches, and no end in sight (`WithheldCheckpointTest`). The same timer guards trimming and the rekey checkpoint. | At first, being behind only suspended the blame, as it did for slices. The next attack defeated that. |
 | Two liars claim to be far ahead, and hand out certificates so that three replicas always lack what an honest peer announced 0.1 s ago. Only two replicas are left to complain. | A slice was still kept out after 40 s and 800 batches, in view 0, and a checkpoint after 30 s (`LeftBehindTest`). | Checkpoints are timed whether or not the replica is behind, and slices once they have had f + 1 timeouts. A node that is behind for want of disk or CPU stops being current anyway. |
+| Each liar dates the chain 30 s ahead before it is replaced. No honest leader proposes a checkpoint until its clock has caught up, and three in a row had 33 s for one that is due at once. | With one honest clock 6 s slow, no checkpoint in 200 s and 22 views (`WithheldCheckpointTest`). | A leader that inherits such a checkpoint has 21 s. Giving that to every leader also worked, but doubled what a single liar can waste. |
 | One honest replica complains, and two liars ask for the same view without blame. Those who joined took that for a planned change, and let their timers run on. | The honest leader was blamed after 0.11 s of its 1 s (`SkippedLeadersTest`). We did not build the attack that repeats this for ever. | While blamed work waits, every change of leader restarts the timers. |

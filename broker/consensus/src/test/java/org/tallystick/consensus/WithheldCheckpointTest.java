@@ -57,7 +57,7 @@ class WithheldCheckpointTest {
      * one until its clock has caught up. The third in a row would just be in time, but its clock is a few seconds slow.
      */
     @ParameterizedTest
-    @ValueSource(longs = {0, 6_000})
+    @ValueSource(longs = {0, 6_000, 25_000})
     void liarsCannotPutACheckpointOffByDatingTheChainAhead(long slowMillis) {
         group.hosts.getLast().clockErrorMillis = -slowMillis;
         for (MemoryGroup.Host host : List.of(liar, group.hosts.get(3))) {

@@ -18,6 +18,12 @@ public final class CheckpointTimers {
 
     private static final long CALLED_FOR_MICROS = 10_000_000;
 
+    /**
+     * For a checkpoint that an earlier leader has left undone. A liar can date the chain 60 s past an honest clock, and no checkpoint
+     * is proposed until that has caught up. Somewhere three honest leaders follow each other, and together they must outlast it.
+     */
+    private static final long INHERITED_MICROS = 20_000_000;
+
     private final Environment env;
     private final Partitions partitions;
     private final Checkpoints checkpoints;
@@ -93,7 +99,9 @@ public final class CheckpointTimers {
             if (!peers.isFit(partition.leader())) {
                 return 0;
             }
-            marginMicros = Math.min(marginMicros, CALLED_FOR_MICROS);
+            PartitionTimes times = timeout.timesOf(partition);
+            boolean isInherited = times.isFromBeforeThisLeader(times.checkpointDueSince);
+            marginMicros = Math.min(marginMicros, isInherited ? INHERITED_MICROS : CALLED_FOR_MICROS);
         }
         return timeout.timesOf(partition).backOff(marginMicros) + 2 * timeout.microsFor(partition);
     }
