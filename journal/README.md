@@ -100,6 +100,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 
 | Page | What it records | State |
 |---|---|---|
+| [moving-and-renaming](moving-and-renaming.md) | The present folders and names, and how we know that they changed no behaviour. | Holds |
 | [walling-the-core](walling-the-core.md) | The safety core imports no heuristic, and checks its own invariants. | Holds |
 | [walling-off-the-client](walling-off-the-client.md) | One package of the client decides what is true. | Holds |
 | [one-assembly-and-one-set-of-lies](one-assembly-and-one-set-of-lies.md) | The node and the simulator share their wiring and their lies. | Holds |
