@@ -18,12 +18,17 @@ public final class CheckpointTimers {
 
     private static final long CALLED_FOR_MICROS = 10_000_000;
 
+    /**
+     * For a checkpoint that an earlier leader has left undone. A liar can date the chain 60 s past an honest clock, and no checkpoint
+     * is proposed until that has caught up. Somewhere three honest leaders follow each other, and together they must outlast it.
+     */
+    private static final long INHERITED_MICROS = 20_000_000;
+
     private final Environment env;
     private final Partitions partitions;
     private final Checkpoints checkpoints;
     private final Peers peers;
     private final LeaderTimeout timeout;
-    private final Lag lag;
     private final Pacemaker pacemaker;
     private int cursor;
 
@@ -33,14 +38,12 @@ public final class CheckpointTimers {
             Checkpoints checkpoints,
             Peers peers,
             LeaderTimeout timeout,
-            Lag lag,
             Pacemaker pacemaker) {
         this.env = env;
         this.partitions = partitions;
         this.checkpoints = checkpoints;
         this.peers = peers;
         this.timeout = timeout;
-        this.lag = lag;
         this.pacemaker = pacemaker;
     }
 
@@ -55,6 +58,7 @@ public final class CheckpointTimers {
                                 >= timeout.timesOf(partition).backOff(QUIET_MICROS));
     }
 
+    /** A replica that is behind in the partition times its leader all the same, because liars can keep it so. */
     public void tick() {
         List<Partition> all = partitions.all();
         for (int i = 0; i < Math.min(LOOKED_AT_PER_TICK, all.size()); i++) {
@@ -63,8 +67,7 @@ public final class CheckpointTimers {
             if (!checkpoints.mayBeDue(partition, env.wallMillis(), partitions.governanceHeightToPropose())
                     || peers.standing() != Standing.CURRENT) {
                 timeout.timesOf(partition).checkpointDueSince = Clock.NEVER;
-            } else if (!lag.isBehind(partition)) {
-                // Being behind does not restart the timer, because a leader can leave each replica behind in turn.
+            } else {
                 onDue(partition);
             }
         }
@@ -97,7 +100,9 @@ public final class CheckpointTimers {
             if (!peers.isFit(partition.leader())) {
                 return 0;
             }
-            marginMicros = Math.min(marginMicros, CALLED_FOR_MICROS);
+            PartitionTimes times = timeout.timesOf(partition);
+            boolean isInherited = times.isFromBeforeThisLeader(times.checkpointDueSince);
+            marginMicros = Math.min(marginMicros, isInherited ? INHERITED_MICROS : CALLED_FOR_MICROS);
         }
         return timeout.timesOf(partition).backOff(marginMicros) + 2 * timeout.microsFor(partition);
     }

@@ -19,6 +19,7 @@ import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.SequenceProof;
 import org.tallystick.ledger.proof.SliceProof;
+import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.wire.NodeStatus;
 import org.tallystick.ledger.wire.PartitionHeight;
 import org.tallystick.ledger.wire.QueryError;
@@ -64,7 +65,11 @@ final class ClientLies extends LieFamily {
         return switch (dice.nextInt(5)) {
             case 0, 1 -> acknowledgement(slice);
             case 2 -> acknowledgement(forger.altered(slice)); // "Your sequence number is taken."
-            case 3 -> new ToClient.Expired(liar.trims.inventExpiry(slice.header()));
+            // An accomplice's slice may name no member, and no table of sequence numbers can have a row for that.
+            case 3 ->
+                slice.header().publisher().app().member() < Group.MAX_SIZE
+                        ? new ToClient.SliceTrimmed(liar.trims.inventExpiry(slice.header()))
+                        : refusal(slice.header());
             default -> refusal(slice.header());
         };
     }
@@ -149,8 +154,8 @@ final class ClientLies extends LieFamily {
             when liar.tells(Lie.FALSE_ANSWER) -> new ToClient.HeadProof(head.id(), head.partition(), null);
             case ToClient.Fetched fetched
             when fetched.range() != null && liar.tells(Lie.FALSELY_TRIMMED) -> falseTrim(fetched.id(), fetched.range());
-            case ToClient.Expired(SequenceProof real)
-            when liar.tells(Lie.FALSELY_EXPIRED) -> new ToClient.Expired(liar.trims.forge(real));
+            case ToClient.SliceTrimmed(SequenceProof real)
+            when liar.tells(Lie.FALSELY_EXPIRED) -> new ToClient.SliceTrimmed(liar.trims.forge(real));
             case ToClient.FinalSequence(long id, int partition, FinalSequenceProof real)
             when real != null && liar.tells(Lie.FALSE_FINAL_SEQUENCE) -> {
                 var none = new MemberRows(real.rows().hashes(), List.of());
