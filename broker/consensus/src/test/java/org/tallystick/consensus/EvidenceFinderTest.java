@@ -113,7 +113,7 @@ class EvidenceFinderTest {
                 Phase.PREPARE,
                 proposal.bundle().leaf(0),
                 proposal.bundle().pathOf(0),
-                List.of(new SignedVote(LeafSet.ALL, envelope.endorsementOf(0))));
+                List.of(new SignedVote(LeafSet.ALL, envelope.proofOf(0))));
         var invented =
                 new QuorumProof(Phase.PREPARE, proposal(0, genesis, 1).bundle().leaf(0), vote.path(), vote.votes());
 

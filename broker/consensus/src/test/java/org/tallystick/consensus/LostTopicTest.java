@@ -256,8 +256,7 @@ class LostTopicTest {
                 .flatMap(message -> message instanceof Envelope envelope ? Stream.of(envelope) : Stream.empty())
                 .filter(envelope -> envelope.statements().contains(prepare))
                 .map(envelope -> new SignedVote(
-                        LeafSet.ALL,
-                        envelope.endorsementOf(envelope.statements().indexOf(prepare))))
+                        LeafSet.ALL, envelope.proofOf(envelope.statements().indexOf(prepare))))
                 .sorted(Comparator.comparingInt(SignedVote::signer))
                 .limit(5)
                 .toList();

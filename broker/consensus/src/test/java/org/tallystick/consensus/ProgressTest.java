@@ -504,7 +504,7 @@ class ProgressTest {
         List<Signed<Statement.ViewChange>> reports = IntStream.rangeClosed(1, 5)
                 .mapToObj(
                         voter -> Envelope.sign(group.roster, 0, voter, group.signingKeyOf(voter), List.of(viewChange)))
-                .map(envelope -> new Signed<>(viewChange, envelope.endorsementOf(0)))
+                .map(envelope -> new Signed<>(viewChange, envelope.proofOf(0)))
                 .toList();
         return new NewViews(List.of(new NewView(MEMBERS, base.leaf(), base, reports)));
     }
@@ -516,7 +516,7 @@ class ProgressTest {
     private LockChain proofOn(Phase phase, Proposal proposal) {
         List<SignedVote> votes = IntStream.rangeClosed(1, 5)
                 .mapToObj(voter ->
-                        new SignedVote(LeafSet.ALL, vote(phase, voter, proposal).endorsementOf(0)))
+                        new SignedVote(LeafSet.ALL, vote(phase, voter, proposal).proofOf(0)))
                 .toList();
         var proof = new QuorumProof(
                 phase, proposal.bundle().leaf(0), proposal.bundle().pathOf(0), votes);

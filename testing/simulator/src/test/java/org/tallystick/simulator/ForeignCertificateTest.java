@@ -114,7 +114,7 @@ class ForeignCertificateTest {
         List<SignedVote> votes = founders.members().stream()
                 .map(member -> Envelope.sign(
                         founders.roster(), 0, member, founders.nodeKeys(member).signing(), vote))
-                .map(envelope -> new SignedVote(LeafSet.ALL, envelope.endorsementOf(0)))
+                .map(envelope -> new SignedVote(LeafSet.ALL, envelope.proofOf(0)))
                 .toList();
         return new CertifiedRange(
                 List.of(batch), new QuorumProof(Phase.ATTEST, bundle.leaf(0), bundle.pathOf(0), votes));

@@ -130,7 +130,7 @@ public final class Core {
                     partitions.ifHosted(
                             change.partition(), in -> viewChanges.onViewChange(in, change, envelope, index));
                 case Statement.Progress progress -> {
-                    var signed = new Signed<>(progress, envelope.endorsementOf(i));
+                    var signed = new Signed<>(progress, envelope.proofOf(i));
                     if (signed.signer() != seat.member() && amnesia.witness(signed)) {
                         groupCommit().witness(signed);
                     }

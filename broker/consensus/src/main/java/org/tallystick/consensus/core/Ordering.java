@@ -111,7 +111,7 @@ final class Ordering {
                 : round.voteCount(vote.phase()).isFull()) {
             return;
         }
-        var signed = new SignedVote(vote.leaves(), envelope.endorsementOf(index));
+        var signed = new SignedVote(vote.leaves(), envelope.proofOf(index));
         if (round == null) {
             rounds.keepEarly(vote.bundle(), vote.phase(), signed);
         } else if (round.voteCount(vote.phase()).count(signed)) {

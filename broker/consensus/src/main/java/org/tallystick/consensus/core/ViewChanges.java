@@ -81,7 +81,7 @@ final class ViewChanges {
         onAsk(envelope.signer(), partition, viewChange.view(), true);
         if (viewChange.view() >= partition.view()
                 && (partition.hasForgotten() || partition.leaderOf(viewChange.view()) == seat.member())) {
-            var signed = new Signed<>(viewChange, envelope.endorsementOf(index));
+            var signed = new Signed<>(viewChange, envelope.proofOf(index));
             partition.viewVotes().viewChanges.put(signed.signer(), signed);
             partition.markChanged();
         }

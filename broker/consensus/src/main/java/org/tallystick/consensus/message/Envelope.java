@@ -59,7 +59,7 @@ public final class Envelope implements PeerMessage {
     }
 
     /** Returns the proof that this envelope's signer made the statement at that index. */
-    public StatementProof endorsementOf(int index) {
+    public StatementProof proofOf(int index) {
         return new StatementProof(signer, tree.path(index), signature);
     }
 

@@ -183,6 +183,6 @@ class InvariantsTest {
         return new Signed<>(
                 statement,
                 Envelope.sign(bare.env.seat().roster(), 0, member, key, List.of(statement))
-                        .endorsementOf(0));
+                        .proofOf(0));
     }
 }

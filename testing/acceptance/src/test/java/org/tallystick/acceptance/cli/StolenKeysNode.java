@@ -96,7 +96,7 @@ final class StolenKeysNode implements Acceptor, AutoCloseable {
         List<Statement> vote = List.of(new Statement.Vote(Phase.ATTEST, bundle.id(), LeafSet.ALL));
         List<SignedVote> votes = signers.stream()
                 .map(signer -> Envelope.sign(files.roster(), 0, signer, keyOf(signer), vote)
-                        .endorsementOf(0))
+                        .proofOf(0))
                 .map(statementProof -> new SignedVote(LeafSet.ALL, statementProof))
                 .toList();
         return new CertifiedRange(

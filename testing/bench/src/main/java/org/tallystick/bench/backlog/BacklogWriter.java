@@ -176,7 +176,7 @@ final class BacklogWriter {
             int statement = i;
             batchesByBundle.get(i).forEach(batch -> records.add(new JournalRecord.Held(batch)));
             List<SignedVote> signed = envelopes.stream()
-                    .map(envelope -> new SignedVote(LeafSet.ALL, envelope.endorsementOf(statement)))
+                    .map(envelope -> new SignedVote(LeafSet.ALL, envelope.proofOf(statement)))
                     .toList();
             var all = new BitSet();
             all.set(0, bundles.get(i).size());

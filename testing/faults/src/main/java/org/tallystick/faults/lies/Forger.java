@@ -333,7 +333,7 @@ final class Forger {
         List<Statement> vote = List.of(new Statement.Vote(phase, bundle.id(), LeafSet.ALL));
         List<Integer> liars = host.accomplices();
         var proofs = new ArrayList<StatementProof>();
-        liars.forEach(member -> proofs.add(envelope(member, vote).endorsementOf(0)));
+        liars.forEach(member -> proofs.add(envelope(member, vote).proofOf(0)));
         for (int member = 0;
                 cover != Cover.LIARS_ONLY && proofs.size() < host.seat().quorum();
                 member++) {
@@ -344,7 +344,7 @@ final class Forger {
                 proofs.add(
                         cover == Cover.RELABELLED
                                 ? new StatementProof(member, own.path(), own.signature())
-                                : envelope(member, host.seat().member(), vote).endorsementOf(0));
+                                : envelope(member, host.seat().member(), vote).proofOf(0));
             }
         }
         return new QuorumProof(

@@ -44,7 +44,7 @@ final class NewViewLies extends LieFamily {
                 if (envelope.statements().get(i) instanceof Statement.ViewChange viewChange) {
                     honestReports
                             .computeIfAbsent(new Term(viewChange.partition(), viewChange.view()), _ -> new TreeMap<>())
-                            .put(peer, new Signed<>(viewChange, envelope.endorsementOf(i)));
+                            .put(peer, new Signed<>(viewChange, envelope.proofOf(i)));
                 }
             }
         }
@@ -167,7 +167,7 @@ final class NewViewLies extends LieFamily {
         for (int member : host.accomplices()) {
             var viewChange = new Statement.ViewChange(start.view(), base, List.of());
             reports.add(new Signed<>(
-                    viewChange, forger.envelope(member, List.of(viewChange)).endorsementOf(0)));
+                    viewChange, forger.envelope(member, List.of(viewChange)).proofOf(0)));
         }
         reportsFor(start).stream()
                 .filter(signed -> !signed.statement().lock().outranks(base))

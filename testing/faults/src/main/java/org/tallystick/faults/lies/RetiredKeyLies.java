@@ -163,6 +163,6 @@ public final class RetiredKeyLies extends LieFamily {
     }
 
     private StatementProof endorse(int epoch, int member, Statement statement) {
-        return stolen.sign(epoch, member, statement).endorsementOf(0);
+        return stolen.sign(epoch, member, statement).proofOf(0);
     }
 }

@@ -131,7 +131,7 @@ public final class SpamLies extends LieFamily {
         long view = nextViewLed(partition);
         var viewChange = new Statement.ViewChange(view, forger.noLock(partition), List.of());
         var salt = new Statement.Progress(0, dice.nextLong());
-        StatementProof own = liar.sign(List.of(salt, viewChange)).endorsementOf(1);
+        StatementProof own = liar.sign(List.of(salt, viewChange)).proofOf(1);
         List<Signed<Statement.ViewChange>> reports = IntStream.range(
                         0, host.seat().quorum())
                 .mapToObj(signer -> new Signed<>(viewChange, new StatementProof(signer, own.path(), own.signature())))

@@ -115,7 +115,7 @@ final class TestMembers {
         var attestation = new Statement.Vote(Phase.ATTEST, bundle.id(), LeafSet.ALL);
         List<SignedVote> votes = IntStream.range(0, 5)
                 .mapToObj(member -> new SignedVote(
-                        LeafSet.ALL, envelope(member, attestation).endorsementOf(0)))
+                        LeafSet.ALL, envelope(member, attestation).proofOf(0)))
                 .toList();
         return new CertifiedRange(batches, new QuorumProof(Phase.ATTEST, bundle.leaf(0), bundle.pathOf(0), votes));
     }
