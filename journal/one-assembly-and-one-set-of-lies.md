@@ -25,6 +25,11 @@ All 192 of the simulator's tests and 400 seeds passed at the first attempt, so t
 Two things remain the simulator's own. A story that fills a disk has the node look at once, and not up to half a second later.
 Its scrub takes two small steps a second, so that a round ends within a run.
 
+**What a larger sweep found.** The scrub did not read the state file. In seed 7222 the newest one rotted, and the scrub reported no damage.
+The next restart fell back to the older file, whose journal had been reused and whose history had expired, with no peer left to help.
+Keeping the journal and history for the older file would cost disk space on every node. Instead each round now ends by checking the
+newest file, and saves the state again from memory if it is damaged. The price is one read of that file in a round, during which an archive pass waits.
+
 ## The lies
 
 **Problem.** The simulator had 74 lies and the real faulty node had 13 lying faults, written apart. Equivocation, censorship, forged

@@ -85,7 +85,7 @@ public final class Store implements Journal, History, AutoCloseable {
         rangeReader = new RangeReader(blocks);
         heightSearch = new HeightSearch(blocks);
         historyProofs = new HistoryProofs(blocks);
-        historyScrub = new HistoryScrub(blocks);
+        historyScrub = new HistoryScrub(blocks, outcome.stateFiles());
         historyRepair = new HistoryRepair(blocks);
         backgroundWork = new BackgroundWork(disk, seat, outcome, options, background, writeFailure);
     }

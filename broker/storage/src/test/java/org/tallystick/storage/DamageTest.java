@@ -90,6 +90,32 @@ class DamageTest {
     }
 
     @Test
+    void theScrubReplacesARottenStateFileBeforeARestartNeedsIt() throws IOException {
+        for (int appends = 60; appends < 100; appends++) {
+            List<List<JournalRecord>> script = JournalScript.of(appends, appends);
+            var own = new TestStore(appends);
+            own.options = new StoreOptions(512, 8192, 0, 30_000);
+            Store running = own.run(script);
+            if (appends % 2 == 0) {
+                // The state file now covers the whole journal, so its replacement has the same name.
+                running.close();
+                running = own.start();
+            }
+            own.disk.flipBit(own.files("state-").getLast(), 70);
+
+            assertThat(TestStore.scrubAll(running)).isEmpty();
+            assertThat(TestStore.scrubAll(running)).isEmpty();
+            own.losePower();
+            Store store = own.start();
+
+            ModelStore.of(script).assertRecovered(store.recovered());
+            ModelStore.of(script).assertHistory(store, own.random);
+            assertThat(own.notes).singleElement().asString().contains("The scrub found", "state-");
+            assertThat(own.files("state-")).hasSize(2);
+        }
+    }
+
+    @Test
     void withEveryStateFileRottenTheNodeStartsWithAmnesiaAndCanCatchUp() throws IOException {
         List<List<JournalRecord>> script = JournalScript.of(3, 60);
         testStore.run(script).close();

@@ -11,6 +11,7 @@ import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.storage.archive.Block;
 import org.tallystick.storage.state.LogBounds;
+import org.tallystick.storage.state.StateFiles;
 
 /** Reads the whole log, a step at a time, so that rot is found while the other members still have their copies. */
 public final class HistoryScrub {
@@ -18,6 +19,7 @@ public final class HistoryScrub {
     private static final int DIRECTORY_BYTES = 16 * Limits.KIB;
 
     private final BlockLocator blocks;
+    private final StateFiles stateFiles;
     private @Nullable Position position;
 
     private record Position(long rounds, int partition, long afterHeight, long bytesChecked) implements Encodable {
@@ -33,8 +35,9 @@ public final class HistoryScrub {
 
     private record Checked(long lastHeight, int bytes) {}
 
-    public HistoryScrub(BlockLocator blocks) {
+    public HistoryScrub(BlockLocator blocks, StateFiles stateFiles) {
         this.blocks = blocks;
+        this.stateFiles = stateFiles;
     }
 
     /** Checks about this many bytes, or up to the end of the round. */
@@ -65,6 +68,9 @@ public final class HistoryScrub {
                 done == partitions.size() && !isRoundOver && spent < maxBytes;
                 spent += DIRECTORY_BYTES) {
             isRoundOver = !blocks.archive.checkNextDirectory(notes);
+        }
+        if (isRoundOver) {
+            blocks.storeState.scrubStateFile(blocks.archive, stateFiles, notes);
         }
         int nextPartition = done < partitions.size() ? partitions.get(done) : Integer.MAX_VALUE;
         position = new Position(

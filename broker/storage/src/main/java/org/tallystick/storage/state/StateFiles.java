@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.MalformedException;
@@ -57,11 +58,27 @@ public final class StateFiles {
         damaged.clear();
     }
 
+    /** Describes the newest file if a restart could not read it. */
+    Optional<String> newestIfDamaged() {
+        if (kept.isEmpty()) {
+            return Optional.empty();
+        }
+        String file = NAMES.name(kept.getLast());
+        try {
+            ImmutableFile.readFooter(disk, file);
+            return Optional.empty();
+        } catch (IOException | MalformedException e) {
+            return Optional.of(disk.describe(file));
+        }
+    }
+
     void save(PendingImage image) throws IOException {
         var file = new ImmutableFile(
                 disk, NAMES.name(image.lastFrame().sequence()), spareFiles.take(SpareFiles.Kind.STATE));
         image.writeTo(file);
         file.finish();
+        // With no frame since the last save, the file has replaced a damaged one of the same name.
+        kept.remove(image.lastFrame().sequence());
         kept.add(image.lastFrame().sequence());
         while (kept.size() > 2) {
             spareFiles.retire(NAMES.name(kept.removeFirst()), SpareFiles.Kind.STATE);

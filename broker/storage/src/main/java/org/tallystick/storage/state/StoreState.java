@@ -7,6 +7,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.ledger.codec.ByteWriter;
@@ -131,15 +132,31 @@ public final class StoreState implements TrimState {
      * journal. Readers and the appender carry on meanwhile.
      */
     public void archivePass(Archive archive, StateFiles files) throws IOException {
-        archivePass(archive, files, maxOpenBytes);
+        archivePass(archive, files, maxOpenBytes, false);
     }
 
     /** The same before a clean stop. It leaves no block open, so that a stopped node's history is in its history files. */
     public void lastArchivePass(Archive archive, StateFiles files) throws IOException {
-        archivePass(archive, files, 0);
+        archivePass(archive, files, 0, false);
     }
 
-    private void archivePass(Archive archive, StateFiles files, long roomForOpenBytes) throws IOException {
+    /**
+     * Makes an archive pass if the newest state file is damaged. The older file is a poor substitute, because the journal
+     * that follows it is soon reused, and the history that it needs may have expired.
+     */
+    public void scrubStateFile(Archive archive, StateFiles files, Consumer<String> notes) throws IOException {
+        synchronized (archiving) {
+            Optional<String> damaged = files.newestIfDamaged();
+            if (damaged.isPresent()) {
+                archivePass(archive, files, maxOpenBytes, true);
+                notes.accept("The scrub found " + damaged.get()
+                        + " damaged, and has saved the state anew. Nothing is lost. Check the disk.");
+            }
+        }
+    }
+
+    private void archivePass(Archive archive, StateFiles files, long roomForOpenBytes, boolean evenIfSaved)
+            throws IOException {
         synchronized (archiving) {
             if (isSaveUnfinished) {
                 throw new IOException("an earlier archive pass failed, and a failed sync is never retried");
@@ -149,7 +166,7 @@ public final class StoreState implements TrimState {
             JournalSpan span;
             lock.lock();
             try {
-                if (state.lastFrame().equals(saved)) {
+                if (!evenIfSaved && state.lastFrame().equals(saved)) {
                     return;
                 }
                 image = state.takeImage(imageBuffer);
