@@ -172,6 +172,22 @@ class DiskTroubleTest extends SevenMemberStory {
         assertThat(reader.texts()).hasSize(published);
     }
 
+    /** Found by random seeds. */
+    @Test
+    void aRestartedScrubDoesNotPauseForAllThatItReadBefore() {
+        SimulatedMachine bank = member(EAST_BANK);
+        for (int published = 0; published < 30; published++) {
+            desk.publish(releases, 0, "release " + published, 8_000);
+            exchange.runFor(3 * SECOND);
+        }
+        bank.cutPower();
+        bank.start();
+
+        exchange.runFor(15 * SECOND);
+
+        assertThat(bank.scrubRounds()).isPositive();
+    }
+
     @Test
     void aFailedSyncStopsTheNodeBeforeItVotes() {
         exchange.runFor(SECOND);

@@ -96,11 +96,11 @@ public final class Scrubber implements RepairFetcher.Damaged {
             observer.onScrubRoundEnded(store.damage().size());
             rest();
         } else {
+            // The store's total goes on across restarts, so it does not tell how much the first step read.
+            long read = isFirstStep ? rate.stepBytes : progress.bytesChecked() - before.bytesChecked();
             // A step counts for a sixteenth of its size at least, because it also ends after some number of empty
             // partitions.
-            long bytes = Math.max(
-                    rate.stepBytes / 16,
-                    Math.min(progress.bytesChecked() - before.bytesChecked(), Limits.MAX_RANGE_BYTES));
+            long bytes = Math.max(rate.stepBytes / 16, Math.min(read, Limits.MAX_RANGE_BYTES));
             long pacedMicros = bytes * 1_000_000 / rate.bytesPerSecond;
             // The scrub takes a quarter of the time at most, because a disk that is slow is busy with live work.
             worker.after(Math.max(pacedMicros, 3 * (platform.nowMicros() - startMicros)), this::scrub);
