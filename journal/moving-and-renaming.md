@@ -35,5 +35,20 @@ before and after each of the two commits for seeds 1 to 200, and for 1 to 24 wit
 | The node | 7,690 | 8,000 |
 | All | 69,218 | 72,100 |
 
+**What it cost at the peak.** `./tally bench workloads/peak.yaml --scale 0.08 --share-verification` ran on an otherwise idle machine of 32 cores, with the code from before
+(`33091275`) and after the restructuring (`49093189`) in turn. No run had a violation, a failed message or a change of leader.
+
+| | Old | New | Old | New | Old | New | Old | New |
+|---|---|---|---|---|---|---|---|---|
+| Delivery p50, ms | 21.9 | 22.1 | 21.1 | 24.6 | 21.4 | 21.4 | 20.7 | 22.1 |
+| Delivery p99, ms | 36 | 39 | 69 | 142 | 55 | 34 | 35 | 39 |
+| Brokers' CPU, s | 967 | 990 | 911 | 1,003 | 934 | 948 | 923 | 1,002 |
+| Clients' CPU, s | 434 | 443 | 411 | 446 | 421 | 429 | 417 | 447 |
+| Waiting for the host's cores, s | 40 | 18 | 5 | 17 | 7 | 4 | 7 | 26 |
+
+The new code used more CPU in all four pairs: 7% more in the brokers and 6% in the clients, by the medians. It mostly met a busier host, and its one quiet run used 1.5 to 4% more than the old
+code's quiet ones. The median p99 was 39 ms against 46, but the worst run is the new code's, and is unexplained. We have not isolated a cause. The candidates are the loss of the heap warmer,
+Micrometer's meters, the JDK's collections in the client, and the core's checks.
+
 **What is left.** The heuristics in `consensus.health` and `client.engine` still say "patience" where the documents say "lateness threshold",
 and the command `tally roster seal` keeps a second meaning of that word.
