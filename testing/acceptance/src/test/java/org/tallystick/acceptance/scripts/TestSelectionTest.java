@@ -56,6 +56,25 @@ class TestSelectionTest {
         assertThat(list("--full")).containsAll(quick).doesNotHaveDuplicates();
     }
 
+    @Nested
+    class ANestedTest {
+        @Test
+        void countsAsRunOnlyIfTheClassAroundItIsNotSplit() {
+            JavaClass nested = new ClassFileImporter()
+                    .importClasses(TestSelectionTest.class, ANestedTest.class)
+                    .get(ANestedTest.class);
+            JavaClass outer = nested.getEnclosingClass().orElseThrow();
+            Set<String> split = outer.getMethods().stream()
+                    .filter(TestSelectionTest::isATest)
+                    .map(method -> method.getName() + ":" + outer.getName())
+                    .collect(Collectors.toSet());
+
+            assertThat(isRun(nested, Set.of(outer.getName()))).isTrue();
+            assertThat(isRun(outer, split)).isTrue();
+            assertThat(isRun(nested, split)).isFalse();
+        }
+    }
+
     private List<String> list(String... options) {
         String script = TallyProcess.ROOT.resolve("tools/run-tests").toString();
         List<String> command =
@@ -93,14 +112,22 @@ class TestSelectionTest {
         if (type.getModifiers().contains(JavaModifier.ABSTRACT)) {
             return type.getSubclasses().stream().anyMatch(subclass -> isRun(subclass, listed));
         }
-        if (type.isInnerClass() && type.isAnnotatedWith(Nested.class)) {
-            return isRun(type.getEnclosingClass().orElseThrow(), listed);
-        }
         // A class that is split is listed test by test.
         List<String> tests = type.getAllMethods().stream()
                 .filter(TestSelectionTest::isATest)
                 .map(method -> method.getName() + ":" + type.getName())
                 .toList();
-        return listed.contains(type.getName()) || (!tests.isEmpty() && listed.containsAll(tests));
+        return isRunWhole(type, listed) || (!tests.isEmpty() && listed.containsAll(tests));
+    }
+
+    /** A nested class runs only if the class around it runs whole, since a split class's jobs each select one method. */
+    private static boolean isRunWhole(JavaClass type, Set<String> listed) {
+        if (type.getModifiers().contains(JavaModifier.ABSTRACT)) {
+            return type.getSubclasses().stream().anyMatch(subclass -> isRunWhole(subclass, listed));
+        }
+        if (type.isInnerClass() && type.isAnnotatedWith(Nested.class)) {
+            return isRunWhole(type.getEnclosingClass().orElseThrow(), listed);
+        }
+        return listed.contains(type.getName());
     }
 }

@@ -93,7 +93,13 @@ public final class ExtremeLies extends LieFamily implements ExtremeValues.Keys {
         liar.told(Lie.EXTREME_FIELD);
         if (mutant instanceof Proposal proposal) {
             known.add(proposal);
+            // The backing votes pass through this method, and must not make it forget the mutant that all are to be
+            // sent.
+            boolean wasSameForAll = isSameForAll;
             liar.back(proposal.bundle());
+            lastSaid = message;
+            lastMutant = mutant;
+            isSameForAll = wasSameForAll;
         }
         return insteadOrBeside(message, mutant);
     }

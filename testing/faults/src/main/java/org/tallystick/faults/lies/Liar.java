@@ -213,6 +213,11 @@ public final class Liar implements Behaviour {
         host.send(List.of(peer), message);
     }
 
+    /** Lets the added families lie about an invented message too, for example by forging its signature. */
+    void sendThroughAdded(int peer, PeerMessage message) {
+        through(added, message, (family, next) -> family.say(peer, next)).forEach(told -> send(peer, told));
+    }
+
     void broadcast(PeerMessage message) {
         host.send(peers(), message);
     }

@@ -3,7 +3,6 @@ package org.tallystick.faults.lies;
 import java.util.List;
 import java.util.NavigableMap;
 import org.tallystick.consensus.message.PeerMessage;
-import org.tallystick.consensus.message.Proposal;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.roster.Seat;
 
@@ -53,7 +52,4 @@ public interface LiarHost {
 
     /** Sends past the lies. */
     void send(List<Integer> peers, PeerMessage message);
-
-    /** Sends it late. The host chooses how late. */
-    void drag(int peer, Proposal proposal);
 }

@@ -20,6 +20,9 @@ import org.tallystick.ledger.proof.BundleId;
 
 /** A leader's lies. */
 final class ProposalLies extends LieFamily {
+    private static final long MIN_DRAG_MICROS = 100_000;
+    private static final long MAX_DRAG_MICROS = 3_000_000;
+
     private static final List<Lie> CORRUPTIONS = List.of(
             Lie.FORGED_SLICE,
             Lie.FORGED_SLICE_CALLED_INHERITED,
@@ -53,7 +56,7 @@ final class ProposalLies extends LieFamily {
         Stories both = stories.computeIfAbsent(honest.bundle().id(), _ -> storiesFor(honest));
         Proposal proposal = host.hearsRival(peer, Rivals.dateOf(honest)) ? both.forVictims : both.forOthers;
         if (liar.tells(Lie.PROPOSAL_DRAGGED)) {
-            host.drag(peer, proposal);
+            host.after(dice.anyScale(MIN_DRAG_MICROS, MAX_DRAG_MICROS), () -> liar.send(peer, proposal));
             return List.of();
         }
         // Now and then a peer hears both stories.

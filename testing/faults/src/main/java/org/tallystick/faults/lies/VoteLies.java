@@ -29,7 +29,7 @@ final class VoteLies extends LieFamily {
             return;
         }
         Envelope envelope = liar.invent(allVotesFor(bundle.id()));
-        liar.peers().forEach(peer -> say(peer, envelope).forEach(message -> liar.send(peer, message)));
+        liar.peers().forEach(peer -> say(peer, envelope).forEach(message -> liar.sendThroughAdded(peer, message)));
     }
 
     private static List<Statement> allVotesFor(BundleId bundle) {

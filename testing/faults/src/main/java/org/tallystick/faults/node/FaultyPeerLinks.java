@@ -69,7 +69,7 @@ final class FaultyPeerLinks implements PeerSender {
 
     private void sendAsTold(int peer, PeerMessage message) {
         for (PeerMessage told : host.isLying() ? liar.say(peer, message) : List.of(message)) {
-            carry(peer, told, 0);
+            carry(peer, told);
         }
     }
 
@@ -78,6 +78,7 @@ final class FaultyPeerLinks implements PeerSender {
                 && !switches.isOn(Fault.ISOLATE)
                 && !switches.isOn(Fault.MUTE)
                 && !switches.isOn(Fault.LOSE_PROPOSALS)
+                && !switches.isOn(Fault.DRAG)
                 && areEmpty(lane);
     }
 
@@ -92,7 +93,7 @@ final class FaultyPeerLinks implements PeerSender {
 
     /** Sends to every peer, past the lies. Returns how many messages that made. */
     int inject(PeerMessage message) {
-        peers.forEach(peer -> carry(peer, message, 0));
+        peers.forEach(peer -> carry(peer, message));
         return peers.size();
     }
 
@@ -103,10 +104,14 @@ final class FaultyPeerLinks implements PeerSender {
         action.run();
     }
 
-    void carry(int peer, PeerMessage message, long dragMillis) {
+    void carry(int peer, PeerMessage message) {
         if (message instanceof Proposal && switches.isOn(Fault.LOSE_PROPOSALS)) {
             switches.fire(Fault.LOSE_PROPOSALS, 1);
             return;
+        }
+        long dragMillis = message instanceof Proposal ? switches.millis(Fault.DRAG) : 0;
+        if (dragMillis > 0) {
+            switches.fire(Fault.DRAG, 1);
         }
         long delayNanos = distances.oneWayNanos(peer) + TimeUnit.MILLISECONDS.toNanos(dragMillis);
         lines[peer][message.lane().ordinal()].run(delayNanos, () -> {

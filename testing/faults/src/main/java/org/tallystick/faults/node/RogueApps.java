@@ -109,7 +109,7 @@ record RogueApps(SwitchedHost host, SpamLies spam, FaultyPeerLinks links) implem
         int home = ThreadLocalRandom.current().nextInt(homes.size());
         Submission slice = app.unsigned(target.partition(), member -> member == home || member == target.leader());
         if (home == host.seat().member()) {
-            links.carry(target.leader(), new Relay(List.of(slice)), 0);
+            links.carry(target.leader(), new Relay(List.of(slice)));
         } else if (!homes.get(home).send(new ToNode.Publish(List.of(slice)))) {
             return;
         }

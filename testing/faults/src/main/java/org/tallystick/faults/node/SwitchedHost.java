@@ -16,7 +16,6 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.config.ClientProfile;
 import org.tallystick.consensus.message.PeerMessage;
-import org.tallystick.consensus.message.Proposal;
 import org.tallystick.faults.control.Fault;
 import org.tallystick.faults.control.FaultSwitches;
 import org.tallystick.faults.lies.Dice;
@@ -33,11 +32,13 @@ public final class SwitchedHost implements LiarHost {
 
     private record Rule(Fault fault, double eagerness) {}
 
-    /** The lies that each fault consists of. {@link Flood} and {@link RogueApps} tell the rest, at their own rates. */
+    /**
+     * The lies that each fault consists of. {@link Flood} and {@link RogueApps} tell the rest, at their own rates.
+     * {@link FaultyPeerLinks} drags proposals, so that they are dragged with every other lie already in them.
+     */
     private static final Map<Lie, Rule> RULES = new EnumMap<>(Lie.class);
 
     static {
-        rule(Fault.DRAG, 1, Lie.PROPOSAL_DRAGGED);
         rule(Fault.CENSOR, 1, Lie.CENSORSHIP);
         rule(Fault.EQUIVOCATE, 1, Lie.TWO_PROPOSALS_FOR_ONE_SLOT, Lie.VOTES_FOR_A_RIVAL);
         rule(Fault.WITHHOLD_VOTES, 1, Lie.ENVELOPES_WITHHELD);
@@ -186,11 +187,6 @@ public final class SwitchedHost implements LiarHost {
 
     @Override
     public void send(List<Integer> peers, PeerMessage message) {
-        peers.forEach(peer -> Objects.requireNonNull(links).carry(peer, message, 0));
-    }
-
-    @Override
-    public void drag(int peer, Proposal proposal) {
-        Objects.requireNonNull(links).carry(peer, proposal, switches.millis(Fault.DRAG));
+        peers.forEach(peer -> Objects.requireNonNull(links).carry(peer, message));
     }
 }

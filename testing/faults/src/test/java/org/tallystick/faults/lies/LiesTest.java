@@ -196,6 +196,26 @@ class LiesTest {
     }
 
     @Test
+    void theVotesThatBackALiePassThroughTheAddedFamilies() throws Exception {
+        var members = new TestMembers(folder);
+        Liar liar = members.liar(1, Fault.EQUIVOCATE);
+        var votedTo = new ArrayList<Integer>();
+        liar.add(new LieFamily(liar) {
+            @Override
+            public List<PeerMessage> say(int peer, PeerMessage message) {
+                assertThat(message).isInstanceOf(Envelope.class);
+                votedTo.add(peer);
+                return List.of();
+            }
+        });
+        Bundle bundle = members.proposal(members.firstBatch(LED_BY_MEMBER_1)).bundle();
+
+        new VoteLies(liar).castAll(bundle);
+
+        assertThat(votedTo).isEqualTo(liar.peers());
+    }
+
+    @Test
     void spamHasWellSignedDemandsAndABadSignatureForEveryLane() throws Exception {
         var members = new TestMembers(folder);
         Liar liar = members.liar(1, Fault.SPAM);

@@ -47,7 +47,7 @@ import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.Founding;
 
 /** Seven members and one app, with no processes: enough to make true messages and to judge false ones. */
-final class TestMembers {
+public final class TestMembers {
     final Roster roster;
     private final Path folder;
     private final ExchangeFolder files;
@@ -55,7 +55,7 @@ final class TestMembers {
     private final PrivateKeys appKeys;
     private final Credential credential;
 
-    TestMembers(Path folder) {
+    public TestMembers(Path folder) {
         files = Founding.onLoopback(folder, 7);
         var app = files.issue(0, "desk");
         this.folder = folder;
@@ -69,16 +69,20 @@ final class TestMembers {
 
     /** {@code member}, telling this lie together with members 1 and 6. */
     Liar liar(int member, Fault fault) throws IOException {
+        return new Liar(host(member, fault));
+    }
+
+    public SwitchedHost host(int member, Fault fault) throws IOException {
         FaultSwitches switches = switchesOf(member);
         switches.set(fault, BitSet.valueOf(new long[] {1 << 1 | 1 << 6}), 0);
-        return new Liar(new SwitchedHost(
+        return new SwitchedHost(
                 new Seat(roster, 0, member),
                 nodeKeys.stream().map(PrivateKeys::signing).toList(),
                 files.authority(member),
-                switches));
+                switches);
     }
 
-    FaultSwitches switchesOf(int member) throws IOException {
+    public FaultSwitches switchesOf(int member) throws IOException {
         return new FaultSwitches(folder.resolve("switches-" + member));
     }
 
@@ -97,7 +101,7 @@ final class TestMembers {
         return Batch.after(head, 0, 0, 1_000, 0, slices);
     }
 
-    Batch firstBatch(int partition) {
+    public Batch firstBatch(int partition) {
         return batchAfter(ChainHead.genesis(roster.exchange(), partition));
     }
 

@@ -11,7 +11,6 @@ import org.tallystick.consensus.inspect.Inspector;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.PeerMessage;
-import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.faults.lies.Behaviour;
 import org.tallystick.faults.lies.Dice;
@@ -187,11 +186,6 @@ public final class SimulatedLiar implements LiarHost, ExtremeLies.Probes, Retire
         if (machine.isRunning()) {
             context.network().send(machine, peers, bytes);
         }
-    }
-
-    @Override
-    public void drag(int peer, Proposal proposal) {
-        after(dice().anyScale(100 * World.MILLISECOND, 3 * World.SECOND), () -> send(List.of(peer), proposal));
     }
 
     @Override
