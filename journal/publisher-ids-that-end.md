@@ -52,7 +52,10 @@ Clocks that dated one batch a day ahead made its partition refuse every expiring
 | **A refused publisher dates its next ID from the certified head.** | Chosen. The rule for IDs is unchanged, so nobody can lengthen a life by it. |
 
 The refused message needs a proof of absence, and so a checkpoint, and a time that stands still makes none due. So one is called for, with its parent's time. A batch of records may always bear that time, but a checkpoint may only
-if it is over 60 s ahead. Otherwise a liar could date a batch 30 s ahead and have a short retention trimmed by it. The [threat model](../docs/threat-model.md) lists what is left, which includes the Kafka gateway.
+if it is over 60 s ahead. Otherwise a liar could date a batch 30 s ahead and have a short retention trimmed by it. The [threat model](../docs/threat-model.md) lists what is left.
+
+The Kafka gateway dates its own IDs, so it follows the same rule: after a batch has failed, it reads the partition's certified head, and new runs there take IDs that are dated from it. It does not store that time.
+A run's ID is in the handover log already, so a successor recognises retries as before, and learns the time at its own first refusal.
 
 ## The cost of a checkpoint
 

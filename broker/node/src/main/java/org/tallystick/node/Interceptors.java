@@ -1,5 +1,6 @@
 package org.tallystick.node;
 
+import java.time.InstantSource;
 import org.tallystick.node.assembly.PeerSender;
 import org.tallystick.node.clients.ClientInterceptors;
 import org.tallystick.node.peers.PeerReceiver;
@@ -7,7 +8,7 @@ import org.tallystick.storage.StoreOptions;
 import org.tallystick.storage.device.Disk;
 
 /**
- * Where a node's parts meet its network and disk. The shipped node uses {@link #DIRECT}; tests put their own parts in
+ * Where a node's parts meet its network, disk and clock. The shipped node uses {@link #DIRECT}; tests put their own parts in
  * between. Every sink handed out here may be kept and called from any thread, and every sink returned must allow that
  * too, and must not block.
  */
@@ -15,6 +16,11 @@ public interface Interceptors extends ClientInterceptors {
     Interceptors DIRECT = new Interceptors() {};
 
     default Disk disk(Disk real) {
+        return real;
+    }
+
+    /** Returns what the replica reads the date from. */
+    default InstantSource clock(InstantSource real) {
         return real;
     }
 

@@ -1,6 +1,7 @@
 package org.tallystick.node;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import java.time.InstantSource;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +48,7 @@ final class RealPlatform implements Platform {
 
     private final NodeConfig config;
     private final LatestRoster rosters;
+    private final InstantSource clock;
     private final Store store;
     private final PeerSender peers;
     private final ParentLinks parents;
@@ -63,6 +65,7 @@ final class RealPlatform implements Platform {
             Thread.UncaughtExceptionHandler onFailure) {
         this.config = config;
         this.rosters = rosters;
+        clock = interceptors.clock(InstantSource.system());
         Seat seat = config.seat();
         NodeConfig.Threads threads = config.threads();
         StoreOptions options = interceptors.storeSizes().with(KeepPolicy.onDisk(config.diskMibPerSecond()));
@@ -100,7 +103,7 @@ final class RealPlatform implements Platform {
 
     @Override
     public long dateMillis() {
-        return System.currentTimeMillis();
+        return clock.millis();
     }
 
     @Override

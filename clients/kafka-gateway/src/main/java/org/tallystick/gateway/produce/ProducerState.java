@@ -272,6 +272,7 @@ final class ProducerState {
             run.endAt(position + logged);
         }
         nextPosition = Math.min(nextPosition, position);
+        ids.onBatchFailed(partition);
     }
 
     private static OutOfOrderSequenceException outOfOrder() {

@@ -5,10 +5,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -20,6 +22,7 @@ import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.claim.ServingClaim;
+import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.StepQueue;
 import org.tallystick.ledger.log.PublisherId;
 
@@ -72,7 +75,11 @@ final class SharedIds {
     private final Executor thread;
     private final long halfLifeMillis;
     private final Map<Id, Publisher> publishers = new HashMap<>();
+
+    /** No list is empty. A partition's further IDs follow from its first, which is {@link #first} unless it is dated ahead. */
     private final Map<TopicPartition, List<Slot>> slots = new HashMap<>();
+
+    private final Set<TopicPartition> askedForTime = new HashSet<>();
     private Id first = new Id(0, 0);
     private long runsBegun;
 
@@ -122,10 +129,13 @@ final class SharedIds {
     }
 
     private Slot choose(TopicPartition partition, boolean isNewcomer) {
-        if (isPastHalfLife(first)) {
+        if (isPastHalfLife(first) || isPastHalfLife(firstIn(partition))) {
             renew();
         }
-        List<Slot> all = slots.computeIfAbsent(partition, _ -> new ArrayList<>());
+        List<Slot> all = slots.get(partition);
+        if (all == null) {
+            return startAfresh(partition, first);
+        }
         Optional<Slot> best = all.stream()
                 .filter(Slot::isUsable)
                 .min(Comparator.comparing((Slot slot) -> !slot.isIdle()).thenComparingLong(slot -> slot.takenAt));
@@ -135,8 +145,49 @@ final class SharedIds {
         if (all.size() == MAX_IDS) {
             throw tryAgain();
         }
-        all.add(new Slot(new Id(first.instance + all.size(), first.expiresAtMillis)));
+        Id itsFirst = firstIn(partition);
+        all.add(new Slot(new Id(itsFirst.instance + all.size(), itsFirst.expiresAtMillis)));
         return all.getLast();
+    }
+
+    private Id firstIn(TopicPartition partition) {
+        List<Slot> all = slots.get(partition);
+        return all == null ? first : all.getFirst().id;
+    }
+
+    /** P4: the partition must never have used this ID, because its numbers begin at 0. */
+    private Slot startAfresh(TopicPartition partition, Id id) {
+        var slot = new Slot(id);
+        slots.put(partition, new ArrayList<>(List.of(slot)));
+        return slot;
+    }
+
+    /**
+     * P8: a chain's time never falls, so a partition that wrong clocks once dated far ahead takes only IDs that are dated from that
+     * time. It is read from a certified head, so no member's word moves it. Only new runs take the new ID.
+     */
+    void onBatchFailed(TopicPartition partition) {
+        if (askedForTime.add(partition)) {
+            var _ = Futures.attempt(() -> client.span(partition))
+                    .whenCompleteAsync(
+                            (span, error) -> {
+                                askedForTime.remove(partition);
+                                if (error == null) {
+                                    onCertifiedTime(partition, span.end().batch().timeMillis());
+                                }
+                            },
+                            thread);
+        }
+    }
+
+    private void onCertifiedTime(TopicPartition partition, long timeMillis) {
+        if (timeMillis > System.currentTimeMillis() && timeMillis >= firstIn(partition).expiresAtMillis) {
+            startAfresh(partition, newIdAt(timeMillis));
+        }
+    }
+
+    private Id newIdAt(long timeMillis) {
+        return new Id(RANDOM.nextLong(PublisherId.INSTANCES - MAX_IDS), timeMillis + 2 * halfLifeMillis);
     }
 
     private static NotEnoughReplicasException tryAgain() {
@@ -146,8 +197,9 @@ final class SharedIds {
 
     private void renew() {
         long now = System.currentTimeMillis();
-        first = new Id(RANDOM.nextLong(PublisherId.INSTANCES - MAX_IDS), now + 2 * halfLifeMillis);
-        slots.clear();
+        first = newIdAt(now);
+        // An ID that is dated ahead keeps its row until true time has caught up, so it is not replaced before then.
+        slots.values().removeIf(all -> isPastHalfLife(all.getFirst().id));
         publishers.keySet().stream()
                 .filter(id -> now > forgottenAtMillis(id))
                 .toList()

@@ -22,6 +22,8 @@ public enum Fault {
     LOSE_PROPOSALS,
     /** Fires for each sync made slower. */
     SLOW_DISK,
+    /** Their date is so many milliseconds ahead. Fires for each reading of it. */
+    CLOCK_AHEAD,
     /** Fires for each proposal held back from a peer. */
     DRAG,
     /** Fires for each slice ignored because its app belongs to the next member. */
@@ -66,13 +68,13 @@ public enum Fault {
     }
 
     public boolean takesMillis() {
-        return this == SLOW_DISK || this == DRAG;
+        return this == SLOW_DISK || this == CLOCK_AHEAD || this == DRAG;
     }
 
     /** True if the member breaks the protocol, so that what it says afterwards proves nothing. */
     public boolean isLie() {
         return switch (this) {
-            case PAUSE, CRASH, WIPE, RESTART, ISOLATE, MUTE, LOSE_PROPOSALS, SLOW_DISK -> false;
+            case PAUSE, CRASH, WIPE, RESTART, ISOLATE, MUTE, LOSE_PROPOSALS, SLOW_DISK, CLOCK_AHEAD -> false;
             case DRAG, CENSOR, EQUIVOCATE, SPAM, TAMPER, STALE, PARTIAL_TAGS, STRIP_TAGS, FORGE, SMUGGLE -> true;
             case FEIGN_HEALTH, FEIGN_TROUBLE, WITHHOLD_VOTES -> true;
         };

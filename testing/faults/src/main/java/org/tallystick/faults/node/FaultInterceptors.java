@@ -1,11 +1,13 @@
 package org.tallystick.faults.node;
 
+import java.time.InstantSource;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
 import org.tallystick.consensus.message.Proposal;
+import org.tallystick.faults.control.Fault;
 import org.tallystick.faults.lies.Liar;
 import org.tallystick.faults.machine.FaultyDisk;
 import org.tallystick.faults.machine.UnsyncedWrites;
@@ -44,6 +46,17 @@ final class FaultInterceptors implements Interceptors {
     @Override
     public Disk disk(Disk real) {
         return new FaultyDisk(real, unsynced, host.switches);
+    }
+
+    @Override
+    public InstantSource clock(InstantSource real) {
+        return () -> {
+            long aheadMillis = host.switches.millis(Fault.CLOCK_AHEAD);
+            if (aheadMillis != 0) {
+                host.switches.fire(Fault.CLOCK_AHEAD, 1);
+            }
+            return real.instant().plusMillis(aheadMillis);
+        };
     }
 
     @Override
