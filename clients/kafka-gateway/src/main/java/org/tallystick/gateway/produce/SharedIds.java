@@ -173,7 +173,8 @@ final class SharedIds {
                             (span, error) -> {
                                 askedForTime.remove(partition);
                                 if (error == null) {
-                                    onCertifiedTime(partition, span.end().batch().timeMillis());
+                                    onCertifiedTime(
+                                            partition, span.end().batch().timeMillis());
                                 }
                             },
                             thread);

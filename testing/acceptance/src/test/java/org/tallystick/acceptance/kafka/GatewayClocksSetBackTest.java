@@ -106,9 +106,11 @@ class GatewayClocksSetBackTest {
         try (var named = gatewayRig.client.newPublisher(PublisherOptions.DEFAULT.withId(1, 0));
                 var _ = gatewayRig.exchange.begin(
                         Fault.CLOCK_AHEAD, everyone, Duration.ofDays(1).toMillis())) {
-            long timeMillis = named.send(OutgoingMessage.ofText(topic, "ahead")).join().timeMillis();
+            long timeMillis =
+                    named.send(OutgoingMessage.ofText(topic, "ahead")).join().timeMillis();
             assertThat(timeMillis)
-                    .isGreaterThan(System.currentTimeMillis() + Duration.ofHours(23).toMillis());
+                    .isGreaterThan(
+                            System.currentTimeMillis() + Duration.ofHours(23).toMillis());
         }
     }
 }

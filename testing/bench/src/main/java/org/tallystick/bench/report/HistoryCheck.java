@@ -66,8 +66,18 @@ public final class HistoryCheck {
         return switch (fault.action()) {
             case PAUSE, CRASH, WIPE, RESTART -> FaultPeriod.Effect.DOWN;
             case ISOLATE -> FaultPeriod.Effect.ISOLATED;
-            case CLOCK_AHEAD, SLOW_DISK, DRAG, CENSOR, EQUIVOCATE, SPAM, TAMPER, STALE, PARTIAL_TAGS, STRIP_TAGS, FORGE, SMUGGLE ->
-                FaultPeriod.Effect.MISBEHAVING;
+            case CLOCK_AHEAD,
+                    SLOW_DISK,
+                    DRAG,
+                    CENSOR,
+                    EQUIVOCATE,
+                    SPAM,
+                    TAMPER,
+                    STALE,
+                    PARTIAL_TAGS,
+                    STRIP_TAGS,
+                    FORGE,
+                    SMUGGLE -> FaultPeriod.Effect.MISBEHAVING;
             case MUTE, LOSE_PROPOSALS, FEIGN_HEALTH, FEIGN_TROUBLE, WITHHOLD_VOTES -> FaultPeriod.Effect.MISBEHAVING;
         };
     }

@@ -148,7 +148,8 @@ public final class WorkloadParser {
     private static FaultSpec fault(int index, YamlValue fault) {
         Fault action = action(fault.withKeys("at", "for", "do", "members", "ms").get("do"));
         fault.require(
-                action.takesMillis() || fault.find("ms").isEmpty(), "has 'ms', which only slow_disk and drag take as a delay, and clock_ahead as an error");
+                action.takesMillis() || fault.find("ms").isEmpty(),
+                "has 'ms', which only slow_disk and drag take as a delay, and clock_ahead as an error");
         List<Integer> members = fault.get("members").nonEmptyList().stream()
                 .map(member -> member.wholeNumber(0, Workload.MEMBERS - 1))
                 .toList();
