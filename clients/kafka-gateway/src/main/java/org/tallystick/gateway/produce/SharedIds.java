@@ -65,6 +65,11 @@ final class SharedIds {
             return holder == null || holder.isCertain();
         }
 
+        /** An ID that nobody has taken yet goes to anyone, which saves a row. */
+        boolean isFreeFor(boolean isNewcomer) {
+            return isIdle() && (isNewcomer || holder == null);
+        }
+
         boolean isIdle() {
             return waiting == 0 && (holder == null || holder.isSettled());
         }
@@ -139,7 +144,7 @@ final class SharedIds {
         Optional<Slot> best = all.stream()
                 .filter(Slot::isUsable)
                 .min(Comparator.comparing((Slot slot) -> !slot.isIdle()).thenComparingLong(slot -> slot.takenAt));
-        if (best.isPresent() && ((isNewcomer && best.get().isIdle()) || all.size() >= IDS_PER_PARTITION)) {
+        if (best.isPresent() && (best.get().isFreeFor(isNewcomer) || all.size() >= IDS_PER_PARTITION)) {
             return best.get();
         }
         if (all.size() == MAX_IDS) {
