@@ -30,3 +30,19 @@ Each gave the expected violation, and the unchanged copy none. [promises.md](../
 
 **A wrong guess.** A run lasts until its last resend, which is up to `timeout` after the load. With a shorter retention, nothing is left
 to read back. A stream without resends that outlasts the others would cure that.
+
+## Again, after the code was restructured
+
+At `031090cf` each of these ran once, on a machine of 8 cores, and held. The storms' seeds were new.
+
+| Run | Seeds | Messages acknowledged |
+|---|---|---|
+| `tools/storm gateway` | 9101, 9102 | 142,981 and 192,894 |
+| `tools/storm roster` | 9103, 9104 | 37,950 and 30,308 |
+| `tools/storm outages` | 9105, 9106 | 141,962 and 148,454 |
+| `tools/storm recovery` | 9107, 9108 | 61,497 and 35,532 |
+| `liars.yaml` at scale 0.01, with a quarter of the clients | its own | 558,442 |
+| `lies-and-expiry.yaml` at scale 0.15 | its own | 41,753 |
+
+`liars.yaml` overloaded its machine, so that run says nothing about speed. At that commit a dragged proposal kept its tags even while they were meant to be stripped, which has since been put right.
+The runs do not cover the later changes to the scrub, or to the gateway's IDs in a partition that is dated ahead.

@@ -91,3 +91,14 @@ nothing. With both, and with three times as many proposals changed, 3 of 630 did
 
 A later run of 20,000 seeds found a fault in the system (14172). A node that had lost all its peers said that it was cut off, and 60 ms later that it was current, because the silence that it allows had grown with its patience.
 What it served then was not marked as possibly stale. Now only hearing its peers again ends a cut-off, and that seed passes. Our first story for it also passed without the change, so `PeersTest` checks the rule itself, and fails without it.
+
+## Seeds after the restructuring
+
+All 20,000 seeds passed at `4a455cb5`. The simulator then came to run the node's real upkeep and eleven more lies, so every seed changed. At `031090cf` 19,997 passed, and no failure was one of safety.
+Seeds 7222 and 11945 were faults in the scrub, which are [mended](one-assembly-and-one-set-of-lies.md).
+
+**Seed 17282 at that commit is not mended.** It lowers a follower's allowance for uncertified batches to 5,449 bytes, which holds four, but the leader's own window stays at 16 MiB. With exactly a quorum up, one
+follower filled its allowance with other batches than the rest did. None reached a quorum until the views timed out 1.6 s later, and an honest leader was accused for it. With the real 64 MiB from that moment on,
+the same history passes. We have not shown that an allowance that is nearly full of abandoned batches cannot jam in the same way. The cure is to derive the leader's window from the allowance.
+
+Of the 41 planted bugs, 36 were run at that commit with up to 3,000 seeds each, and 35 were caught. `inquiry-below-height-zero` was not, although it had been before the last changes to the lies and the timers.
