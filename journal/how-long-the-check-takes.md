@@ -48,6 +48,9 @@ Other work shared the machine during each of these runs, so none of them says wh
 
 No test missed a time limit in them. Two tests failed in the second run and three in the third, on names and a path that a renaming had missed.
 
+On an idle machine of 32 cores, `./check --full` took 13 min 30 s at `d167918e`. One of its 1,401 tests failed, because a restarted gateway found its port taken. The gateway's rig
+chose ports without claiming them, so a test in another process could choose one while its gateway was down. It now takes them from `FreePorts`, as the nodes do.
+
 **The longest class.** `RecoverCommandTest` had grown from five tests to nine, and took 15 of those 19 minutes by itself. Each of its tests starts
 its own exchange, so it is now tagged `split`, and each is a job of its own.
 

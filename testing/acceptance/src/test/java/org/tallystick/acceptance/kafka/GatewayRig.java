@@ -3,7 +3,6 @@ package org.tallystick.acceptance.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -12,7 +11,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -34,6 +32,7 @@ import org.tallystick.config.ClientProfile;
 import org.tallystick.faults.ExchangePlan;
 import org.tallystick.faults.FaultyExchange;
 import org.tallystick.gateway.wire.Users;
+import org.tallystick.node.local.FreePorts;
 
 /** Seven nodes, a gateway process in front of them, and a native client with the same credential. */
 final class GatewayRig implements AutoCloseable {
@@ -61,13 +60,7 @@ final class GatewayRig implements AutoCloseable {
 
     /** Below the range from which the system picks, so that it stays free while the gateway is down. */
     static int freePort() {
-        while (true) {
-            try (var socket = new ServerSocket(ThreadLocalRandom.current().nextInt(10_000, 15_000))) {
-                return socket.getLocalPort();
-            } catch (IOException taken) {
-                // Try another.
-            }
-        }
+        return FreePorts.next().port();
     }
 
     Path newProfile(int member, String app) {
