@@ -50,6 +50,7 @@ No test missed a time limit in them. Two tests failed in the second run and thre
 
 On an idle machine of 32 cores, `./check --full` took 13 min 30 s at `d167918e`. One of its 1,401 tests failed, because a restarted gateway found its port taken. The gateway's rig
 chose ports without claiming them, so a test in another process could choose one while its gateway was down. It now takes them from `FreePorts`, as the nodes do.
+At `b0264446` it then passed in 13 min 45 s, and `./check` passed in 3 min 30 s. Both ran in a clone, with the libraries already downloaded. The time on 2 cores has not been measured again.
 
 **The longest class.** `RecoverCommandTest` had grown from five tests to nine, and took 15 of those 19 minutes by itself. Each of its tests starts
 its own exchange, so it is now tagged `split`, and each is a job of its own.
