@@ -41,3 +41,14 @@ nothing, as the penalty is for each frame. Now bad signatures come in waves, and
 
 **A fault can fail to fire.** A client shuns a proven liar for an hour. In one run with 42 subscribers, `stale` came after
 30 s of `tamper` by the same members, found no reader left, and was reported as never having taken effect.
+
+## One-way cuts, and starving a process
+
+`cut` drops messages where `mute` does, in the sender's interceptor, so no connection closes and no privilege is needed.
+
+`starve` has to slow the whole process, collector and network threads included, so no interceptor will do. A control group would, but
+only root may make one. `CpuThrottle` instead reads the process's CPU clock each millisecond, and holds it with SIGSTOP while it is ahead
+of its share. That has two costs. Stopping and waking a JVM of 59 idle threads took 1.3 ms of its CPU, which counts against the share,
+so the fault errs on the hard side. And a woken node works on every core that it finds until the next reading, so its stops grow with
+the machine: on 32 busy cores they were 150 ms long. `fired` counts the stops, so a report shows how long they were. A node that had used
+0.76 cores got 0.26 at `percent: 35`.

@@ -69,7 +69,10 @@ public final class FaultyExchange implements AutoCloseable {
         var exchange = new FaultyExchange(plan, folder);
         try {
             for (int node : nodesHere) {
-                exchange.members.put(node, new FaultyMember(folder, exchange.local.node(node)));
+                exchange.members.put(
+                        node,
+                        new FaultyMember(
+                                folder, exchange.local.node(node), plan.faults().contains(Fault.STARVE)));
                 exchange.local.node(node).start();
             }
             return exchange;
@@ -82,7 +85,7 @@ public final class FaultyExchange implements AutoCloseable {
     private static LaunchOptions launchFor(ExchangePlan plan, ExchangeFolder folder) {
         LaunchOptions shipped = LaunchOptions.standard().withJvmOptions(plan.jvmOptions());
         if (plan.rttMillis().isEmpty()
-                && Set.of(Fault.PAUSE, Fault.WIPE, Fault.RESTART).containsAll(plan.faults())) {
+                && Set.of(Fault.PAUSE, Fault.WIPE, Fault.RESTART, Fault.STARVE).containsAll(plan.faults())) {
             return shipped;
         }
         return shipped.withMain(
@@ -118,16 +121,39 @@ public final class FaultyExchange implements AutoCloseable {
 
     /** Applies a fault to these members' nodes in every group, and returns once it is in force. {@code millis} is for those that {@link Fault#takesMillis}. */
     public ActiveFault begin(Fault fault, Collection<Integer> listed, long millis) {
-        if (!plan.faults().contains(fault)) {
-            throw new IllegalArgumentException("The exchange's plan does not allow for " + fault.label() + ".");
+        if (fault == Fault.CUT || fault == Fault.STARVE) {
+            throw new IllegalArgumentException("The fault " + fault.label() + " has a method of its own.");
         }
-        var all = new BitSet();
-        listed.forEach(member -> all.set(Objects.checkIndex(member, plan.members())));
+        return apply(new FaultyMember.Dose(fault, setOf(listed), millis, 0), listed);
+    }
+
+    /** Begins a {@link Fault#CUT}: nothing that the listed members send reaches those in {@code to}. */
+    public ActiveFault cut(Collection<Integer> listed, Collection<Integer> to) {
+        return apply(new FaultyMember.Dose(Fault.CUT, setOf(to), 0, 0), listed);
+    }
+
+    /** Begins a {@link Fault#STARVE}, which leaves the listed members this percentage of what they used. */
+    public ActiveFault starve(Collection<Integer> listed, double percent) {
+        return apply(new FaultyMember.Dose(Fault.STARVE, setOf(listed), 0, percent), listed);
+    }
+
+    private ActiveFault apply(FaultyMember.Dose dose, Collection<Integer> listed) {
+        if (!plan.faults().contains(dose.fault())) {
+            throw new IllegalArgumentException(
+                    "The exchange's plan does not allow for " + dose.fault().label() + ".");
+        }
+        BitSet all = setOf(listed);
         List<FaultyMember> here = members.entrySet().stream()
                 .filter(node -> all.get(folder().memberOf(node.getKey())))
                 .map(Map.Entry::getValue)
                 .toList();
-        return new Applied(new FaultyMember.Dose(fault, all, millis), here);
+        return new Applied(dose, here);
+    }
+
+    private BitSet setOf(Collection<Integer> listed) {
+        var set = new BitSet();
+        listed.forEach(member -> set.set(Objects.checkIndex(member, plan.members())));
+        return set;
     }
 
     public ActiveFault begin(Fault fault, Integer... listed) {

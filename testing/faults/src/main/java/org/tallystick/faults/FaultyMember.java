@@ -7,11 +7,15 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.faults.control.Fault;
 import org.tallystick.faults.control.FaultSwitches;
+import org.tallystick.faults.machine.CpuThrottle;
 import org.tallystick.faults.machine.MemberProcess;
 import org.tallystick.faults.machine.UnsyncedWrites;
 import org.tallystick.faults.node.FaultyNodeMain;
@@ -20,23 +24,32 @@ import org.tallystick.node.local.LocalNode;
 
 /** One node on this machine, and the faults that are in force on it. Thread-safe. */
 final class FaultyMember {
-    /** One application of a fault. Two that are alike may overlap, and are still two. */
-    record Dose(Fault fault, BitSet members, long millis) {}
+    /**
+     * One application of a fault. Two that are alike may overlap, and are still two.
+     *
+     * @param members as in {@link FaultSwitches#members}
+     */
+    record Dose(Fault fault, BitSet members, long millis, double percent) {}
 
     private final ExchangeFolder folder;
     private final LocalNode node;
     private final MemberProcess process;
     private final FaultSwitches switches;
     private final List<Dose> doses = new ArrayList<>();
+    private final @Nullable CpuThrottle throttle;
+    private final IdentityHashMap<Dose, Double> cpuLimits = new IdentityHashMap<>();
     private volatile long lostBytes;
 
-    FaultyMember(ExchangeFolder folder, LocalNode node) throws IOException {
+    FaultyMember(ExchangeFolder folder, LocalNode node, boolean mayStarve) throws IOException {
         this.folder = folder;
         this.node = node;
         this.process = new MemberProcess(new NodeControls(node));
         this.switches = new FaultSwitches(FaultyNodeMain.switchesFile(folder, node.member(), node.group()));
         // An earlier run in this folder may have been killed with a fault in force.
         Arrays.stream(Fault.values()).forEach(this::setSwitch);
+        throttle = mayStarve && CpuThrottle.isSupported()
+                ? new CpuThrottle(process, () -> switches.fire(Fault.STARVE, 1))
+                : null;
     }
 
     synchronized void begin(Dose dose) {
@@ -47,6 +60,7 @@ final class FaultyMember {
                 case CRASH -> count(Fault.CRASH, cutPower());
                 case WIPE -> count(Fault.WIPE, wipe());
                 case RESTART -> count(Fault.RESTART, process.beginOutage(node::askToStop));
+                case STARVE -> cpuLimits.put(dose, throttle().limitTo(dose.percent()));
                 default -> setSwitch(dose.fault());
             }
         } catch (IOException e) {
@@ -59,6 +73,7 @@ final class FaultyMember {
         switch (dose.fault()) {
             case PAUSE -> process.endPause();
             case CRASH, WIPE -> process.endOutage();
+            case STARVE -> throttle().lift(Objects.requireNonNull(cpuLimits.remove(dose)));
             case RESTART -> {
                 node.stop();
                 process.endOutage();
@@ -80,7 +95,14 @@ final class FaultyMember {
     }
 
     void close() {
+        if (throttle != null) {
+            throttle.close();
+        }
         process.close();
+    }
+
+    private CpuThrottle throttle() {
+        return Objects.requireNonNull(throttle, "The fault 'starve' needs Linux.");
     }
 
     private void count(Fault fault, boolean tookEffect) {
@@ -107,7 +129,7 @@ final class FaultyMember {
         return heldData;
     }
 
-    /** Overlapping lies pool their accomplices. Overlapping splits leave only those who are on this side of them all. */
+    /** Overlapping lies pool their accomplices, and cuts add up. Overlapping splits leave only those who are on this side of them all. */
     private void setSwitch(Fault fault) {
         var members = new BitSet();
         long millis = 0;

@@ -131,6 +131,24 @@ class AccidentsOnProcessesTest {
     }
 
     @Test
+    void aCutSilencesOneDirectionBetweenTheNamedMembersAlone() throws Exception {
+        try (var bed = new FaultTestBed(ExchangePlan.of(folder, 4))) {
+            try (ActiveFault cut = bed.exchange.cut(List.of(1), List.of(3))) {
+                var local = bed.exchange.local();
+                local.await(3, "deaf to one", status -> status.alive().equals(List.of(true, false, true, true)));
+                local.await(1, "hearing all", status -> !status.alive().contains(false));
+                local.await(0, "hearing all", status -> !status.alive().contains(false));
+                bed.app(1).publishRound();
+                assertThat(cut.fired()).isPositive();
+            }
+            bed.exchange
+                    .local()
+                    .await(3, "hearing all", status -> !status.alive().contains(false));
+            bed.assertSameLogAt(1, 3);
+        }
+    }
+
+    @Test
     void distanceDelaysPeersAndClientsFromOtherSites() throws Exception {
         var plan = ExchangePlan.of(folder, 4).withRttMillis(List.of(100.0, 100.0, 100.0, 100.0));
         try (var bed = new FaultTestBed(plan)) {

@@ -146,21 +146,36 @@ public final class WorkloadParser {
     }
 
     private static FaultSpec fault(int index, YamlValue fault) {
-        Fault action = action(fault.withKeys("at", "for", "do", "members", "ms").get("do"));
+        Fault action = action(fault.withKeys("at", "for", "do", "members", "ms", "to", "percent")
+                .get("do"));
         fault.require(
                 action.takesMillis() || fault.find("ms").isEmpty(),
                 "has 'ms', which only slow_disk and drag take as a delay, and clock_ahead as an error");
-        List<Integer> members = fault.get("members").nonEmptyList().stream()
-                .map(member -> member.wholeNumber(0, Workload.MEMBERS - 1))
-                .toList();
-        fault.get("members").require(Set.copyOf(members).size() == members.size(), "lists a member twice");
+        fault.require(action == Fault.CUT || fault.find("to").isEmpty(), "has 'to', which only cut takes");
+        fault.require(
+                action == Fault.STARVE || fault.find("percent").isEmpty(), "has 'percent', which only starve takes");
         double at = fault.get("at").notNegative();
         return new FaultSpec(
                 index,
                 new Interval(at, at + fault.get("for").notNegative()),
                 action,
-                members,
-                action.takesMillis() ? fault.get("ms").positive() : 0);
+                members(fault.get("members")),
+                action.takesMillis() ? fault.get("ms").positive() : 0,
+                action == Fault.CUT ? members(fault.get("to")) : List.of(),
+                action == Fault.STARVE ? percent(fault.get("percent")) : 0);
+    }
+
+    private static List<Integer> members(YamlValue list) {
+        List<Integer> members = list.nonEmptyList().stream()
+                .map(member -> member.wholeNumber(0, Workload.MEMBERS - 1))
+                .toList();
+        list.require(Set.copyOf(members).size() == members.size(), "lists a member twice");
+        return members;
+    }
+
+    private static double percent(YamlValue percent) {
+        percent.require(percent.positive() <= 100, "must be at most 100");
+        return percent.positive();
     }
 
     private static Fault action(YamlValue name) {

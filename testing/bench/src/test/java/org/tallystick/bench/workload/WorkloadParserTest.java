@@ -37,7 +37,7 @@ class WorkloadParserTest {
                 List.of(
                         new SubscriberGroup(1, 9, List.of(), List.of()),
                         new SubscriberGroup(1, 37, List.of(new Interval(41, 47)), List.of())));
-        var fault = new FaultSpec(0, new Interval(51, 68), Fault.PAUSE, List.of(0), 0);
+        var fault = new FaultSpec(0, new Interval(51, 68), Fault.PAUSE, List.of(0), 0, List.of(), 0);
 
         assertThat(WorkloadParser.parse(example()))
                 .isEqualTo(new Workload(99, 1, 1, 77, 11, 19, null, List.of(), List.of(stream), List.of(fault)));
@@ -57,6 +57,10 @@ class WorkloadParserTest {
         assertThat(liars.faults().get(4).ms()).isEqualTo(600);
         assertThat(liars.retention()).isEqualTo(60);
         assertThat(Objects.requireNonNull(all.get("peak-wan.yaml")).rttMs()).hasSize(7);
+        Workload gray = Objects.requireNonNull(all.get("gray.yaml"));
+        assertThat(gray.hasLiars()).isFalse();
+        assertThat(gray.faults().get(0).to()).containsExactly(0, 6);
+        assertThat(gray.faults().get(3).percent()).isEqualTo(35);
     }
 
     @ParameterizedTest
@@ -77,6 +81,13 @@ class WorkloadParserTest {
             do: pause       | do: explode            | faults[0].do must be one of pause, crash
             do: pause       | do: drag               | faults[0] needs the key 'ms'
             do: pause       | do: pause, ms: 5       | only slow_disk and drag
+            do: pause       | do: cut                | faults[0] needs the key 'to'
+            do: pause       | do: cut, to: [7]       | to[0] must be from 0 to 6
+            do: pause       | do: pause, to: [1]     | which only cut takes
+            do: pause       | do: starve             | faults[0] needs the key 'percent'
+            do: pause       | do: starve, percent: 0 | percent must be above 0
+            do: pause       | do: starve, percent: 101 | percent must be at most 100
+            do: pause       | do: pause, percent: 5  | which only starve takes
             members: [0]    | members: [7]           | members[0] must be from 0 to 6
             members: [0]    | members: [1, 1]        | lists a member twice
             """)

@@ -18,6 +18,10 @@ public enum Fault {
     ISOLATE,
     /** What they send to the members that are not listed vanishes, but they still hear all. Fires for each message lost. */
     MUTE,
+    /** What they send to certain members vanishes, but they still hear those. Fires for each message lost. */
+    CUT,
+    /** They get only a share of the CPU that they used in the ten seconds before. Fires each time that one is held up. */
+    STARVE,
     /** Their proposals vanish, and all else arrives. Fires for each one lost. */
     LOSE_PROPOSALS,
     /** Fires for each sync made slower. */
@@ -74,7 +78,8 @@ public enum Fault {
     /** True if the member breaks the protocol, so that what it says afterwards proves nothing. */
     public boolean isLie() {
         return switch (this) {
-            case PAUSE, CRASH, WIPE, RESTART, ISOLATE, MUTE, LOSE_PROPOSALS, SLOW_DISK, CLOCK_AHEAD -> false;
+            case PAUSE, CRASH, WIPE, RESTART, ISOLATE, MUTE, CUT, STARVE, LOSE_PROPOSALS, SLOW_DISK, CLOCK_AHEAD ->
+                false;
             case DRAG, CENSOR, EQUIVOCATE, SPAM, TAMPER, STALE, PARTIAL_TAGS, STRIP_TAGS, FORGE, SMUGGLE -> true;
             case FEIGN_HEALTH, FEIGN_TROUBLE, WITHHOLD_VOTES -> true;
         };

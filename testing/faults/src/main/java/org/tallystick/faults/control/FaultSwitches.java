@@ -41,24 +41,29 @@ public final class FaultSwitches {
         return get(fault, MEMBERS) != 0;
     }
 
-    /** Those who have this fault together with this member: its accomplices, or its side of a split network. */
+    /** Those who have this fault together with this member: its accomplices, or its side of a split network. For a cut, those whom it cannot reach. */
     public BitSet members(Fault fault) {
         return BitSet.valueOf(new long[] {get(fault, MEMBERS)});
     }
 
     /** Whether a message to or from this peer is lost to a split in the network. If so, it is counted. */
     public boolean losesMessageWith(int peer) {
-        return loses(Fault.ISOLATE, peer);
+        return losesBeyondItsSide(Fault.ISOLATE, peer);
     }
 
     /** The same for a message on its way out, which may also be lost in that direction alone. */
     public boolean losesMessageTo(int peer) {
-        return losesMessageWith(peer) || loses(Fault.MUTE, peer);
+        return losesMessageWith(peer)
+                || losesBeyondItsSide(Fault.MUTE, peer)
+                || counted(Fault.CUT, (get(Fault.CUT, MEMBERS) & 1L << peer) != 0);
     }
 
-    private boolean loses(Fault fault, int peer) {
+    private boolean losesBeyondItsSide(Fault fault, int peer) {
         long side = get(fault, MEMBERS);
-        boolean isLost = side != 0 && (side & 1L << peer) == 0;
+        return counted(fault, side != 0 && (side & 1L << peer) == 0);
+    }
+
+    private boolean counted(Fault fault, boolean isLost) {
         if (isLost) {
             fire(fault, 1);
         }

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -32,6 +33,7 @@ public final class MemberProcess {
     private final Controls controls;
     private int pauses;
     private int outages;
+    private boolean isThrottled;
     private boolean isClosed;
 
     public MemberProcess(Controls controls) {
@@ -54,8 +56,24 @@ public final class MemberProcess {
 
     public synchronized void endPause() {
         if (--pauses == 0) {
+            isThrottled = false;
             controls.resume();
         }
+    }
+
+    /** Stops or continues it for a {@link CpuThrottle}, unless a pause holds it. Returns true if that changed anything. */
+    synchronized boolean setThrottled(boolean throttled) {
+        OptionalLong pid = pid();
+        if (pauses > 0 || pid.isEmpty() || throttled == isThrottled) {
+            return false;
+        }
+        isThrottled = throttled;
+        LinuxProcess.setStopped(pid.getAsLong(), throttled);
+        return true;
+    }
+
+    OptionalLong pid() {
+        return controls.process().stream().mapToLong(Process::pid).findAny();
     }
 
     /** Kills the process. Returns false if the member was down already. */
@@ -74,6 +92,7 @@ public final class MemberProcess {
     /** Starts the member again, unless another outage is still open. */
     public synchronized void endOutage() {
         if (--outages == 0 && !isClosed) {
+            isThrottled = false;
             controls.start();
             if (pauses > 0) {
                 controls.pause();

@@ -77,6 +77,7 @@ final class FaultyPeerLinks implements PeerSender {
         return distances.rttMillis().isEmpty()
                 && !switches.isOn(Fault.ISOLATE)
                 && !switches.isOn(Fault.MUTE)
+                && !switches.isOn(Fault.CUT)
                 && !switches.isOn(Fault.LOSE_PROPOSALS)
                 && !switches.isOn(Fault.DRAG)
                 && areEmpty(lane);

@@ -93,7 +93,12 @@ final class TallystickNodes implements BenchNodes {
 
     @Override
     public void begin(FaultSpec fault) {
-        faults.put(fault.index(), exchange.begin(fault.action(), fault.members(), Math.round(fault.ms())));
+        ActiveFault active = switch (fault.action()) {
+            case CUT -> exchange.cut(fault.members(), fault.to());
+            case STARVE -> exchange.starve(fault.members(), fault.percent());
+            default -> exchange.begin(fault.action(), fault.members(), Math.round(fault.ms()));
+        };
+        faults.put(fault.index(), active);
     }
 
     @Override

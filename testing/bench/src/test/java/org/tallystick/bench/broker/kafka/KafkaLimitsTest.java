@@ -48,7 +48,7 @@ class KafkaLimitsTest {
     }
 
     private static FaultSpec fault(Fault action) {
-        return new FaultSpec(0, new Interval(1, 2), action, List.of(0), 0);
+        return new FaultSpec(0, new Interval(1, 2), action, List.of(0), 0, List.of(), 0);
     }
 
     private static Workload workload(List<Double> rttMs, List<FaultSpec> faults) {
