@@ -31,6 +31,7 @@
     <module>testing/faults</module>
     <module>testing/history-checker</module>
     <module>testing/bench</module>
+    <module>testing/stories</module>
     <module>testing/acceptance</module>
     <module>testing/fuzz</module>
   </modules>

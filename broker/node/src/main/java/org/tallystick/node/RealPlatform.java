@@ -80,7 +80,7 @@ final class RealPlatform implements Platform {
         peers = interceptors.toPeers(outbound);
         parents = new ParentLinks(seat, self, peerLoops, meters);
 
-        replicaThread = new ReplicaThread(meters, onFailure);
+        replicaThread = new ReplicaThread(meters, onFailure, System::nanoTime);
         for (Job job : Job.values()) {
             TaskScheduler worker = switch (job) {
                 case FLUSHES -> new TaskScheduler("disk", 1, onFailure);

@@ -9,7 +9,7 @@ import org.tallystick.ledger.rate.TokenBucket;
  * disk from live traffic. Their allowance grows with the live rate, because they must outrun it to reach the head. A node
  * with little live traffic has nothing to protect, and lets them read at full speed.
  */
-final class BacklogThrottle {
+public final class BacklogThrottle {
     private static final int BUSY_SLICES_PER_SECOND = 500;
     private static final int BYTES_PER_LIVE_BYTE = 2;
     private static final long MAX_BURST_BYTES = Limits.MIB;
@@ -27,18 +27,18 @@ final class BacklogThrottle {
     private long windowStartSlices;
     private boolean isBusy;
 
-    BacklogThrottle(int mibPerSecond, long nowNanos) {
+    public BacklogThrottle(int mibPerSecond, long nowNanos) {
         bytesPerNano = (double) mibPerSecond * Limits.MIB / 1e9;
         allowanceNanos = TokenBucket.ofTime((long) (MAX_BURST_BYTES / bytesPerNano));
         windowStartNanos = nowNanos;
     }
 
-    void onLive(int slices, long bytes) {
+    public void onLive(int slices, long bytes) {
         liveSlices.setRelease(liveSlices.getPlain() + slices);
         liveBytes.setRelease(liveBytes.getPlain() + bytes);
     }
 
-    synchronized boolean mayRead(long nowNanos) {
+    public synchronized boolean mayRead(long nowNanos) {
         if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
             long slices = liveSlices.get();
             isBusy = (slices - windowStartSlices) * 1e9 / (nowNanos - windowStartNanos) > BUSY_SLICES_PER_SECOND;
@@ -55,7 +55,7 @@ final class BacklogThrottle {
         return allowanceNanos.tokens(nowNanos) > 0;
     }
 
-    synchronized void onRead(int bytes) {
+    public synchronized void onRead(int bytes) {
         allowanceNanos.spendExactly(askedAtNanos, bytes / bytesPerNano);
     }
 }

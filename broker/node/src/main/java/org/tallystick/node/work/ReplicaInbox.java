@@ -3,6 +3,7 @@ package org.tallystick.node.work;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.tallystick.consensus.Replica;
 
 /**
@@ -19,9 +20,11 @@ public final class ReplicaInbox implements ReplicaQueue {
     private final Queue<Consumer<Replica>> inputs = new ConcurrentLinkedQueue<>();
     private final Runnable wakeReplica;
     private final Runnable whenEmpty;
+    private final LongSupplier nanos;
     private long creditNanos;
 
-    ReplicaInbox(Runnable wakeReplica, Runnable whenEmpty) {
+    ReplicaInbox(Runnable wakeReplica, Runnable whenEmpty, LongSupplier nanos) {
+        this.nanos = nanos;
         this.wakeReplica = wakeReplica;
         this.whenEmpty = whenEmpty;
     }
@@ -42,11 +45,11 @@ public final class ReplicaInbox implements ReplicaQueue {
         if (inputs.isEmpty()) {
             return false;
         }
-        long start = System.nanoTime();
+        long start = nanos.getAsLong();
         long usedNanos = 0;
         for (Consumer<Replica> input; usedNanos < creditNanos && (input = inputs.poll()) != null; ) {
             input.accept(replica);
-            usedNanos = System.nanoTime() - start;
+            usedNanos = nanos.getAsLong() - start;
         }
         creditNanos = Math.max(-MAX_DEBT_NANOS, creditNanos - usedNanos);
         if (inputs.isEmpty()) {

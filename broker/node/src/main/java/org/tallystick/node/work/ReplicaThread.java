@@ -7,11 +7,15 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.Replica;
 import org.tallystick.ledger.rate.TokenBucket;
 
-/** The one thread that touches the replica. It takes a fair share from each inbox in turn, and sleeps when all are empty. */
+/**
+ * The one thread that touches the replica. It takes a fair share from each inbox in turn, and sleeps when all are empty.
+ * A simulation never starts it, and calls the steps of its loop by its own clock instead.
+ */
 public final class ReplicaThread implements AutoCloseable {
     /** Under load a turn begins at most this often, because waking costs more than most inputs do, and sending is paced anyway. */
     private static final long TURN_MICROS = 1_000;
@@ -25,7 +29,8 @@ public final class ReplicaThread implements AutoCloseable {
     }
 
     private final TokenBucket tokenBucket = new TokenBucket(() -> TURN_MICROS, BURST_TURNS);
-    private final long startNanos = System.nanoTime();
+    private final LongSupplier nanos;
+    private final long startNanos;
     private final List<ReplicaInbox> inboxes = new ArrayList<>();
     private final Thread.UncaughtExceptionHandler onFailure;
     private final Counter turns;
@@ -35,7 +40,9 @@ public final class ReplicaThread implements AutoCloseable {
     private volatile boolean isStopping;
     private boolean isBehind;
 
-    public ReplicaThread(MeterRegistry meters, Thread.UncaughtExceptionHandler onFailure) {
+    public ReplicaThread(MeterRegistry meters, Thread.UncaughtExceptionHandler onFailure, LongSupplier nanos) {
+        this.nanos = nanos;
+        startNanos = nanos.getAsLong();
         this.onFailure = onFailure;
         turns = meters.counter("replica.turns");
         busySeconds = Counter.builder("replica.busy").baseUnit("seconds").register(meters);
@@ -48,7 +55,7 @@ public final class ReplicaThread implements AutoCloseable {
 
     /** @param whenEmpty runs on the replica's thread each time that it has emptied the inbox */
     public ReplicaInbox newInbox(Runnable whenEmpty) {
-        var inbox = new ReplicaInbox(this::wake, whenEmpty);
+        var inbox = new ReplicaInbox(this::wake, whenEmpty, nanos);
         inboxes.add(inbox);
         return inbox;
     }
@@ -84,29 +91,32 @@ public final class ReplicaThread implements AutoCloseable {
             turns.increment();
             busySeconds.increment((nowMicros() - startMicros) / 1e6);
             if (!isBehind) {
-                letInputGather(dueMicros);
+                LockSupport.parkNanos(TimeUnit.MICROSECONDS.toNanos(restMicros(dueMicros)));
                 sleepUntil(dueMicros);
             }
         }
     }
 
-    private void takeShares(Replica replica) {
+    public void takeShares(Replica replica) {
         isBehind = false;
         for (ReplicaInbox inbox : inboxes) {
             isBehind |= inbox.takeShare(replica);
         }
     }
 
-    private void letInputGather(long dueMicros) {
+    public boolean isBehind() {
+        return isBehind;
+    }
+
+    /** How long to let input gather after a turn that has left none. */
+    public long restMicros(long dueMicros) {
         long now = nowMicros();
         long restMicros = Math.min(tokenBucket.nextAt(), dueMicros) - now;
         // A turn that a timer cut short must not run up a debt.
         if (tokenBucket.nextAt() <= now + TURN_MICROS) {
             tokenBucket.spend(now);
         }
-        if (restMicros > 0) {
-            LockSupport.parkNanos(TimeUnit.MICROSECONDS.toNanos(restMicros));
-        }
+        return restMicros;
     }
 
     private void sleepUntil(long dueMicros) {
@@ -118,7 +128,7 @@ public final class ReplicaThread implements AutoCloseable {
         isAsleep = false;
     }
 
-    private boolean hasInput() {
+    public boolean hasInput() {
         for (ReplicaInbox inbox : inboxes) {
             if (!inbox.isEmpty()) {
                 return true;
@@ -136,6 +146,6 @@ public final class ReplicaThread implements AutoCloseable {
 
     /** Since this was made. Any thread may ask. */
     public long nowMicros() {
-        return (System.nanoTime() - startNanos) / 1000;
+        return (nanos.getAsLong() - startNanos) / 1000;
     }
 }

@@ -20,7 +20,7 @@ class HealthSamplerTest {
         var isLeaving = new AtomicBoolean();
         var healthSampler = new HealthSampler(
                 new Seat(Founding.onLoopback(folder, 4).roster(), 0, 0),
-                new ReplicaThread(meters, (_, _) -> {}).newInbox(),
+                new ReplicaThread(meters, (_, _) -> {}, System::nanoTime).newInbox(),
                 waitingMicros::get,
                 isLeaving::get,
                 meters);

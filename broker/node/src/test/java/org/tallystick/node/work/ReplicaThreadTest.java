@@ -25,7 +25,7 @@ class ReplicaThreadTest {
         var failure = new AtomicReference<Throwable>();
         var costlyDone = new AtomicInteger();
         var costlyDoneMeanwhile = new CompletableFuture<Integer>();
-        try (var thread = new ReplicaThread(new SimpleMeterRegistry(), (_, e) -> failure.set(e))) {
+        try (var thread = new ReplicaThread(new SimpleMeterRegistry(), (_, e) -> failure.set(e), System::nanoTime)) {
             ReplicaInbox flooded = thread.newInbox();
             ReplicaInbox honest = thread.newInbox();
             for (int i = 0; i < 1000; i++) {

@@ -12,6 +12,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.config.ClientProfile;
@@ -146,8 +147,13 @@ public final class SwitchedHost implements LiarHost {
 
     @Override
     public double eagerness(Lie lie) {
+        return eagerness(lie, switches::isOn);
+    }
+
+    /** At what share of its opportunities a member with these faults tells the lie. */
+    public static double eagerness(Lie lie, Predicate<Fault> isOn) {
         Rule rule = RULES.get(lie);
-        return rule != null && switches.isOn(rule.fault) ? rule.eagerness : 0;
+        return rule != null && isOn.test(rule.fault) ? rule.eagerness : 0;
     }
 
     @Override
@@ -163,9 +169,13 @@ public final class SwitchedHost implements LiarHost {
     /** About half of the honest members do. With an odd number, the truth and the rival take turns at the larger half. */
     @Override
     public boolean hearsRival(int member, long timeMillis) {
+        return hearsRival(member, timeMillis, seat.size(), accomplices(Fault.EQUIVOCATE));
+    }
+
+    public static boolean hearsRival(int member, long timeMillis, int members, List<Integer> liars) {
         long round = timeMillis / SIDES_LAST_MILLIS;
-        var honest = new ArrayList<>(IntStream.range(0, seat.size()).boxed().toList());
-        honest.removeAll(accomplices(Fault.EQUIVOCATE));
+        var honest = new ArrayList<>(IntStream.range(0, members).boxed().toList());
+        honest.removeAll(liars);
         Collections.shuffle(honest, new SplittableRandom(round));
         return honest.subList(0, (honest.size() + (int) (round % 2)) / 2).contains(member);
     }

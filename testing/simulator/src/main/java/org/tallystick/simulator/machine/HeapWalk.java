@@ -26,7 +26,7 @@ import org.tallystick.ledger.crypto.SignatureCache;
  * own accounts, so it also finds what those leave out. It stops at the simulator and the store, and at the cache of
  * signatures, which all simulated nodes share.
  */
-final class HeapWalk {
+public final class HeapWalk {
     private static final int OBJECT_BYTES = 32;
     private static final int REFERENCE_BYTES = 8;
     private static final String NATIVE_KEY_LISTS = "com.amazon.corretto.crypto.provider.Janitor$";
@@ -55,7 +55,7 @@ final class HeapWalk {
 
     private HeapWalk() {}
 
-    static long bytesReachableFrom(Object... roots) {
+    public static long bytesReachableFrom(Object... roots) {
         var walk = new HeapWalk();
         walk.reach(roots);
         while (!walk.pending.isEmpty()) {
@@ -68,6 +68,7 @@ final class HeapWalk {
         return type.getModule().isNamed()
                 || type == SignatureCache.class
                 || type.getName().startsWith("org.tallystick.simulator.")
+                || type.getName().startsWith("org.tallystick.stories.")
                 || type.getName().startsWith("org.tallystick.storage.");
     }
 

@@ -18,7 +18,7 @@ import org.tallystick.simulator.invariant.Invariant;
 import org.tallystick.storage.device.Disk;
 
 /** A folder in memory that keeps, across a power cut, no more than {@link Disk} promises. */
-final class SimulatedDisk implements Disk {
+public final class SimulatedDisk implements Disk {
     private final PowerSupply power;
     private final LongSupplier freeBytes;
     private final Map<String, SimulatedFile> files = new TreeMap<>();
@@ -27,6 +27,11 @@ final class SimulatedDisk implements Disk {
     private long syncs;
     private boolean failsNextSync;
     private boolean hasSyncFailed;
+
+    /** One that never fills, and fails only when it is told to {@link #losePower}. */
+    public SimulatedDisk() {
+        this(new PowerSupply(), () -> Long.MAX_VALUE);
+    }
 
     SimulatedDisk(PowerSupply power, LongSupplier freeBytes) {
         this.freeBytes = freeBytes;
@@ -166,7 +171,7 @@ final class SimulatedDisk implements Disk {
     }
 
     /** Returns true if a write was torn. */
-    boolean losePower(Dice dice) {
+    public boolean losePower(Dice dice) {
         hasSyncFailed = false;
         dice.someOf(unsyncedNameChanges, 0.5).forEach(Runnable::run);
         unsyncedNameChanges.clear();

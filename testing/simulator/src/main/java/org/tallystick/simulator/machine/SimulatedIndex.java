@@ -11,11 +11,15 @@ import org.tallystick.faults.lies.Dice;
 import org.tallystick.storage.device.KeyValueStore;
 
 /** A sorted map in memory that keeps, across a crash, no more than {@link KeyValueStore} promises. */
-final class SimulatedIndex implements KeyValueStore {
+public final class SimulatedIndex implements KeyValueStore {
     private final PowerSupply power;
     private final TreeMap<byte[], byte[]> current = new TreeMap<>(Arrays::compareUnsigned);
     private final TreeMap<byte[], byte[]> flushed = new TreeMap<>(Arrays::compareUnsigned);
     private final List<List<Entry>> unflushed = new ArrayList<>();
+
+    public SimulatedIndex() {
+        this(new PowerSupply());
+    }
 
     SimulatedIndex(PowerSupply power) {
         this.power = power;
@@ -67,7 +71,7 @@ final class SimulatedIndex implements KeyValueStore {
                 .sum();
     }
 
-    void crash(Dice dice) {
+    public void crash(Dice dice) {
         keepFirst(dice.nextInt(unflushed.size() + 1));
         if (dice.chance(0.05)) {
             flushed.clear();

@@ -33,6 +33,7 @@ public final class World {
     private final Coverage coverage = new Coverage();
     private final Dice dice;
     private final @Nullable Consumer<String> trace;
+    private long maxEvents = MAX_EVENTS;
     private long nowMicros;
     private long scheduled;
     private long fingerprint;
@@ -41,6 +42,11 @@ public final class World {
     public World(long seed, @Nullable Consumer<String> trace) {
         this.dice = new Dice(seed);
         this.trace = trace;
+    }
+
+    /** For a run that carries real traffic, and ends at a set time. */
+    public void allowAnyNumberOfEvents() {
+        maxEvents = Long.MAX_VALUE;
     }
 
     public Dice dice() {
@@ -60,7 +66,7 @@ public final class World {
     }
 
     public void after(long delayMicros, Runnable action) {
-        if (scheduled == MAX_EVENTS) {
+        if (scheduled == maxEvents) {
             throw new IllegalStateException("The run has got out of hand at " + nowMicros / SECOND + " s");
         }
         events.add(new Event(nowMicros + Math.max(0, delayMicros), scheduled++, action));

@@ -1,0 +1,42 @@
+package org.tallystick.stories;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.tallystick.bench.workload.Workload;
+import org.tallystick.stories.rig.Hardware;
+import org.tallystick.stories.rig.Playback;
+import org.tallystick.stories.rig.Rig;
+import org.tallystick.stories.rig.Trouble;
+
+/** Traffic, the troubles that befall it, the machines that it runs on, and what it must achieve. */
+record Story(String name, Workload workload, List<Trouble> troubles, Hardware hardware, List<Target> targets) {
+    Story on(Hardware other) {
+        return new Story(name, workload, troubles, other, targets);
+    }
+
+    Story withSeed(long seed) {
+        var reseeded = new Workload(
+                seed,
+                workload.scale(),
+                workload.clientScale(),
+                workload.seconds(),
+                workload.warmup(),
+                workload.timeout(),
+                workload.retention(),
+                workload.rttMs(),
+                workload.streams(),
+                workload.faults());
+        return new Story(name, reseeded, troubles, hardware, targets);
+    }
+
+    Playback play(Consumer<String> notes) {
+        return Rig.play(workload, troubles, hardware, notes);
+    }
+
+    List<Target.Reading> judge(Playback playback) {
+        return Stream.concat(Stream.of(Target.noErrors()), targets.stream())
+                .map(target -> target.read(playback))
+                .toList();
+    }
+}

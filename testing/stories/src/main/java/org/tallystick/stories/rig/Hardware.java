@@ -1,0 +1,22 @@
+package org.tallystick.stories.rig;
+
+/**
+ * The machines of a story.
+ *
+ * @param thinning how many messages each simulated one stands for. The workload's rates are divided by it.
+ */
+public record Hardware(double cores, int thinning) {
+    static final long ONE_WAY_MICROS = 400;
+    static final long SYNC_MICROS = 1_200;
+    static final double LINK_BYTES_PER_MICRO = 600;
+    static final double DISK_BYTES_PER_MICRO = 400;
+
+    /** From a process's start until its first line of our code. */
+    static final long BOOT_MICROS = 1_000_000;
+
+    public Hardware {
+        if (!(cores > 0) || thinning < 1) {
+            throw new IllegalArgumentException("A node needs some of a core, and the thinning is at least 1.");
+        }
+    }
+}

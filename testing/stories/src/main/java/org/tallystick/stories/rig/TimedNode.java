@@ -1,0 +1,380 @@
+package org.tallystick.stories.rig;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.durable.DamagedHistoryException;
+import org.tallystick.consensus.durable.Journal;
+import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.consensus.env.DiskSpace;
+import org.tallystick.consensus.env.Tuning;
+import org.tallystick.consensus.inspect.Inspector;
+import org.tallystick.consensus.message.Height;
+import org.tallystick.ledger.evidence.ProvenOffence;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.trust.LatestRoster;
+import org.tallystick.ledger.wire.Standing;
+import org.tallystick.node.assembly.NodeAssembly;
+import org.tallystick.node.assembly.NodeObserver;
+import org.tallystick.node.assembly.PeerSender;
+import org.tallystick.node.assembly.Platform;
+import org.tallystick.node.assembly.Scrubber;
+import org.tallystick.node.work.BacklogThrottle;
+import org.tallystick.node.work.ReplicaInbox;
+import org.tallystick.node.work.ReplicaQueue;
+import org.tallystick.node.work.ReplicaThread;
+import org.tallystick.node.work.Worker;
+import org.tallystick.serving.AdmissionSizes;
+import org.tallystick.serving.ClientLink;
+import org.tallystick.serving.DiskTask;
+import org.tallystick.serving.Session;
+import org.tallystick.serving.ShardThread;
+import org.tallystick.simulator.world.World;
+import org.tallystick.storage.Store;
+import org.tallystick.storage.StoreOptions;
+import org.tallystick.storage.device.Disk;
+
+/** One run of a node. It is the platform of a real {@link NodeAssembly}, with a simulated thread for each real one. */
+final class TimedNode implements Platform, NodeObserver {
+    private static final int READERS = 2;
+    private static final int CATCH_UP_MIB_PER_SECOND = 32;
+    private static final long BACKLOG_POLL_MICROS = 1_000;
+
+    final Processor processor;
+    final TimedLinks links;
+    final Processor.TimedThread clients;
+    final SimpleMeterRegistry meters = new SimpleMeterRegistry();
+
+    private final TimedMachine machine;
+    private final Rig rig;
+    private final LatestRoster rosters;
+    private final ReplicaThread inboxes;
+    private final Processor.TimedThread replica;
+    private final Processor.TimedThread backlogReader;
+    private final Map<Job, List<Processor.TimedThread>> workers = new EnumMap<>(Job.class);
+    private final BacklogThrottle throttle;
+    private final Queue<DiskTask> backlog = new ArrayDeque<>();
+    private final List<TimedSocket> sockets = new ArrayList<>();
+    private @Nullable Store store;
+    private @Nullable NodeAssembly assembly;
+    private boolean isListening;
+    private boolean isAsleep;
+    private long naps;
+    private long unsyncedBytes;
+    private long nodeChecks;
+    private long publisherChecks;
+
+    TimedNode(TimedMachine machine) {
+        this.machine = machine;
+        rig = machine.rig;
+        processor = new Processor(rig.world, rig.hardware.cores());
+        rosters = new LatestRoster(machine.seat.roster());
+        inboxes = new ReplicaThread(meters, (_, _) -> {}, processor::nowNanos);
+        throttle = new BacklogThrottle(CATCH_UP_MIB_PER_SECOND, processor.nowNanos());
+        replica = processor.newThread("replica");
+        clients = processor.newThread("clients");
+        links = new TimedLinks(this, machine);
+        backlogReader = processor.newThread("backlog-reads");
+        for (Job job : Job.values()) {
+            int threads = job == Job.CLIENT_READS || job == Job.PEER_READS ? READERS : 1;
+            String name = job.name().toLowerCase(Locale.ROOT).replace('_', '-');
+            workers.put(
+                    job,
+                    Stream.generate(() -> processor.newThread(name))
+                            .limit(threads)
+                            .toList());
+        }
+        replica.add(this::open);
+    }
+
+    private void open() {
+        Processor.TimedThread archive = processor.newThread("archive");
+        StoreOptions usual = StoreOptions.DEFAULT;
+        int thinning = rig.hardware.thinning();
+        // Archive passes come as often as at the full rate. Padding would only fill the simulator's memory.
+        var options = new StoreOptions(
+                Disk.SECTOR_BYTES, usual.segmentBytes() / thinning, 0, usual.archivePassBytes() / thinning);
+        store = Store.open(
+                new ChargedDisk(machine.disk, processor, rig.prices),
+                machine.index,
+                machine.seat,
+                options,
+                task -> archive.after(0, task),
+                rig.world.dice(),
+                this::onNote);
+        var settings = new NodeAssembly.Settings(
+                machine.seat,
+                rig.founders.nodeKeys(machine.member),
+                Tuning.DEFAULT,
+                AdmissionSizes.DEFAULT,
+                rig.signatures,
+                rig.world.dice().nextLong());
+        assembly = new NodeAssembly(settings, this, this, meters);
+        links.listen();
+        assembly.start();
+        processor.handOff(() -> isListening = true);
+        replica.after(0, this::takeTurn);
+    }
+
+    boolean isListening() {
+        return isListening;
+    }
+
+    NodeAssembly assembly() {
+        return Objects.requireNonNull(assembly);
+    }
+
+    void die() {
+        processor.kill();
+        sockets.forEach(TimedSocket::hangUp);
+    }
+
+    Session accept(TimedSocket socket, AppId app, ClientLink link) {
+        sockets.add(socket);
+        return assembly().serving().shard(0).open(app, link);
+    }
+
+    /** The loop of {@link ReplicaThread}. */
+    private void takeTurn() {
+        processor.charge(Prices.TURN);
+        long dueMicros = assembly().turn(inboxes::takeShares);
+        processor.handOff(() -> {
+            if (inboxes.isBehind()) {
+                replica.add(this::takeTurn);
+            } else {
+                rig.world.after(inboxes.restMicros(dueMicros), () -> sleepUntil(dueMicros));
+            }
+        });
+    }
+
+    private void sleepUntil(long dueMicros) {
+        isAsleep = true;
+        long nap = ++naps;
+        if (inboxes.hasInput()) {
+            wake();
+        } else {
+            rig.world.after(Math.min(dueMicros - nowMicros(), World.SECOND), () -> {
+                if (nap == naps) {
+                    wake();
+                }
+            });
+        }
+    }
+
+    private void wake() {
+        if (isAsleep) {
+            isAsleep = false;
+            replica.add(this::takeTurn);
+        }
+    }
+
+    ReplicaQueue newInbox(Runnable whenEmpty) {
+        ReplicaInbox inbox = inboxes.newInbox(whenEmpty);
+        return input -> processor.handOff(() -> {
+            inbox.add(input);
+            wake();
+        });
+    }
+
+    /** Charges the running thread for those that the inspector has checked since the last call. */
+    void chargeForSignatures() {
+        Inspector inspector = assembly().inspector();
+        long ofNodes = inspector.envelopeChecks() + inspector.credentialChecks();
+        processor.charge((ofNodes - nodeChecks) * Prices.VERIFY
+                + rig.prices.toCheckPublishers(inspector.publisherChecks() - publisherChecks));
+        nodeChecks = ofNodes;
+        publisherChecks = inspector.publisherChecks();
+    }
+
+    @Override
+    public long nowMicros() {
+        return inboxes.nowMicros();
+    }
+
+    @Override
+    public long dateMillis() {
+        return rig.world.trueDateMillis();
+    }
+
+    @Override
+    public ReplicaQueue newInbox() {
+        ReplicaQueue inbox = newInbox(() -> {});
+        return input -> {
+            double price = processor.isRunning(clients) ? rig.prices.toSubmit() : Prices.INPUT;
+            inbox.add(taker -> {
+                processor.charge(price);
+                input.accept(taker);
+            });
+        };
+    }
+
+    @Override
+    public List<ShardThread> shardThreads() {
+        return List.of(new ShardThread() {
+            @Override
+            public void execute(Runnable task) {
+                clients.after(0, task);
+            }
+
+            @Override
+            public void schedule(long delayMicros, Runnable task) {
+                clients.after(delayMicros, task);
+            }
+
+            @Override
+            public long nowMicros() {
+                return rig.world.nowMicros();
+            }
+        });
+    }
+
+    @Override
+    public Worker worker(Job job) {
+        List<Processor.TimedThread> threads = Objects.requireNonNull(workers.get(job));
+        return (delayMicros, task) -> processor.handOff(() -> rig.world.after(
+                delayMicros,
+                () -> Collections.min(threads, Comparator.comparingInt(Processor.TimedThread::waitingTasks))
+                        .add(task)));
+    }
+
+    @Override
+    public void readBacklog(DiskTask task) {
+        backlog.add(task);
+        if (backlog.size() == 1) {
+            backlogReader.after(0, this::readNext);
+        }
+    }
+
+    private void readNext() {
+        boolean mayRead = throttle.mayRead(processor.nowNanos());
+        if (mayRead) {
+            throttle.onRead((int) rig.prices.thickened(backlog.element().run()));
+            backlog.remove();
+        }
+        if (!backlog.isEmpty()) {
+            backlogReader.after(mayRead ? 0 : BACKLOG_POLL_MICROS, this::readNext);
+        }
+    }
+
+    @Override
+    public void onLiveTraffic(int slices, long bytes) {
+        throttle.onLive((int) rig.prices.thickened(slices), rig.prices.thickened(bytes));
+    }
+
+    @Override
+    public Store store() {
+        return Objects.requireNonNull(store);
+    }
+
+    @Override
+    public Journal journal() {
+        return new Journal() {
+            @Override
+            public void appendAndSync(List<JournalRecord> records) {
+                processor.charge(Prices.SYNC + Prices.SIGN);
+                for (JournalRecord record : records) {
+                    processor.charge(rig.prices.toJournal(record));
+                    unsyncedBytes += record instanceof JournalRecord.Held held
+                            ? held.batch().sizeBytes()
+                            : 0;
+                }
+                store().appendAndSync(records);
+            }
+
+            @Override
+            public void afterSync() {
+                store().afterSync();
+            }
+        };
+    }
+
+    @Override
+    public void afterAppend(Runnable task) {
+        worker(Job.FLUSHES).after(machine.drawSyncMicros(rig.prices.thickened(unsyncedBytes)), task);
+        unsyncedBytes = 0;
+    }
+
+    /** Next to none, because no story is long enough for it to matter. */
+    @Override
+    public Scrubber.Rate scrubRate() {
+        return new Scrubber.Rate(Limits.KIB, Limits.KIB, Duration.ofHours(1));
+    }
+
+    @Override
+    public LatestRoster rosters() {
+        return rosters;
+    }
+
+    @Override
+    public List<ProvenOffence> loadEvidence() {
+        return List.of();
+    }
+
+    @Override
+    public void keepEvidence(ProvenOffence offence) {}
+
+    @Override
+    public PeerSender peers() {
+        return links;
+    }
+
+    @Override
+    public void setAbsent(long members) {
+        links.setAbsent(members);
+    }
+
+    @Override
+    public void askParent(int member, long afterHeight, ParentAnswers answers) {
+        throw new IllegalStateException("A story has one group, which has no parent");
+    }
+
+    @Override
+    public void learn(Roster roster) {
+        rosters.learn(roster);
+    }
+
+    @Override
+    public void onCertified(List<Batch> batches, Supplier<CertifiedRange> range) {
+        processor.charge(rig.prices.toCertify(batches.size()));
+    }
+
+    @Override
+    public void onStandingChanged(Standing standing) {
+        onNote("is " + standing);
+    }
+
+    @Override
+    public void onNote(String event) {
+        rig.note(machine, event);
+    }
+
+    @Override
+    public void onDamagedRead(DamagedHistoryException damage) {
+        throw new IllegalStateException(machine + " found damage, though no story has any", damage);
+    }
+
+    @Override
+    public void onDiskSpaceChanged(DiskSpace space, long freeBytes) {}
+
+    @Override
+    public void onDamageWaiting(List<Height> places) {}
+
+    @Override
+    public void onScrubRoundEnded(int damagedPlaces) {}
+}

@@ -1,0 +1,176 @@
+package org.tallystick.stories.rig;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.engine.route.Network;
+import org.tallystick.faults.lies.Behaviour;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
+import org.tallystick.serving.ClientLink;
+import org.tallystick.serving.Reply;
+import org.tallystick.serving.Session;
+
+/** An app's connection to one run of one node. Both ends read it on their own threads, and a full one holds the node back. */
+final class TimedSocket implements Network.Connection {
+    /** What the node queues before it stops, and what the two kernels hold. */
+    private static final long WINDOW_BYTES = Limits.MIB;
+
+    /** TCP, TLS and the greeting each take a round trip. */
+    private static final int SETUP_TRIPS = 5;
+
+    private final Rig rig;
+    private final TimedClient client;
+    private final TimedMachine machine;
+    private final Network.Receiver receiver;
+    private final Pipe down;
+    private final @Nullable NodeEnd nodeEnd;
+    private boolean isClosed;
+
+    TimedSocket(TimedClient client, TimedMachine machine, Network.Receiver receiver) {
+        this.client = client;
+        this.machine = machine;
+        this.receiver = receiver;
+        rig = machine.rig;
+        down = new Pipe(rig.world, client.processor, client.thread);
+        nodeEnd = machine.node() instanceof TimedNode node && node.isListening() ? new NodeEnd(node) : null;
+        if (nodeEnd == null) {
+            hangUp();
+        } else {
+            nodeEnd.up.send(SETUP_TRIPS * rig.drawOneWayMicros() + (long) Prices.HANDSHAKE, 0, nodeEnd::open);
+        }
+    }
+
+    @Override
+    public void send(ToNode message) {
+        if (!isClosed && nodeEnd != null) {
+            byte[] bytes = message.encode();
+            ToNode request = ByteReader.decode(bytes, ToNode::read);
+            rig.onSent(request);
+            client.processor.charge(Prices.FRAME + (request instanceof ToNode.Publish ? Prices.SIGN : 0));
+            client.processor.handOff(
+                    () -> nodeEnd.up.send(rig.drawOneWayMicros(), 0, () -> nodeEnd.take(request, bytes.length)));
+        }
+    }
+
+    @Override
+    public void close() {
+        if (!isClosed && nodeEnd != null) {
+            client.processor.handOff(() -> nodeEnd.up.send(rig.drawOneWayMicros(), 0, nodeEnd::onClosed));
+        }
+        isClosed = true;
+    }
+
+    /** The node's end has closed, and the app is told after what is on its way. */
+    void hangUp() {
+        down.send(2 * rig.drawOneWayMicros(), 0, () -> {
+            if (!isClosed) {
+                close();
+                client.give(() -> receiver.onClosed("the connection was closed"));
+            }
+        });
+    }
+
+    private final class NodeEnd implements ClientLink {
+        private final TimedNode node;
+        private final Pipe up;
+        private @Nullable Session session;
+        private @Nullable Behaviour lies;
+        private long queuedBytes;
+        private boolean isPaused;
+        private boolean hasWithheld;
+
+        NodeEnd(TimedNode node) {
+            this.node = node;
+            up = new Pipe(rig.world, node.processor, node.clients);
+        }
+
+        void open() {
+            session = node.accept(TimedSocket.this, client.app, this);
+        }
+
+        void onClosed() {
+            if (session != null) {
+                session.onClosed();
+                session = null;
+            }
+        }
+
+        private Behaviour lies() {
+            if (lies == null) {
+                lies = machine.liar.towards(answer -> write(answer, answer.encode().length));
+            }
+            return lies;
+        }
+
+        void take(ToNode request, int bytes) {
+            node.processor.charge(rig.prices.toTake(request, bytes));
+            if (hasWithheld && !machine.liar.isLying()) {
+                // The honest node inside knows nothing of the hole that the lies have left, so it starts afresh.
+                close("it has stopped lying");
+            } else if (session != null) {
+                lies().heed(request).forEach(session::onRequest);
+                node.chargeForSignatures();
+            }
+        }
+
+        @Override
+        public void send(Reply reply) {
+            ToClient honest = ByteReader.decode(reply.bytes(), ToClient::read);
+            List<ToClient> told = lies().tell(honest);
+            hasWithheld |= honest instanceof ToClient.Deliver && !told.contains(honest);
+            told.forEach(answer -> write(answer, reply.bytes().length));
+        }
+
+        private void write(ToClient answer, int bytes) {
+            node.processor.charge(rig.prices.toAnswer(answer, bytes));
+            queuedBytes += bytes;
+            node.processor.handOff(
+                    () -> down.send(machine.transmit(rig.prices.thickened(bytes)), 0, () -> read(answer, bytes)));
+        }
+
+        /** On the client's thread. */
+        private void read(ToClient answer, int bytes) {
+            boolean wasFull = !isWritable();
+            queuedBytes -= bytes;
+            if (wasFull && isWritable()) {
+                rig.world.after(rig.drawOneWayMicros(), () -> node.clients.add(this::onWritable));
+            }
+            if (!isClosed) {
+                client.processor.charge(Prices.toVerify(bytes));
+                client.give(() -> receiver.onMessage(answer));
+            }
+        }
+
+        private void onWritable() {
+            if (session != null) {
+                session.onWritable();
+            }
+        }
+
+        @Override
+        public void flush() {}
+
+        @Override
+        public boolean isWritable() {
+            return queuedBytes < WINDOW_BYTES;
+        }
+
+        @Override
+        public void setPaused(boolean pauses) {
+            if (pauses && !isPaused) {
+                up.stop();
+            } else if (!pauses && isPaused) {
+                up.resume();
+            }
+            isPaused = pauses;
+        }
+
+        @Override
+        public void close(String reason) {
+            node.clients.after(0, this::onClosed);
+            node.processor.handOff(TimedSocket.this::hangUp);
+        }
+    }
+}
