@@ -23,7 +23,7 @@
     </dependency>
     <dependency>
       <groupId>org.tallystick</groupId>
-      <artifactId>tallystick-simulator</artifactId>
+      <artifactId>tallystick-stories</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

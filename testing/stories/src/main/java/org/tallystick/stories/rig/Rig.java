@@ -7,7 +7,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.tallystick.bench.schedule.RunLayout;
 import org.tallystick.bench.workload.Workload;
 import org.tallystick.client.model.MemberChange;
@@ -87,7 +86,7 @@ public final class Rig {
             playback.add(second);
         }
         machines.stream()
-                .flatMap(machine -> Stream.ofNullable(machine.node()))
+                .flatMap(machine -> machine.node().stream())
                 .flatMap(node -> node.processor.threads().stream())
                 .forEach(thread -> playback.addThread(thread.name, thread.totalMicros() / machines.size()));
     }
@@ -108,7 +107,7 @@ public final class Rig {
         long[] latest = views.clone();
         for (TimedMachine machine : machines) {
             second.cores[machine.member] = machine.sampleCores();
-            if (machine.node() instanceof TimedNode node && node.isListening()) {
+            machine.node().ifPresent(node -> {
                 Replica replica = node.assembly().replica();
                 replica.views().forEach((partition, view) -> latest[partition] = Math.max(latest[partition], view));
                 // A walk takes as long as a second of the story, so one node stands for all.
@@ -116,7 +115,7 @@ public final class Rig {
                     second.heapBytes =
                             HeapWalk.bytesReachableFrom(replica, node.assembly().serving());
                 }
-            }
+            });
         }
         for (int partition = 0; partition < views.length; partition++) {
             int leader = LeaderSchedule.leader(partition, latest[partition], machines.size());

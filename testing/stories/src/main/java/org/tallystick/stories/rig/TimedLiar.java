@@ -70,7 +70,8 @@ final class TimedLiar implements LiarHost, Knowledge {
             proposal.entries().forEach(entry -> views.put(entry.batch().partition(), entry.view()));
             return liar.hear(peer, message);
         }
-        if (message instanceof Relay relay && machine.trouble(Trouble.Kind.SINGLE_OUT) instanceof Trouble trouble) {
+        Trouble trouble = machine.trouble(Trouble.Kind.SINGLE_OUT);
+        if (trouble != null && message instanceof Relay relay) {
             return singleOut(peer, relay, trouble);
         }
         return isLying() ? liar.hear(peer, message) : List.of(message);
@@ -82,9 +83,11 @@ final class TimedLiar implements LiarHost, Knowledge {
                         .contains(slice.header().publisher().app().member())));
         List<Submission> held = byVictim.getOrDefault(true, List.of());
         List<Submission> others = byVictim.getOrDefault(false, List.of());
-        if (!held.isEmpty() && machine.node() instanceof TimedNode node) {
-            node.links.receiveLater(
-                    machine.delayMicros(Trouble.Kind.SINGLE_OUT), peer, new Relay(held, relay.isLate()));
+        if (!held.isEmpty()) {
+            machine.node()
+                    .orElseThrow()
+                    .links
+                    .receiveLater(machine.delayMicros(Trouble.Kind.SINGLE_OUT), peer, new Relay(held, relay.isLate()));
         }
         return others.isEmpty() ? List.of() : List.of(new Relay(others, relay.isLate()));
     }
@@ -95,7 +98,8 @@ final class TimedLiar implements LiarHost, Knowledge {
     }
 
     private void spam(int volley) {
-        if (!(machine.node() instanceof TimedNode node)) {
+        TimedNode node = machine.node().orElse(null);
+        if (node == null) {
             return;
         }
         boolean isOver = !machine.isIn(Trouble.Kind.SPAM);
@@ -123,7 +127,8 @@ final class TimedLiar implements LiarHost, Knowledge {
     }
 
     private List<Integer> accomplices(Trouble.Kind kind) {
-        return machine.trouble(kind) instanceof Trouble trouble ? trouble.members() : List.of(machine.member);
+        Trouble trouble = machine.trouble(kind);
+        return trouble != null ? trouble.members() : List.of(machine.member);
     }
 
     @Override
@@ -154,7 +159,7 @@ final class TimedLiar implements LiarHost, Knowledge {
 
     @Override
     public double eagerness(Lie lie) {
-        return SwitchedHost.eagerness(lie, fault -> LIES.get(fault) instanceof Trouble.Kind kind && machine.isIn(kind));
+        return SwitchedHost.eagerness(lie, fault -> LIES.containsKey(fault) && machine.isIn(LIES.get(fault)));
     }
 
     @Override
@@ -189,9 +194,7 @@ final class TimedLiar implements LiarHost, Knowledge {
 
     @Override
     public void send(List<Integer> peers, PeerMessage message) {
-        if (machine.node() instanceof TimedNode node) {
-            node.links.carry(peers, message);
-        }
+        machine.node().ifPresent(node -> node.links.carry(peers, message));
     }
 
     @Override

@@ -116,7 +116,8 @@ final class TimedLinks implements PeerSender {
     }
 
     private void write(TimedMachine peer, PeerMessage message, long bytes, long dragMicros) {
-        if (machine.reaches(peer) && peer.node() instanceof TimedNode receiver && receiver.isListening()) {
+        TimedNode receiver = peer.node().orElse(null);
+        if (receiver != null && machine.reaches(peer)) {
             Inbound link = receiver.links.inbound[machine.member][message.lane().ordinal()];
             Pipe pipe = link.pipe;
             if (pipe.unreadBytes() < MAX_UNSENT_BYTES) {
@@ -129,9 +130,11 @@ final class TimedLinks implements PeerSender {
     /** Drops all that its peers have yet to read. */
     void hangUp() {
         for (int peer : peers) {
-            if (rig.machines.get(peer).node() instanceof TimedNode receiver && receiver.isListening()) {
-                Arrays.stream(receiver.links.inbound[machine.member]).forEach(Inbound::connectAnew);
-            }
+            rig.machines
+                    .get(peer)
+                    .node()
+                    .ifPresent(receiver -> Arrays.stream(receiver.links.inbound[machine.member])
+                            .forEach(Inbound::connectAnew));
         }
     }
 

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.roster.Seat;
@@ -42,10 +43,9 @@ final class TimedMachine {
         node = new TimedNode(this);
     }
 
-    /** Null while none is running. */
-    @Nullable
-    TimedNode node() {
-        return node;
+    /** Empty until it has recovered its store, and opened its ports. */
+    Optional<TimedNode> node() {
+        return Optional.ofNullable(node).filter(TimedNode::isListening);
     }
 
     void begin(Trouble trouble) {

@@ -34,7 +34,7 @@ final class TimedSocket implements Network.Connection {
         this.receiver = receiver;
         rig = machine.rig;
         down = new Pipe(rig.world, client.processor, client.thread);
-        nodeEnd = machine.node() instanceof TimedNode node && node.isListening() ? new NodeEnd(node) : null;
+        nodeEnd = machine.node().map(NodeEnd::new).orElse(null);
         if (nodeEnd == null) {
             hangUp();
         } else {
