@@ -53,7 +53,18 @@ class ArchitectureTest {
             // Test code. The checker judges the rest, so it shares no code with it.
             Map.entry("checker", List.of()),
             Map.entry("simulator", List.of("ledger", "consensus", "storage", "serving", "client", "node", "faults")),
-            Map.entry("stories", List.of("ledger", "consensus", "storage", "serving", "client", "node", "faults", "simulator", "bench")),
+            Map.entry(
+                    "stories",
+                    List.of(
+                            "ledger",
+                            "consensus",
+                            "storage",
+                            "serving",
+                            "client",
+                            "node",
+                            "faults",
+                            "simulator",
+                            "bench")),
             Map.entry("faults", List.of("ledger", "config", "transport", "consensus", "storage", "serving", "node")),
             Map.entry(
                     "bench",
