@@ -29,9 +29,10 @@ public record HostResult(
 
     public record MemberSeries(int member, double peakRssMb, List<Second> seconds) {}
 
-    /** CPU time and the counts are those of this second; memory and disk space are those at its end. */
+    /** CPU time, all threads' wait for a core and the counts are those of this second; memory and disk space are those at its end. */
     public record Second(
             double cpuSeconds,
+            double coreWaitSeconds,
             double rssMb,
             double diskMb,
             long bytesSent,

@@ -18,6 +18,7 @@ public record LoadResult(
         List<Second> seconds,
         long[] ends,
         List<Gap> gaps,
+        List<Late> late,
         List<String> errors) {
 
     /**
@@ -46,8 +47,16 @@ public record LoadResult(
         }
     }
 
-    /** @param busiestThread the share of the second for which the busiest thread ran */
-    public record Second(double cpuSeconds, double busiestThread, double rssMb) {}
+    /**
+     * @param coreWaitSeconds how long all its threads together waited for a core
+     * @param busiestThread the share of the second for which the busiest thread ran or waited for a core
+     * @param longestWait the largest share of the second for which one thread waited for a core
+     */
+    public record Second(
+            double cpuSeconds, double coreWaitSeconds, double busiestThread, double longestWait, double rssMb) {}
+
+    /** After the deadline, a subscriber moved on by so many messages. */
+    public record Late(int subscriber, int partition, long messages) {}
 
     /** A subscriber was told that some messages were deleted. */
     public record Gap(int subscriber, int partition, long messages, long atMicros) {}

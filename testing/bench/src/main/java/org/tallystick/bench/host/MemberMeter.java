@@ -1,12 +1,14 @@
 package org.tallystick.bench.host;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.tallystick.bench.broker.BenchNodes;
 import org.tallystick.bench.folder.HostResult;
+import org.tallystick.bench.machine.CoreWaits;
 import org.tallystick.bench.machine.MachineSize;
 import org.tallystick.bench.machine.ProcessUsage;
 
@@ -15,6 +17,7 @@ final class MemberMeter {
     private final BenchNodes nodes;
     private final int member;
     private final List<HostResult.Second> seconds = new ArrayList<>();
+    private final CoreWaits waits = new CoreWaits();
     private volatile double diskMb;
     private long pid = -1;
     private double cpuSeconds;
@@ -42,11 +45,13 @@ final class MemberMeter {
 
     private HostResult.Second sample() {
         double cpu = 0;
+        double waited = 0;
         double rss = 0;
         OptionalLong running = nodes.pid(member);
         Optional<ProcessUsage> usage = running.isPresent() ? ProcessUsage.of(running.getAsLong()) : Optional.empty();
         if (usage.isPresent()) {
             cpu = usage.get().cpuSeconds() - (running.getAsLong() == pid ? cpuSeconds : 0);
+            waited = waits.read(Path.of("/proc/" + running.getAsLong())).waited();
             rss = usage.get().rssMb();
             pid = running.getAsLong();
             cpuSeconds = usage.get().cpuSeconds();
@@ -56,7 +61,14 @@ final class MemberMeter {
         counters = nodes.counters(member);
         BenchNodes.Counters rise = counters.combine(before, Math::subtractExact);
         return new HostResult.Second(
-                cpu, rss, diskMb, rise.bytesSent(), rise.leaderChanges(), rise.signatureChecks(), rise.signings());
+                cpu,
+                waited,
+                rss,
+                diskMb,
+                rise.bytesSent(),
+                rise.leaderChanges(),
+                rise.signatureChecks(),
+                rise.signings());
     }
 
     HostResult.MemberSeries series() {

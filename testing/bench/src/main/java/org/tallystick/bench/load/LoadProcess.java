@@ -176,6 +176,7 @@ public final class LoadProcess {
         running.forEach(CompletableFuture::join);
         // Closed first, so that the result is no older than the history.
         seen.close();
+        seen.drain.await(clock, layout.workload());
         return seen.result(clock, lateness(), seconds);
     }
 

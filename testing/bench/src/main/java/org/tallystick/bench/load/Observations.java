@@ -25,6 +25,7 @@ final class Observations implements AutoCloseable {
     /** Rows of subscriber, partition, the publisher's home, intended time and latency. */
     final RowFile deliveries;
 
+    final Drain drain = new Drain();
     final LongAdder acknowledged = new LongAdder();
     final LongAdder owed = new LongAdder();
     final LongAdder received = new LongAdder();
@@ -90,6 +91,7 @@ final class Observations implements AutoCloseable {
                 seconds,
                 IntStream.range(0, ends.length()).mapToLong(ends::get).toArray(),
                 List.copyOf(gaps),
+                drain.result(),
                 List.copyOf(firstErrors));
     }
 

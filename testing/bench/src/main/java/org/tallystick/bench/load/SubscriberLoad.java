@@ -50,7 +50,8 @@ final class SubscriberLoad implements BenchSubscriber.Listener {
     @Override
     public void delivered(BenchSubscriber.Delivery delivery) {
         long now = clock.join().micros();
-        if (now >= clock.join().endMicros()) {
+        if (seen.drain.isLate(
+                plan.index(), delivery.partition(), 1, now, clock.join().endMicros())) {
             return;
         }
         seen.sawOffset(delivery.partition(), delivery.offset());
@@ -78,13 +79,14 @@ final class SubscriberLoad implements BenchSubscriber.Listener {
 
     @Override
     public void gap(int partition, long from, long to) {
-        if (clock.join().isOver()) {
+        long now = clock.join().micros();
+        if (seen.drain.isLate(
+                plan.index(), partition, to - from, now, clock.join().endMicros())) {
             return;
         }
         seen.history.gapReported(plan.index(), partition, to, System.currentTimeMillis());
         seen.received.add(to - from);
-        seen.gap(new LoadResult.Gap(
-                plan.index(), partition, to - from, clock.join().micros()));
+        seen.gap(new LoadResult.Gap(plan.index(), partition, to - from, now));
     }
 
     @Override

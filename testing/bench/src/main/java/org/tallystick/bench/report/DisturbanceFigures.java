@@ -1,6 +1,5 @@
 package org.tallystick.bench.report;
 
-import java.util.Collection;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +14,7 @@ final class DisturbanceFigures {
     private DisturbanceFigures() {}
 
     static RunReport.@Nullable Disturbance of(
-            Workload workload, Collection<RunReport.StreamReport> streams, List<HostResult.MemberSeries> members) {
+            Workload workload, LatencyWindows live, List<HostResult.MemberSeries> members) {
         OptionalLong firstReturn = workload.streams().stream()
                 .flatMap(stream -> stream.subscribers().stream())
                 .flatMap(group -> group.returnsMicros().stream())
@@ -34,13 +33,6 @@ final class DisturbanceFigures {
         }
         int calmFrom = Math.max((int) Math.ceil(workload.warmup()), calmTo - CALM_SECONDS);
 
-        var live = new LatencyWindows();
-        streams.stream()
-                .flatMap(stream -> stream.seconds().stream())
-                .forEach(period -> live.add(
-                        period.second(),
-                        period.delivery().histogram(),
-                        period.delivery().samples()));
         double growth = 0;
         for (HostResult.MemberSeries member : members) {
             growth = Math.max(

@@ -19,7 +19,11 @@ import org.tallystick.bench.workload.Workload;
  */
 final class FaultFigures implements TrafficListener {
     private static final int MARGIN_SECONDS = 15;
-    private static final int WINDOW_SECONDS = 5;
+    private static final int WINDOW_SECONDS = LatencyWindows.WINDOW_SECONDS;
+    /** A lie has to be found out first, so the exchange is given longer to settle than after an accident. */
+    private static final int LIE_GRACE_SECONDS = 5;
+
+    private static final int ACCIDENT_GRACE_SECONDS = 3;
     private static final long SECOND = 1_000_000;
 
     private final RunLayout layout;
@@ -40,10 +44,12 @@ final class FaultFigures implements TrafficListener {
     private final Latencies[] othersDuring;
     /** By second since it ended. */
     private final Latencies[] othersAfter = seconds(MARGIN_SECONDS);
-    /** By partition and copy: when the first affected message of the fault's time was intended. */
-    private final long[][] firstIntended;
-    /** By partition and copy: when the first such message was delivered. */
-    private final long[][] firstDelivered;
+    /** The same traffic, by second of the run. */
+    private final LatencyWindows others = new LatencyWindows();
+    /** Of the affected messages of the fault's time. */
+    private final Resumption sinceStart;
+    /** Of all messages that had not been delivered by its end. */
+    private final Resumption sinceEnd;
 
     /** @param leaders by partition, who led it when the fault began; -1 where unknown */
     FaultFigures(RunLayout layout, FaultSpec fault, long fired, int[] leaders, int @Nullable [] leadersAfter) {
@@ -63,21 +69,12 @@ final class FaultFigures implements TrafficListener {
         ledByListed = new Series(shown, during);
         ledByOthers = new Series(shown, during);
         othersDuring = seconds((int) Math.max(0, Math.ceil(Math.min(last, during.to()) - during.from()) + 1));
-        firstIntended = never(layout);
-        firstDelivered = never(layout);
+        sinceStart = new Resumption(layout);
+        sinceEnd = new Resumption(layout);
     }
 
     private static Latencies[] seconds(int count) {
         return Stream.generate(Latencies::new).limit(count).toArray(Latencies[]::new);
-    }
-
-    private static long[][] never(RunLayout layout) {
-        var times = new long[layout.partitionCount()][];
-        for (int partition = 0; partition < times.length; partition++) {
-            times[partition] = new long[layout.streamOf(partition).copies()];
-            Arrays.fill(times[partition], Long.MAX_VALUE);
-        }
-        return times;
     }
 
     @Override
@@ -87,7 +84,19 @@ final class FaultFigures implements TrafficListener {
         }
         series(partition).offered(publisher, partition, intendedMicros);
         for (SubscriberPlan subscriber : layout.readersOf(partition)) {
-            Latencies samples = note(firstIntended, subscriber, partition, publisher.home(), intendedMicros, 0);
+            if (!subscriber.isLive()) {
+                continue;
+            }
+            if (intendedMicros >= toMicros) {
+                sinceEnd.awaited(partition, subscriber.copy(), intendedMicros);
+            }
+            boolean isAffected = isAffected(subscriber, partition, publisher.home());
+            if (!isAffected) {
+                others.at((int) (intendedMicros / SECOND)).expect(1);
+            } else if (fault.during().contains(intendedMicros)) {
+                sinceStart.awaited(partition, subscriber.copy(), intendedMicros);
+            }
+            Latencies samples = samplesOf(isAffected, intendedMicros);
             if (samples != null) {
                 samples.expect(1);
             }
@@ -97,11 +106,25 @@ final class FaultFigures implements TrafficListener {
     @Override
     public void delivered(
             SubscriberPlan subscriber, int partition, int publisherHome, long intendedMicros, long latencyMicros) {
+        long arrivalMicros = intendedMicros + latencyMicros;
+        if (subscriber.isLive() && arrivalMicros >= toMicros) {
+            sinceEnd.awaited(partition, subscriber.copy(), Math.max(toMicros, intendedMicros));
+            sinceEnd.delivered(partition, subscriber.copy(), arrivalMicros);
+        }
         if (!isNear(intendedMicros)) {
             return;
         }
         series(partition).delivered(subscriber, partition, publisherHome, intendedMicros, latencyMicros);
-        Latencies samples = note(firstDelivered, subscriber, partition, publisherHome, intendedMicros, latencyMicros);
+        if (!subscriber.isLive()) {
+            return;
+        }
+        boolean isAffected = isAffected(subscriber, partition, publisherHome);
+        if (!isAffected) {
+            others.at((int) (intendedMicros / SECOND)).record(latencyMicros);
+        } else if (fault.during().contains(intendedMicros)) {
+            sinceStart.delivered(partition, subscriber.copy(), arrivalMicros);
+        }
+        Latencies samples = samplesOf(isAffected, intendedMicros);
         if (samples != null) {
             samples.record(latencyMicros);
         }
@@ -115,18 +138,14 @@ final class FaultFigures implements TrafficListener {
         }
     }
 
-    /** Keeps the earliest time of affected traffic in {@code firsts}, and says where the sample belongs, if anywhere. */
-    private @Nullable Latencies note(
-            long[][] firsts, SubscriberPlan subscriber, int partition, int publisherHome, long intended, long delay) {
-        if (!subscriber.isLive()) {
-            return null;
-        }
-        if (isLedByListed(partition) || listed[publisherHome] || listed[subscriber.home()]) {
-            if (intended < fromMicros || intended >= toMicros) {
-                return null;
-            }
-            firsts[partition][subscriber.copy()] = Math.min(firsts[partition][subscriber.copy()], intended + delay);
-            return intended < warmupMicros ? null : affected;
+    private boolean isAffected(SubscriberPlan subscriber, int partition, int publisherHome) {
+        return isLedByListed(partition) || listed[publisherHome] || listed[subscriber.home()];
+    }
+
+    /** Says where a sample belongs, if anywhere. */
+    private @Nullable Latencies samplesOf(boolean isAffected, long intended) {
+        if (isAffected) {
+            return intended >= Math.max(warmupMicros, fromMicros) && intended < toMicros ? affected : null;
         }
         if (intended < Math.max(warmupMicros, fromMicros - MARGIN_SECONDS * SECOND)
                 || intended >= toMicros + MARGIN_SECONDS * SECOND) {
@@ -153,27 +172,6 @@ final class FaultFigures implements TrafficListener {
         return isLedByListed(partition) ? ledByListed : ledByOthers;
     }
 
-    /**
-     * The longest that a subscriber of a partition waited for its first affected message. The wait runs from when that
-     * message was intended: for a busy partition that is the start of the fault, and a quiet one is not blamed for its
-     * silence.
-     */
-    private double resumeMs() {
-        long longest = 0;
-        for (int partition = 0; partition < firstIntended.length; partition++) {
-            for (int copy = 0; copy < firstIntended[partition].length; copy++) {
-                if (firstIntended[partition][copy] == Long.MAX_VALUE) {
-                    continue;
-                }
-                if (firstDelivered[partition][copy] == Long.MAX_VALUE) {
-                    return Double.POSITIVE_INFINITY;
-                }
-                longest = Math.max(longest, firstDelivered[partition][copy] - firstIntended[partition][copy]);
-            }
-        }
-        return longest / 1000.0;
-    }
-
     /** The worst p99 of any five seconds in a row that hold samples, or of all seconds if there are fewer. */
     private static double worstWindowP99Ms(Latencies[] seconds) {
         List<Latencies> used =
@@ -191,15 +189,28 @@ final class FaultFigures implements TrafficListener {
         return worst;
     }
 
-    RunReport.FaultReport report() {
+    RunReport.FaultReport report(CourseFigures course) {
         Interval during = fault.during();
+        int from = (int) during.from();
+        int to = (int) Math.ceil(during.to());
+        int settled =
+                (int) Math.ceil(during.from()) + (fault.action().isLie() ? LIE_GRACE_SECONDS : ACCIDENT_GRACE_SECONDS);
+        // Messages of the last second before a fault may be caught by it, so that second counts towards it.
+        int nextFault = layout.workload().faults().stream()
+                .filter(other -> other.during().from() >= during.to() && other.index() != fault.index())
+                .mapToInt(other -> (int) other.during().from() - 1)
+                .reduce(Integer.MAX_VALUE, Math::min);
         return new RunReport.FaultReport(
                 fault.action().label(),
                 during.from(),
                 during.to() - during.from(),
                 fault.members(),
                 fired,
-                resumeMs(),
+                sinceStart.longestMs(),
+                sinceEnd.longestMs(),
+                phase(course, from - 1, Math.max(to, from - 1 + WINDOW_SECONDS)),
+                settled < (int) during.to() ? phase(course, settled, (int) during.to()) : null,
+                phase(course, (int) during.to(), Math.min(nextFault, (int) during.to() + MARGIN_SECONDS)),
                 worstWindowP99Ms(othersDuring),
                 othersBefore.percentileMs(99),
                 worstWindowP99Ms(othersAfter),
@@ -212,6 +223,10 @@ final class FaultFigures implements TrafficListener {
                 othersDeposed(),
                 split(ledByListed),
                 split(ledByOthers));
+    }
+
+    private RunReport.Phase phase(CourseFigures course, int from, int to) {
+        return new RunReport.Phase(course.window(course.all, from, to), course.window(others, from, to));
     }
 
     private @Nullable Integer othersDeposed() {

@@ -16,6 +16,9 @@ final class GeneratorFigures {
     private static final double TOLERATED_SHARE = 0.1;
 
     private static final double BUSY_THREAD = 0.9;
+    /** A client's thread that waits for a core this much holds up its connections, however much it rests besides. */
+    private static final double WAITING_THREAD = 0.25;
+
     private static final int TOLERATED_BUSY_SECONDS = 2;
     private static final double BUSY_MACHINE = 0.9;
 
@@ -29,24 +32,30 @@ final class GeneratorFigures {
         int length =
                 loads.stream().mapToInt(load -> load.seconds().size()).max().orElse(0);
         int busySeconds = 0;
+        int waitingSeconds = 0;
         for (int second = 0; second < length; second++) {
             var late = new Latencies();
             double cpu = 0;
+            double waited = 0;
             double busiestThread = 0;
+            double longestWait = 0;
             for (LoadResult load : loads) {
                 if (second < load.lateness().size()) {
                     late.add(Latencies.decode(load.lateness().get(second)));
                 }
                 if (second < load.seconds().size()) {
-                    cpu += load.seconds().get(second).cpuSeconds();
-                    busiestThread =
-                            Math.max(busiestThread, load.seconds().get(second).busiestThread());
+                    LoadResult.Second used = load.seconds().get(second);
+                    cpu += used.cpuSeconds();
+                    waited += used.coreWaitSeconds();
+                    busiestThread = Math.max(busiestThread, used.busiestThread());
+                    longestWait = Math.max(longestWait, used.longestWait());
                 }
             }
-            seconds.add(new RunReport.GeneratorSecond(cpu, late.percentileMs(99)));
+            seconds.add(new RunReport.GeneratorSecond(cpu, waited, busiestThread, late.percentileMs(99)));
             if (second >= firstSecond) {
                 lateness.add(late);
                 busySeconds += busiestThread > BUSY_THREAD ? 1 : 0;
+                waitingSeconds += longestWait > WAITING_THREAD ? 1 : 0;
             }
         }
         double machineBusy = hosts.stream()
@@ -77,6 +86,10 @@ final class GeneratorFigures {
         }
         if (busySeconds > TOLERATED_BUSY_SECONDS) {
             reasons.add("one of its threads had no rest in %d seconds".formatted(busySeconds));
+        }
+        if (waitingSeconds > TOLERATED_BUSY_SECONDS) {
+            reasons.add("one of its threads waited for a core for over a quarter of each of %d seconds"
+                    .formatted(waitingSeconds));
         }
         if (plan.hosts().isEmpty() && machineBusy > BUSY_MACHINE) {
             reasons.add("it competed with the nodes for a machine that was %.0f%% busy".formatted(100 * machineBusy));

@@ -110,7 +110,32 @@ public final class HtmlReport {
                                     millis(fault.beforeP99Ms()),
                                     millis(fault.othersP99Ms()),
                                     millis(fault.afterP99Ms()))));
+            table(
+                    "Fault|At|Longest message|Worst 5 s|for the others|once settled|after its end|for the others|All resumed after its end",
+                    report.faults().stream().map(HtmlReport::windowsOf));
         }
+        table(
+                "From|Offered a second|Acknowledged a second|Leader changes",
+                report.course().by10s().stream()
+                        .map(stretch -> List.of(
+                                stretch.from() + " s",
+                                number(stretch.offered()),
+                                number(stretch.goodput()),
+                                count(stretch.leaderChanges()))));
+    }
+
+    private static List<String> windowsOf(RunReport.FaultReport fault) {
+        RunReport.Phase settled = fault.settled();
+        return List.of(
+                fault.action(),
+                number(fault.at()) + " s",
+                millis(fault.during().all().maxMs()),
+                TextSummary.window(fault.during().all()),
+                TextSummary.window(fault.during().others()),
+                settled == null ? "-" : TextSummary.window(settled.all()),
+                TextSummary.window(fault.after().all()),
+                TextSummary.window(fault.after().others()),
+                millis(fault.resumeAfterEndMs()));
     }
 
     private void table(String headings, Stream<List<String>> rows) {

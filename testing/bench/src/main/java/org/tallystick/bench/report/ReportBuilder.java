@@ -140,6 +140,10 @@ public final class ReportBuilder {
                 streams.get(subscriber.stream().index())
                         .skipped(subscriber, gap.partition(), gap.messages(), gap.atMicros());
             }
+            for (LoadResult.Late late : loads.get(process).late()) {
+                SubscriberPlan subscriber = subscribers.get(late.subscriber());
+                streams.get(subscriber.stream().index()).arrivedLate(subscriber, late.partition(), late.messages());
+            }
         }
         for (int process = 0; process < loads.size(); process++) {
             RowFile.read(folder.acknowledgementsFile(process), (index, partition, offset, intended, latency) -> {
@@ -167,6 +171,7 @@ public final class ReportBuilder {
         RunReport.Totals totals = StreamFigures.totals(streams, verdict.violationCount());
         RunReport.Generator generator = GeneratorFigures.of(plan, loads, hosts, totals.deliveryP99Ms());
         RunReport.Summary summary = summary(totals, members, generator);
+        var course = new CourseFigures(layout.workload(), byName);
         return new RunReport(
                 run(endMicros),
                 summary,
@@ -174,13 +179,14 @@ public final class ReportBuilder {
                 floor == null ? null : floor.report(totals.deliveryP99Ms()),
                 problems(members),
                 byName,
-                faults.stream().map(FaultFigures::report).toList(),
+                faults.stream().map(fault -> fault.report(course)).toList(),
+                course.report(members),
                 byName.values().stream()
                         .flatMap(stream -> stream.returning().stream())
                         .mapToDouble(RunReport.ReturningGroup::catchUpSeconds)
                         .max()
                         .orElse(0),
-                DisturbanceFigures.of(layout.workload(), byName.values(), members),
+                DisturbanceFigures.of(layout.workload(), course.all, members),
                 generator,
                 verdict,
                 members,
@@ -215,6 +221,8 @@ public final class ReportBuilder {
                 totals,
                 allAfterWarmup(members, HostResult.Second::cpuSeconds),
                 afterWarmup(generator.seconds(), RunReport.GeneratorSecond::cpuSeconds),
+                allAfterWarmup(members, HostResult.Second::coreWaitSeconds),
+                afterWarmup(generator.seconds(), RunReport.GeneratorSecond::coreWaitSeconds),
                 members.stream()
                         .mapToDouble(HostResult.MemberSeries::peakRssMb)
                         .max()

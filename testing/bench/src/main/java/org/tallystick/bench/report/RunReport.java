@@ -26,6 +26,7 @@ public record RunReport(
         List<String> problems,
         Map<String, StreamReport> streams,
         List<FaultReport> faults,
+        Course course,
         double catchUpSeconds,
         @Nullable Disturbance duringCatchUp,
         Generator generator,
@@ -51,13 +52,20 @@ public record RunReport(
             List<String> hosts,
             List<Integer> readBackFrom) {}
 
-    /** Counts are over the whole run, latencies from the end of the warm-up. */
+    /**
+     * Counts are over the whole run, latencies from the end of the warm-up.
+     *
+     * @param late of those undelivered at the deadline, the ones that arrived after it
+     * @param missing the rest of them
+     */
     public record Totals(
             long offered,
             long acknowledged,
             long failed,
             long delivered,
             long undelivered,
+            long late,
+            long missing,
             long violations,
             @JsonProperty("ack_p50_ms") double ackP50Ms,
             @JsonProperty("ack_p99_ms") double ackP99Ms,
@@ -70,6 +78,8 @@ public record RunReport(
             @JsonUnwrapped Totals totals,
             double brokerCpuSeconds,
             double clientCpuSeconds,
+            double brokerCoreWaitSeconds,
+            double clientCoreWaitSeconds,
             double brokerPeakRssMb,
             double diskPeakMb,
             long leaderChanges) {}
@@ -147,7 +157,57 @@ public record RunReport(
      */
     public record ReturningGroup(int group, double catchUpSeconds, long skipped, long[] lagMessages) {}
 
-    /** @param othersDeposed partitions that lost a leader who was not listed; null unless the fault aims at that */
+    /** How the run went over time. {@code worst} covers all of it after the warm-up. */
+    public record Course(
+            Calm calm,
+            Window worst,
+            @JsonProperty("p99_by_5s") List<Double> p99By5s,
+            @JsonProperty("by_10s") List<Stretch> by10s,
+            List<Backlog> backlogs,
+            List<Job> jobs) {}
+
+    /** The seconds from the warm-up until the first fault, return of subscribers or change of a rate. */
+    public record Calm(
+            int from,
+            int to,
+            @JsonProperty("p99_ms") double p99Ms,
+            @JsonProperty("worst_p99_ms") double worstP99Ms) {}
+
+    /**
+     * The deliveries of the messages intended in some seconds.
+     *
+     * @param p99Ms in the worst five seconds in a row
+     * @param ratio that p99 over the calm's
+     */
+    public record Window(
+            int from, int to, @JsonProperty("p99_ms") double p99Ms, double ratio, double maxMs) {}
+
+    /** Ten seconds by the clock. The rates are messages a second. */
+    public record Stretch(int from, double offered, double goodput, long leaderChanges) {}
+
+    /** @param normalAt when the first five seconds of normal delay after its end began */
+    public record Backlog(int from, double endedAt, long peakMessages, double normalAt) {}
+
+    /**
+     * A stream that begins beside others.
+     *
+     * @param overOthers its p99 over theirs at the same time, in its first second or its worst window
+     */
+    public record Job(
+            String stream,
+            @JsonProperty("first_second_p99_ms") double firstSecondP99Ms,
+            Window own,
+            Window others,
+            double overOthers) {}
+
+    /** One part of a fault's time, for all traffic and for that which the fault does not affect. */
+    public record Phase(Window all, Window others) {}
+
+    /**
+     * @param resumeAfterEndMs the longest that any partition took to deliver again, from the fault's end
+     * @param settled from 5 s into a lie, or 3 s into another fault; null if it is over by then
+     * @param othersDeposed partitions that lost a leader who was not listed; null unless the fault aims at that
+     */
     public record FaultReport(
             @JsonProperty("do") String action,
             double at,
@@ -155,6 +215,10 @@ public record RunReport(
             List<Integer> members,
             long fired,
             double resumeMs,
+            double resumeAfterEndMs,
+            Phase during,
+            @Nullable Phase settled,
+            Phase after,
             @JsonProperty("others_p99_ms") double othersP99Ms,
             @JsonProperty("before_p99_ms") double beforeP99Ms,
             @JsonProperty("after_p99_ms") double afterP99Ms,
@@ -181,7 +245,10 @@ public record RunReport(
             List<GeneratorSecond> seconds) {}
 
     public record GeneratorSecond(
-            double cpuSeconds, @JsonProperty("late_p99_ms") double lateP99Ms) {}
+            double cpuSeconds,
+            double coreWaitSeconds,
+            double busiestThread,
+            @JsonProperty("late_p99_ms") double lateP99Ms) {}
 
     /** @param worstDeliveryMs by partition, from the end of the warm-up */
     public record TopicReport(String name, List<Double> worstDeliveryMs) {}

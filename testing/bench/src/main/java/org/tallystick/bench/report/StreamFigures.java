@@ -21,11 +21,14 @@ final class StreamFigures implements TrafficListener {
 
     /** By partition of the stream and copy: the offset that its subscriber reached. */
     private final long[][] positions;
+    /** Likewise: how much further it came after the deadline. */
+    private final long[][] drained;
     /** By partition of the stream, after the warm-up: deliveries to live subscribers that are still missing. */
     private final long[] missing;
 
     private final long[] worstMicros;
     private long undelivered;
+    private long late;
 
     StreamFigures(RunLayout layout, StreamPlan stream) {
         this.stream = stream;
@@ -37,6 +40,7 @@ final class StreamFigures implements TrafficListener {
         deliveredByClock = new long[acknowledgedByClock.length];
         int partitions = stream.spec().partitionCount();
         positions = new long[partitions][stream.copies()];
+        drained = new long[partitions][stream.copies()];
         missing = new long[partitions];
         worstMicros = new long[partitions];
         Arrays.fill(worstMicros, -1);
@@ -73,15 +77,21 @@ final class StreamFigures implements TrafficListener {
         }
     }
 
+    void arrivedLate(SubscriberPlan subscriber, int partition, long messages) {
+        drained[partition - stream.firstPartition()][subscriber.copy()] += messages;
+    }
+
     @Override
     public void acknowledged(
             PublisherPlan publisher, int partition, long offset, long intendedMicros, long latencyMicros) {
         series.acknowledged(publisher, partition, offset, intendedMicros, latencyMicros);
         count(acknowledgedByClock, intendedMicros + latencyMicros);
         catchUpFigures.acknowledged(partition, intendedMicros + latencyMicros);
-        for (long position : positions[partition - stream.firstPartition()]) {
-            if (offset >= position) {
+        int index = partition - stream.firstPartition();
+        for (int copy = 0; copy < stream.copies(); copy++) {
+            if (offset >= positions[index][copy]) {
                 undelivered++;
+                late += offset < positions[index][copy] + drained[index][copy] ? 1 : 0;
             }
         }
     }
@@ -120,6 +130,7 @@ final class StreamFigures implements TrafficListener {
         long acknowledged = 0;
         long delivered = 0;
         long undelivered = 0;
+        long late = 0;
         for (StreamFigures stream : streams) {
             ack.add(stream.series.total().ack);
             delivery.add(stream.series.total().delivery);
@@ -127,6 +138,7 @@ final class StreamFigures implements TrafficListener {
             acknowledged += stream.series.sum(second -> second.ack.finiteCount());
             delivered += stream.series.sum(MessageOutcomes::deliveredCount);
             undelivered += stream.undelivered;
+            late += stream.late;
         }
         return new RunReport.Totals(
                 offered,
@@ -134,6 +146,8 @@ final class StreamFigures implements TrafficListener {
                 offered - acknowledged,
                 delivered,
                 undelivered,
+                late,
+                undelivered - late,
                 violations,
                 ack.percentileMs(50),
                 ack.percentileMs(99),

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /** The few lines that end a run in the terminal. */
 public final class TextSummary {
@@ -61,6 +62,12 @@ public final class TextSummary {
                 "%s messages per broker CPU-second; clients use %s us of CPU per message"
                         .formatted(
                                 number(costs.messagesPerBrokerCpuSecond()), number(costs.clientCpuMicrosPerMessage())));
+        findings.put(
+                "core waits",
+                "the brokers' threads waited %s s for a core, and the clients' %s s"
+                        .formatted(
+                                number(report.summary().brokerCoreWaitSeconds()),
+                                number(report.summary().clientCoreWaitSeconds())));
         if (costs.signatureChecks() + costs.signings() > 0) {
             findings.put(
                     "signatures",
@@ -89,7 +96,33 @@ public final class TextSummary {
                                     millis(felt.liveBeforeP99Ms()),
                                     number(felt.memoryRatio())));
         }
+        addCourse(report.course(), findings);
         return findings;
+    }
+
+    private static void addCourse(RunReport.Course course, Map<String, String> findings) {
+        findings.put(
+                "course",
+                "p99 %s while calm, and %s in the worst 5 s"
+                        .formatted(millis(course.calm().p99Ms()), window(course.worst())));
+        if (!course.backlogs().isEmpty()) {
+            findings.put(
+                    "backlogs",
+                    course.backlogs().stream()
+                            .map(backlog -> "%d to %s s, normal again at %s s"
+                                    .formatted(backlog.from(), number(backlog.endedAt()), number(backlog.normalAt())))
+                            .collect(Collectors.joining("; ")));
+        }
+        for (RunReport.Job job : course.jobs()) {
+            findings.put(
+                    "job " + job.stream(),
+                    "p99 %s in its first second, and at worst %s times the others'; theirs in the worst 5 s %s"
+                            .formatted(millis(job.firstSecondP99Ms()), number(job.overOthers()), window(job.others())));
+        }
+    }
+
+    static String window(RunReport.Window window) {
+        return "%s (%s times)".formatted(millis(window.p99Ms()), number(window.ratio()));
     }
 
     static String setting(RunReport.Run run) {
@@ -108,8 +141,12 @@ public final class TextSummary {
         RunReport.Totals totals = report.summary().totals();
         if (totals.failed() + totals.undelivered() > 0) {
             warnings.add(("Not every message arrived: %s failed, so were never acknowledged, and %s deliveries of"
-                            + " acknowledged messages are missing.")
-                    .formatted(count(totals.failed()), count(totals.undelivered())));
+                            + " acknowledged messages had not come by the deadline. Of those, %s were late and %s are missing.")
+                    .formatted(
+                            count(totals.failed()),
+                            count(totals.undelivered()),
+                            count(totals.late()),
+                            count(totals.missing())));
         }
         if (report.run().readBackFrom().isEmpty()) {
             warnings.add("The log was not read back, so a member that lost messages would go unnoticed.");
@@ -141,14 +178,15 @@ public final class TextSummary {
     }
 
     private static String fault(RunReport.FaultReport fault) {
-        return "  %-11s %s at %s s: fired %s, resumed in %s; the others' p99 %s (before: %s)"
+        return "  %-11s %s at %s s: fired %s, resumed in %s, longest %s; worst p99 %s, the others' %s"
                 .formatted(
                         fault.action(),
                         Formats.members(fault.members()),
                         number(fault.at()),
                         count(fault.fired()),
                         millis(fault.resumeMs()),
-                        millis(fault.othersP99Ms()),
-                        millis(fault.beforeP99Ms()));
+                        millis(fault.during().all().maxMs()),
+                        window(fault.during().all()),
+                        window(fault.during().others()));
     }
 }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -54,6 +55,9 @@ class ReportBuilderTest {
     private Predicate<PlannedMessage> accepts = _ -> true;
     private HistoryVerdict verdict = new HistoryVerdict(Map.of(), Map.of(), List.of(), 0, 0, 0, 0, 0, 0, 0, 0);
     private long latenessMicros = 100;
+    private double longestWait = 0.1;
+    private List<LoadResult.Late> afterTheDeadline = List.of();
+    private ToLongFunction<PlannedMessage> ackMicros = _ -> 5000;
 
     ReportBuilderTest(@TempDir Path root) {
         folder = new RunFolder(root);
@@ -84,7 +88,12 @@ class ReportBuilderTest {
             for (PlannedMessage message : messages) {
                 PublisherPlan publisher = layout.publishers().get(message.publisher());
                 int partition = message.partition();
-                acks.append(publisher.index(), partition, ends[partition]++, message.intendedMicros(), 5000);
+                acks.append(
+                        publisher.index(),
+                        partition,
+                        ends[partition]++,
+                        message.intendedMicros(),
+                        ackMicros.applyAsLong(message));
                 for (SubscriberPlan reader : layout.readersOf(partition)) {
                     long latency = broker.latency(message, publisher, reader);
                     if (latency != NEVER) {
@@ -109,9 +118,10 @@ class ReportBuilderTest {
                         105 * SECOND,
                         new LoadResult.Counts(0, 0, 0, 0, 0, 0, 0),
                         Collections.nCopies(100, late.encodeFinite()),
-                        Collections.nCopies(105, new LoadResult.Second(2, 0.5, 100)),
+                        Collections.nCopies(105, new LoadResult.Second(2, 0.5, 0.5, longestWait, 100)),
                         ends,
                         List.of(),
+                        afterTheDeadline,
                         List.of()));
         int[] leaders = IntStream.range(0, layout.partitionCount())
                 .map(partition -> partition % 7)
@@ -125,7 +135,8 @@ class ReportBuilderTest {
                                 .map(m -> new HostResult.MemberSeries(
                                         m,
                                         1024.0 * m,
-                                        Collections.nCopies(105, new HostResult.Second(m, 1, m, 0, m, 10 * m, m))))
+                                        Collections.nCopies(
+                                                105, new HostResult.Second(m, 2 * m, 1, m, 0, m, 10 * m, m))))
                                 .toList(),
                         List.of(new HostResult.FaultRecord(
                                 0,
@@ -262,6 +273,96 @@ class ReportBuilderTest {
         assertThat(report.summary().totals().deliveryMaxMs()).isInfinite();
         assertThat(report.topics().get(1).worstDeliveryMs().subList(0, 3))
                 .containsExactly(10.0, Double.POSITIVE_INFINITY, 10.0);
+    }
+
+    @Test
+    void whatArrivesAfterTheDeadlineIsLateAndOnlyTheRestIsMissing() throws IOException {
+        SubscriberPlan slow = Workloads.layout(LIVE).readersOf(8).getFirst();
+        afterTheDeadline = List.of(new LoadResult.Late(slow.index(), 8, 30));
+        RunReport.Totals totals = run(
+                        LIVE,
+                        "",
+                        (message, _, reader) -> message.partition() == 8
+                                        && reader.index() == slow.index()
+                                        && message.intendedMicros() > 90 * SECOND
+                                ? NEVER
+                                : 10_000)
+                .summary()
+                .totals();
+
+        assertThat(totals.late()).isEqualTo(30);
+        assertThat(totals.missing()).isPositive().isEqualTo(totals.undelivered() - 30);
+    }
+
+    @Test
+    void aGeneratorThatWaitsForACoreIsABottleneckThoughItLooksHalfIdle() throws IOException {
+        longestWait = 0.3;
+        RunReport report = run(LIVE, "", (_, _, _) -> 10_000);
+
+        assertThat(report.generator().reasons()).singleElement().asString().contains("waited for a core");
+        assertThat(report.summary().clientCoreWaitSeconds()).isEqualTo(0.5 * 95);
+        assertThat(report.summary().brokerCoreWaitSeconds()).isEqualTo(42 * 95);
+    }
+
+    @Test
+    void eachPartOfAFaultIsHeldAgainstTheCalmBeforeIt() throws IOException {
+        RunReport report = run(LIVE, PAUSE, (message, publisher, reader) -> {
+            long at = message.intendedMicros();
+            if (message.partition() % 7 == 3 || publisher.home() == 3 || reader.home() == 3) {
+                return at < 40 * SECOND || at >= 60 * SECOND ? 10_000 : at < 42 * SECOND ? 600_000 : 40_000;
+            }
+            return at >= 61 * SECOND && at < 62 * SECOND ? 30_000 : at >= 40 * SECOND ? 15_000 : 10_000;
+        });
+        JsonNode json = json(report);
+
+        Map.of(
+                        "/course/calm/p99_ms", 10.0,
+                        "/course/worst/ratio", 60.0,
+                        "/course/p99_by_5s/9", 40.0,
+                        "/course/by_10s/3/leader_changes", 60.0,
+                        "/faults/0/during/all/max_ms", 600.0,
+                        "/faults/0/during/others/ratio", 1.5,
+                        "/faults/0/settled/all/ratio", 4.0,
+                        "/faults/0/after/others/ratio", 3.0)
+                .forEach((path, value) ->
+                        assertThat(json.at(path).doubleValue()).as(path).isCloseTo(value, withinPercentage(1.5)));
+    }
+
+    @Test
+    void anOutageShowsInTheGoodputTheBacklogAndTheSlowestPartition() throws IOException {
+        ackMicros = message -> new Interval(40, 60.5).contains(message.intendedMicros())
+                ? 60_500_000 - message.intendedMicros()
+                : 5000;
+        RunReport report = run(LIVE, PAUSE, (message, _, _) -> {
+            long at = message.intendedMicros();
+            long resumes = message.partition() == 5 ? 63 * SECOND : 60_500_000;
+            return at < 40 * SECOND || at >= 67 * SECOND ? 10_000 : Math.max(100_000, resumes - at);
+        });
+
+        assertThat(report.faults().getFirst().resumeAfterEndMs()).isEqualTo(3000);
+        assertThat(report.course().by10s().get(5).goodput()).isZero();
+        assertThat(report.course().by10s().get(6).goodput()).isCloseTo(600, withinPercentage(5));
+        RunReport.Backlog backlog = report.course().backlogs().getFirst();
+        assertThat(report.course().backlogs())
+                .containsExactly(new RunReport.Backlog(40, 61, backlog.peakMessages(), 67));
+        assertThat(backlog.peakMessages()).isCloseTo(4000, withinPercentage(5));
+    }
+
+    @Test
+    void aJobIsHeldAgainstTheOthersFromItsFirstSecond() throws IOException {
+        String job = "}, {name: job, topics: 1, partitions: 1, publishers: 1, size: [[1, 99, 99]], "
+                + "rate: [[50, 0], [50, 500], [70, 500], [70, 0]], subscribers: [{copies: 1, split: 1}]";
+        RunReport report = run(LIVE + job, "", (message, publisher, _) -> {
+            long at = message.intendedMicros();
+            // Too few to show in any window of five seconds.
+            return publisher.stream().index() == 1 && at < 50_030_000 ? 90_000 : at < 50 * SECOND ? 10_000 : 30_000;
+        });
+
+        assertThat(report.course().jobs()).singleElement().satisfies(figures -> {
+            assertThat(figures.own().p99Ms()).isCloseTo(30, withinPercentage(1));
+            assertThat(figures.overOthers()).isCloseTo(3, withinPercentage(2));
+            assertThat(figures.others().ratio()).isCloseTo(3, withinPercentage(2));
+        });
     }
 
     @Test

@@ -1,0 +1,74 @@
+package org.tallystick.bench.machine;
+
+import java.io.IOException;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/**
+ * How long a process's threads were ready to run but had no core, as Linux counts it. CPU time does not show this: a
+ * thread that gets half of what it wants looks half idle.
+ */
+public final class CoreWaits {
+    /** The JVM's compilers and collectors may be busy for seconds without holding up a message. */
+    private static final Pattern HOUSEKEEPING = Pattern.compile("C[12] Compiler|GC Thread|G1 ");
+
+    /**
+     * Seconds since the reading before.
+     *
+     * @param waited by all threads together
+     * @param longestWait by one of the program's own threads
+     * @param longestDemand the most that one of those ran and waited together
+     */
+    public record Reading(double waited, double longestWait, double longestDemand) {
+        public static final Reading NONE = new Reading(0, 0, 0);
+    }
+
+    private record Times(boolean isHousekeeping, long ranNanos, long waitedNanos) {}
+
+    private Map<Path, Times> threads = Map.of();
+
+    /** @param process its folder in {@code /proc}, which may differ from call to call */
+    public Reading read(Path process) {
+        var now = new HashMap<Path, Times>();
+        long waited = 0;
+        long longestWait = 0;
+        long longestDemand = 0;
+        try (DirectoryStream<Path> folders = Files.newDirectoryStream(process.resolve("task"))) {
+            for (Path folder : folders) {
+                Times before = threads.get(folder);
+                Times times;
+                try {
+                    before = before != null ? before : new Times(isHousekeeping(folder), 0, 0);
+                    String[] fields =
+                            Files.readString(folder.resolve("schedstat")).split(" ", -1);
+                    times = new Times(before.isHousekeeping, Long.parseLong(fields[0]), Long.parseLong(fields[1]));
+                } catch (IOException endedOrOutOfFiles) {
+                    if (before != null) {
+                        now.put(folder, before);
+                    }
+                    continue;
+                }
+                now.put(folder, times);
+                long wait = times.waitedNanos - before.waitedNanos;
+                waited += wait;
+                if (!times.isHousekeeping) {
+                    longestWait = Math.max(longestWait, wait);
+                    longestDemand = Math.max(longestDemand, wait + times.ranNanos - before.ranNanos);
+                }
+            }
+        } catch (IOException | DirectoryIteratorException endedOrOutOfFiles) {
+            return Reading.NONE;
+        }
+        threads = now;
+        return new Reading(waited / 1e9, longestWait / 1e9, longestDemand / 1e9);
+    }
+
+    private static boolean isHousekeeping(Path thread) throws IOException {
+        return HOUSEKEEPING.matcher(Files.readString(thread.resolve("comm"))).lookingAt();
+    }
+}
