@@ -90,7 +90,13 @@ public final class FaultyExchange implements AutoCloseable {
         }
         return shipped.withMain(
                 FaultyNodeMain.class,
-                Stream.concat(Stream.of(folder.path()), plan.rttMillis().stream())
+                Stream.concat(
+                                Stream.of(
+                                        folder.path(),
+                                        plan.liars().stream()
+                                                .mapToLong(liar -> 1L << liar)
+                                                .sum()),
+                                plan.rttMillis().stream())
                         .map(Object::toString)
                         .toArray(String[]::new));
     }
@@ -141,6 +147,9 @@ public final class FaultyExchange implements AutoCloseable {
         if (!plan.faults().contains(dose.fault())) {
             throw new IllegalArgumentException(
                     "The exchange's plan does not allow for " + dose.fault().label() + ".");
+        }
+        if (dose.fault().isLie() && !plan.liars().containsAll(listed)) {
+            throw new IllegalArgumentException("The exchange's plan lets only " + plan.liars() + " lie.");
         }
         BitSet all = setOf(listed);
         List<FaultyMember> here = members.entrySet().stream()

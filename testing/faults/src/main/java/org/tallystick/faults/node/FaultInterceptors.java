@@ -26,16 +26,22 @@ final class FaultInterceptors implements Interceptors {
     private final Liar liar;
     private final UnsyncedWrites unsynced;
     private final Distances distances;
+    /**
+     * A node decodes all stored history for an interceptor, on the thread that serves its clients. One that never lies to
+     * them must not pay for that, or a benchmark would measure the rig.
+     */
+    private final boolean leavesClientsAlone;
 
     private final ScheduledExecutorService clientTimer = timer("client-delay");
     /** A connection's two directions are wired by two calls. The first leaves its filter here for the second. */
     private final Map<Consumer<ToClient>, FaultyClientLink> halfWired = new ConcurrentHashMap<>();
 
-    FaultInterceptors(SwitchedHost host, UnsyncedWrites unsynced, Distances distances) {
+    FaultInterceptors(SwitchedHost host, UnsyncedWrites unsynced, Distances distances, boolean mayLie) {
         this.host = host;
         liar = new Liar(host);
         this.unsynced = unsynced;
         this.distances = distances;
+        leavesClientsAlone = !mayLie && distances.rttMillis().isEmpty();
     }
 
     static ScheduledExecutorService timer(String name) {
@@ -88,6 +94,9 @@ final class FaultInterceptors implements Interceptors {
 
     @Override
     public Consumer<ToClient> toClient(AppId app, Consumer<ToClient> network) {
+        if (leavesClientsAlone) {
+            return network;
+        }
         FaultyClientLink link = linkOf(app, network);
         return answer -> {
             host.overheard.onAnswer(answer);
@@ -97,6 +106,9 @@ final class FaultInterceptors implements Interceptors {
 
     @Override
     public Consumer<ToNode> fromClient(AppId app, Consumer<ToNode> node, Consumer<ToClient> network) {
+        if (leavesClientsAlone) {
+            return node;
+        }
         FaultyClientLink link = linkOf(app, network);
         return request -> {
             host.overheard.onRequest(request);

@@ -19,12 +19,12 @@ import org.tallystick.node.local.ExchangeFolder;
 public final class FaultyNodeMain {
     private FaultyNodeMain() {}
 
-    /** Takes the node's configuration file, the exchange's folder, and then each member's {@code rtt_ms}, if any. */
+    /** Takes the node's configuration file, the exchange's folder, a bit for each member that may lie, and then each member's {@code rtt_ms}, if any. */
     public static void main(String[] args) {
         ExchangeFolder folder = ExchangeFolder.open(Path.of(args[1]));
         List<Double> rttMillis =
-                Arrays.stream(args).skip(2).map(Double::valueOf).toList();
-        NodeMain.run(Path.of(args[0]), config -> interceptors(config, folder, rttMillis));
+                Arrays.stream(args).skip(3).map(Double::valueOf).toList();
+        NodeMain.run(Path.of(args[0]), config -> interceptors(config, folder, Long.parseLong(args[2]), rttMillis));
     }
 
     public static Path switchesFile(ExchangeFolder folder, int member, int group) {
@@ -35,7 +35,8 @@ public final class FaultyNodeMain {
         return folder.nodeFolder(member, group).resolve("unsynced.map");
     }
 
-    private static Interceptors interceptors(NodeConfig config, ExchangeFolder folder, List<Double> rttMillis) {
+    private static Interceptors interceptors(
+            NodeConfig config, ExchangeFolder folder, long liars, List<Double> rttMillis) {
         int member = config.seat().member();
         int group = config.seat().groupId();
         List<SigningKey> keys = IntStream.range(0, folder.size())
@@ -49,7 +50,8 @@ public final class FaultyNodeMain {
                             folder.authority(member),
                             new FaultSwitches(switchesFile(folder, member, group))),
                     new UnsyncedWrites(unsyncedWritesFile(folder, member, group)),
-                    new Distances(member, rttMillis));
+                    new Distances(member, rttMillis),
+                    (liars & 1L << member) != 0);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

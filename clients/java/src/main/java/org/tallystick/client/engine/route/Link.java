@@ -67,7 +67,7 @@ public final class Link implements Network.Receiver {
         this.check = scheduler.alarm(this::check);
         this.heardAtMicros = scheduler.now();
         this.usedAtMicros = scheduler.now();
-        this.connection = network.connect(route.group, member, this);
+        this.connection = network.connect(route.group, member, new DeliveryJoiner(scheduler, this));
         check.setIn(CHECK_MICROS);
     }
 

@@ -60,6 +60,10 @@ final class TallystickNodes implements BenchNodes {
                         .withFaults(workload.faults().stream()
                                 .map(FaultSpec::action)
                                 .collect(Collectors.toSet()))
+                        .withLiars(workload.faults().stream()
+                                .filter(fault -> fault.action().isLie())
+                                .flatMap(fault -> fault.members().stream())
+                                .collect(Collectors.toSet()))
                         .withRttMillis(workload.rttMs())
                         .withJvmOptions(javaOptions(nodes.size())),
                 nodes);
