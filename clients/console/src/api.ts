@@ -1,4 +1,4 @@
-// What the node answers. These mirror the records in org.tallystick.node.console.
+// What the node answers. These mirror the records in org.tallystick.node.console and .stages.
 
 import { useEffect, useState } from "preact/hooks";
 
@@ -25,6 +25,29 @@ export interface Second {
   batchMedianMillis: number | null;
   batchP99Millis: number | null;
   clientMeanMillis: number | null;
+}
+
+export interface Percentiles {
+  p50Micros: number;
+  p99Micros: number;
+  maxMicros: number;
+}
+
+export interface TracedSlice {
+  atMillis: number;
+  partition: number;
+  firstView: number;
+  firstLeader: number;
+  view: number;
+  leader: number;
+  isAcknowledged: boolean;
+  totalMicros: number;
+  stageMicros: Record<string, number>;
+}
+
+export interface StageSecond {
+  stages: Record<string, Percentiles>;
+  slowest: TracedSlice[];
 }
 
 export interface Overview {

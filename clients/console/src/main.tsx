@@ -11,10 +11,11 @@ import { Logo } from "./logo.js";
 import { OverviewPage } from "./overview.js";
 import { visible } from "./payload.js";
 import { Proposals } from "./proposals.js";
+import { Stages } from "./stages.js";
 import { TopicView, Topics } from "./topics.js";
 import { type KnownRoster, useDrops, Verify } from "./verify.js";
 
-const TABS = ["overview", "topics", "governance", "evidence", "verify"];
+const TABS = ["overview", "stages", "topics", "governance", "evidence", "verify"];
 const GOVERNANCE_POLL_MILLIS = 5000;
 
 function useAddress(): string[] {
@@ -82,6 +83,7 @@ function Console({ live, error }: { live: Live; error?: string }) {
         {!error && !live.halt && live.problem && <p class="notice warn">This node is not ready. {live.problem}</p>}
         {!error && governance.error && <p class="notice warn">Cannot read the governance log. {governance.error}</p>}
         {page === "overview" && <OverviewPage live={live} topics={topics} />}
+        {page === "stages" && <Stages live={live} topics={topics} />}
         {page === "topics" && !subject && <Topics topics={topics} />}
         {page === "topics" && subject && <TopicView live={live} topics={topics} name={subject} />}
         {page === "partition" && <ChainView live={live} topics={topics} partition={Number(subject)} upTo={upTo} />}

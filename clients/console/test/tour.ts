@@ -168,6 +168,14 @@ async function aStormIsSeenAsItHappens(page: Page) {
   console.error(`The page's longest task in the storm took ${longestMillis || "under 50"} ms.`);
 }
 
+async function theSlicesThatWaitedNameTheFrozenLeader(page: Page) {
+  await goTo(page, "stages");
+  await sees(page, /Usual p99(\d[\d.]* m?s){8}/, ".stages tr");
+  await sees(page, /shipping-line \(\d+\), then [a-z-]+ \(\d+\)/, ".slowest tr");
+  await sees(page, /\d m?s/, '.slowest tr:has-text("shipping-line (") .longest[data-stage="propose"]');
+  await photograph(page, "stages");
+}
+
 async function aLiarIsNamed(page: Page) {
   await goTo(page, "evidence");
   await sees(page, "holds no evidence");
@@ -194,6 +202,7 @@ try {
     droppedFilesAreVerified,
     theSavedVerifierWorksOffline,
     aStormIsSeenAsItHappens,
+    theSlicesThatWaitedNameTheFrozenLeader,
     aLiarIsNamed,
     itOutlivesItsNode,
   ]) {

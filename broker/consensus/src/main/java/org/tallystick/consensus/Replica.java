@@ -476,6 +476,12 @@ public final class Replica {
         return catchUp.bytesFetched();
     }
 
+    /** 0 for a partition that is not known here. */
+    public long viewOf(int partition) {
+        Partition known = partitions.get(partition);
+        return known == null ? 0 : known.view();
+    }
+
     /** The view of each partition, by partition ID. {@link LeaderSchedule} gives its leader. */
     public Map<Integer, Long> views() {
         var views = new TreeMap<Integer, Long>();

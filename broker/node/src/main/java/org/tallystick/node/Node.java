@@ -148,7 +148,7 @@ public final class Node implements AutoCloseable {
         Transport handshakes =
                 parts.add(Transport.prompt("handshakes", config.threads().clients()), Transport::close);
         listen("clients", config.clientListen(), address -> clients.listen(handshakes, address, platform.self));
-        platform.outbound.start();
+        platform.outbound.start(node.stageTimes());
         node.start();
         parts.add(platform.replicaThread, ReplicaThread::close).start(inputs -> {
             long dueMicros = node.turn(inputs);
@@ -164,6 +164,7 @@ public final class Node implements AutoCloseable {
                 platform.clientLoops.describe());
         if (config.httpListen() != null) {
             var routes = new Monitoring(seat, healthSampler, meters, serving::counters).addTo(new HttpRoutes());
+            routes.getLocally("/stages", uri -> Console.stages(node.stageTimes(), uri));
             if (config.console() != ConsoleAccess.OFF) {
                 new Console(seat, config.console(), consoleSources).addTo(routes);
             }

@@ -76,11 +76,11 @@ final class RealPlatform implements Platform {
                 rosters, seat.groupId(), seat.member(), config.keys().signing());
         peerLoops = parts.add(new PeerLoops(seat.member(), threads.peers()), PeerLoops::close);
         clientLoops = parts.add(new Transport("clients", threads.clients()), Transport::close);
-        outbound = new OutboundPeers(seat, self, peerLoops, meters);
+        replicaThread = new ReplicaThread(meters, onFailure);
+        outbound = new OutboundPeers(seat, self, peerLoops, replicaThread::nowMicros, meters);
         peers = interceptors.toPeers(outbound);
         parents = new ParentLinks(seat, self, peerLoops, meters);
 
-        replicaThread = new ReplicaThread(meters, onFailure);
         for (Job job : Job.values()) {
             TaskScheduler worker = switch (job) {
                 case FLUSHES -> new TaskScheduler("disk", 1, onFailure);

@@ -25,8 +25,8 @@ class SubmissionQueueTest {
         var vote = (AuthenticSlice) inspector.inspect(
                 new TestApp(files, 0, Courier.NAME).slice(Catalog.GOVERNANCE_PARTITION, 0, "vote"), false);
         var queue = new SubmissionQueue(neverTaken -> {});
-        while (queue.offer(bulk)) {}
+        while (queue.offer(bulk, _ -> {})) {}
 
-        assertThat(queue.offer(vote)).isTrue();
+        assertThat(queue.offer(vote, _ -> {})).isTrue();
     }
 }

@@ -20,9 +20,6 @@ import org.tallystick.ledger.log.Limits;
  * one controller for each member's apps, and a liar blocks only its own (P6).
  */
 final class AdmissionController {
-    /** The host hears the time of one slice in so many, because all shards would contend for its histogram. */
-    private static final int SLICES_PER_SAMPLE = 16;
-
     static final long ORDINARY_SLACK_MICROS = 200_000;
     static final long BULK_SLACK_MICROS = 10_000;
 
@@ -75,7 +72,6 @@ final class AdmissionController {
     /** What has lately been certified through the bulk window. */
     private double earnedBytes;
 
-    private long certifiedSlices;
     private long resizedAtMicros;
     private boolean isTickSet;
     private int ticks;
@@ -159,9 +155,6 @@ final class AdmissionController {
 
     void onCertified(AdmissionWindow.Ticket ticket) {
         long tookMicros = shard.nowMicros - ticket.issuedAtMicros;
-        if (certifiedSlices++ % SLICES_PER_SAMPLE == 0) {
-            shard.host.onSliceTimed(tookMicros);
-        }
         baselineLatency.add(tookMicros, waitingBytes > 0, shard.nowMicros);
         earnedBytes += ticket.window.equals(bulk) ? ticket.costBytes : 0;
         ordinary.onOvertakenBy(ticket);

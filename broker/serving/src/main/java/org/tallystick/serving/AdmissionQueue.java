@@ -61,7 +61,7 @@ final class AdmissionQueue {
         boolean isHeld = !waiting.isEmpty() || !(controller.isOpen(isOrdinary) || skipsTheQueue(slice));
         baselineRate.add(slice.submission().sizeBytes(), isHeld || controller.isStrained(), shard.nowMicros);
         if (!isHeld) {
-            return submit(slice, costBytes, isOrdinary ? controller.ordinary : controller.bulk);
+            return submit(slice, 0, costBytes, isOrdinary ? controller.ordinary : controller.bulk);
         }
         Digest digest = slice.submission().slice().digest();
         if (waiting.containsKey(digest)) {
@@ -122,10 +122,11 @@ final class AdmissionQueue {
     }
 
     void admitNext(AdmissionWindow window) {
-        AuthenticSlice slice = waiting.pollFirstEntry().getValue().slice;
+        Arrival next = waiting.pollFirstEntry().getValue();
+        AuthenticSlice slice = next.slice;
         int costBytes = costOf(slice);
         countWaiting(-costBytes);
-        if (!submit(slice, costBytes, window)) {
+        if (!submit(slice, shard.nowMicros - next.atMicros, costBytes, window)) {
             session.publishHandler.refuse(slice.submission().header(), Refusal.BUSY);
         }
         if (!waiting.isEmpty()) {
@@ -133,8 +134,8 @@ final class AdmissionQueue {
         }
     }
 
-    private boolean submit(AuthenticSlice slice, int costBytes, AdmissionWindow window) {
-        if (!shard.host.submit(slice)) {
+    private boolean submit(AuthenticSlice slice, long waitedMicros, int costBytes, AdmissionWindow window) {
+        if (!shard.host.submit(slice, waitedMicros)) {
             return false;
         }
         shard.servingCounters.slicesTaken.increment();

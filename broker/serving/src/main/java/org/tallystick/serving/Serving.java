@@ -127,6 +127,20 @@ public final class Serving {
         }
     }
 
+    /** Runs the task on each shard that acknowledges this slice, which was certified in this turn, once it has. */
+    public void afterAcknowledging(SliceHeader slice, Runnable task) {
+        notice(shard -> {
+            if (!shard.acknowledgements.sessionsOf(slice.publisher()).isEmpty()) {
+                task.run();
+            }
+        });
+    }
+
+    /** Runs the task on each shard that delivers this batch, which was certified in this turn, once one subscriber has been sent it. */
+    public void afterDelivering(Batch batch, Runnable task) {
+        notice(shard -> shard.subscriptionIndex.afterDelivering(batch, task));
+    }
+
     /** See {@link Effects#governanceCommitted}. */
     public void governanceCommitted(long height) {
         notice(shard -> shard.committedGovernanceHeight = height);

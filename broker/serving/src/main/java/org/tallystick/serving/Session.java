@@ -31,6 +31,7 @@ public final class Session {
 
     long awaitsWriteSinceMicros;
     private final List<Reply> gathered = new ArrayList<>();
+    private final List<Runnable> afterGathered = new ArrayList<>(0);
     private int gatheredBytes;
     private final QueryHandler queryHandler;
     private final String member;
@@ -126,6 +127,17 @@ public final class Session {
             }
             gathered.clear();
             gatheredBytes = 0;
+            afterGathered.forEach(Runnable::run);
+            afterGathered.clear();
+        }
+    }
+
+    /** Runs the task once all that {@link #sendSoon} was given has been sent. */
+    void afterGathered(Runnable task) {
+        if (gatheredBytes > 0) {
+            afterGathered.add(task);
+        } else {
+            task.run();
         }
     }
 

@@ -83,6 +83,16 @@ final class SubscriptionIndex {
         }
     }
 
+    void afterDelivering(Batch batch, Runnable task) {
+        Subscribers subscribers = byPartition.get(batch.partition());
+        if (subscribers != null) {
+            Subscription one = subscribers.subscriptions.get((int) (batch.height() % subscribers.subscriptions.size()));
+            if (one.height >= batch.height()) {
+                one.owner.session.afterGathered(task);
+            }
+        }
+    }
+
     @Nullable
     Delivery recentAfter(Subscription subscription) {
         Map.Entry<Long, Announcement> next =

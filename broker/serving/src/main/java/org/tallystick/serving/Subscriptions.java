@@ -23,7 +23,7 @@ final class Subscriptions {
     private static final int MIN_READ_BYTES = 16 * Limits.KIB;
     private static final long MAX_CREDIT_BYTES = 1L << 40;
 
-    private final Session session;
+    final Session session;
     private final Shard shard;
     private final Map<Integer, Subscription> byPartition = new LinkedHashMap<>();
     private final LinkedHashSet<Subscription> behind = new LinkedHashSet<>();

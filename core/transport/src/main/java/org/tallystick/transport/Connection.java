@@ -24,6 +24,8 @@ public final class Connection {
     private volatile int lane;
     private volatile boolean isOpen;
     private volatile boolean isReading = true;
+    private @Nullable Runnable whenWritten;
+    private long bytesUntilWritten;
     private Runnable onReadingAgain = () -> {};
     private volatile @Nullable TransportException closeCause;
     private @Nullable ConnectionHandler handler;
@@ -68,6 +70,17 @@ public final class Connection {
     /** What has been sent but not yet taken by the operating system. */
     public long queuedBytes() {
         return queuedBytes;
+    }
+
+    /**
+     * Runs the task once the operating system has taken all that has been sent, of which there must be some. Only on the loop. It is
+     * for taking samples: the task is dropped if another still waits, or if the connection closes.
+     */
+    public void afterWritten(Runnable task) {
+        if (whenWritten == null) {
+            whenWritten = task;
+            bytesUntilWritten = queuedBytes;
+        }
     }
 
     /** Like {@link #send(Frame)}, and cheaper if called on the loop. */
@@ -238,6 +251,11 @@ public final class Connection {
 
     /** The operating system has taken so many bytes of frames. */
     void onWritten(int bytes) {
+        bytesUntilWritten -= bytes;
+        if (whenWritten != null && bytesUntilWritten <= 0) {
+            whenWritten.run();
+            whenWritten = null;
+        }
         long after = QUEUED_BYTES.addAndGet(this, -bytes);
         if (after <= limits.writableBytes() && after + bytes > limits.writableBytes()) {
             loop.execute(() -> {

@@ -12,4 +12,8 @@ public final class Flush {
         this.records = records;
         this.statements = statements;
     }
+
+    public List<Statement> statements() {
+        return statements;
+    }
 }

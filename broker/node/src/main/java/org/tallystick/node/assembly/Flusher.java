@@ -9,6 +9,8 @@ import java.util.concurrent.TimeUnit;
 import org.tallystick.consensus.durable.EnvelopeSigner;
 import org.tallystick.consensus.durable.Flush;
 import org.tallystick.consensus.message.Envelope;
+import org.tallystick.node.stages.Stage;
+import org.tallystick.node.stages.StageTimes;
 import org.tallystick.node.work.ReplicaQueue;
 
 /** Syncs and signs each flush on the disk's thread, and sends its envelopes from there, without waiting for the replica's. */
@@ -19,17 +21,18 @@ public final class Flusher {
     private final EnvelopeSigner signer;
     private final Platform platform;
     private final ReplicaQueue results;
-    private final Timer syncs;
+    private final StageTimes stageTimes;
     private final Counter slowSyncs;
     private final Counter signed;
     private volatile long askedAtMicros = IDLE;
 
-    Flusher(EnvelopeSigner signer, Platform platform, MeterRegistry meters) {
+    Flusher(EnvelopeSigner signer, Platform platform, StageTimes stageTimes, MeterRegistry meters) {
+        this.stageTimes = stageTimes;
         this.signer = signer;
         this.platform = platform;
         results = platform.newInbox();
         signed = meters.counter("signatures.made");
-        syncs = meters.timer("disk.sync");
+        Timer syncs = meters.timer("disk.sync");
         FunctionCounter.builder("disk.flushes", syncs, Timer::count).register(meters);
         FunctionCounter.builder("disk.flush", syncs, timer -> timer.totalTime(TimeUnit.SECONDS))
                 .baseUnit("seconds")
@@ -56,7 +59,7 @@ public final class Flusher {
 
     private void send(List<Envelope> envelopes, long tookMicros) {
         askedAtMicros = IDLE;
-        syncs.record(tookMicros, TimeUnit.MICROSECONDS);
+        stageTimes.record(Stage.SYNC, tookMicros);
         slowSyncs.increment(tookMicros > SLOW_MICROS ? 1 : 0);
         signed.increment(envelopes.size());
         envelopes.forEach(platform.peers()::broadcast);

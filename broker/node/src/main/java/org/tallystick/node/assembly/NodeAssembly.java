@@ -3,11 +3,9 @@ package org.tallystick.node.assembly;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.Timer;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
@@ -25,6 +23,7 @@ import org.tallystick.consensus.inspect.Inspector;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.RecoveryBases;
 import org.tallystick.consensus.message.WaitNotice;
 import org.tallystick.ledger.crypto.PrivateKeys;
@@ -38,6 +37,10 @@ import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.Standing;
+import org.tallystick.node.stages.Sampler;
+import org.tallystick.node.stages.SliceTracer;
+import org.tallystick.node.stages.Stage;
+import org.tallystick.node.stages.StageTimes;
 import org.tallystick.node.work.Meters;
 import org.tallystick.node.work.ReplicaQueue;
 import org.tallystick.serving.AdmissionSizes;
@@ -73,6 +76,9 @@ public final class NodeAssembly {
     private final Store store;
     private final PeerSender peers;
     private final Inspector inspector;
+    private final StageTimes stageTimes;
+    private final SliceTracer tracer;
+    private final Sampler peerMessages;
     private final Flusher flusher;
     private final HistoryServer history;
     private final PeerReadPool peerReads;
@@ -104,7 +110,11 @@ public final class NodeAssembly {
         countChecks("credentials-checked", Inspector::credentialChecks);
         Gauge.builder("signatures.members-suspected", inspector::suspectedMembers)
                 .register(meters);
-        flusher = new Flusher(new EnvelopeSigner(seat, settings.keys.signing(), platform.journal()), platform, meters);
+        stageTimes = new StageTimes(meters, platform::dateMillis);
+        tracer = new SliceTracer(seat.size(), platform::nowMicros, platform::dateMillis, stageTimes);
+        peerMessages = new Sampler(platform::nowMicros);
+        flusher = new Flusher(
+                new EnvelopeSigner(seat, settings.keys.signing(), platform.journal()), platform, stageTimes, meters);
         history = new HistoryServer(store, platform.rosters(), observer::onDamagedRead);
         peerReads = new PeerReadPool(seat.size(), history, platform);
         diskSpace = new DiskSpaceMonitor(platform, observer, meters);
@@ -145,9 +155,18 @@ public final class NodeAssembly {
     public void deliver(InspectedMessage inspected, ReplicaQueue sendersInbox) {
         if (inspected.message() instanceof HistoryReply reply && reply.purpose() == HistoryQuery.Purpose.REPAIR) {
             scrubber.onReply(inspected.sender(), reply);
-        } else {
-            sendersInbox.add(replica -> replica.onPeerMessage(inspected));
+            return;
         }
+        long queuedAt = peerMessages.picks() ? platform.nowMicros() : -1;
+        sendersInbox.add(replica -> {
+            if (queuedAt >= 0) {
+                stageTimes.record(Stage.PEER_INBOX, platform.nowMicros() - queuedAt);
+            }
+            if (inspected.message() instanceof Proposal proposal) {
+                tracer.onProposal(proposal);
+            }
+            replica.onPeerMessage(inspected);
+        });
     }
 
     /** What a node of a child group gets when it asks for the governance log, if there is more. It reads the disk. */
@@ -179,6 +198,10 @@ public final class NodeAssembly {
         return serving;
     }
 
+    public StageTimes stageTimes() {
+        return stageTimes;
+    }
+
     public Flusher flusher() {
         return flusher;
     }
@@ -203,6 +226,9 @@ public final class NodeAssembly {
         @Override
         public void broadcast(PeerMessage message) {
             peers.broadcast(message);
+            if (message instanceof Proposal proposal) {
+                tracer.onProposal(proposal);
+            }
         }
 
         @Override
@@ -221,6 +247,7 @@ public final class NodeAssembly {
         @Override
         public void flush(Flush flush) {
             flusher.flush(flush);
+            tracer.onFlush(flush);
         }
 
         @Override
@@ -232,6 +259,7 @@ public final class NodeAssembly {
         public void certified(List<Batch> batches, Supplier<CertifiedRange> range) {
             observer.onCertified(batches, range);
             serving.certified(batches, range);
+            tracer.onCertified(batches, serving);
         }
 
         @Override
@@ -242,11 +270,13 @@ public final class NodeAssembly {
         @Override
         public void passed(SliceHeader slice) {
             serving.passed(slice);
+            tracer.forget(slice);
         }
 
         @Override
         public void refused(SliceHeader slice, Refusal reason) {
             serving.refused(slice, reason);
+            tracer.forget(slice);
         }
 
         @Override
@@ -288,11 +318,9 @@ public final class NodeAssembly {
 
     /** Gives serving a way to the replica's thread, and threads that may wait for the disk. */
     private final class ServingSupport implements ServingHost {
-        private final Timer timeToCertify = meters.timer("clients.certify");
-
         @Override
-        public boolean submit(AuthenticSlice slice) {
-            return submissions.offer(slice);
+        public boolean submit(AuthenticSlice slice, long waitedMicros) {
+            return submissions.offer(slice, tracer.onAdmitted(slice.submission().header(), waitedMicros));
         }
 
         @Override
@@ -325,11 +353,6 @@ public final class NodeAssembly {
         @Override
         public void onLiveTraffic(int slices, long bytes) {
             platform.onLiveTraffic(slices, bytes);
-        }
-
-        @Override
-        public void onSliceTimed(long micros) {
-            timeToCertify.record(micros, TimeUnit.MICROSECONDS);
         }
 
         @Override

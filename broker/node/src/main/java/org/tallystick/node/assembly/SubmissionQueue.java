@@ -1,6 +1,8 @@
 package org.tallystick.node.assembly;
 
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.tallystick.consensus.Replica;
 import org.tallystick.consensus.inspect.AuthenticSlice;
 import org.tallystick.ledger.governance.Courier;
 import org.tallystick.ledger.log.Limits;
@@ -18,8 +20,8 @@ public final class SubmissionQueue {
         this.inbox = inbox;
     }
 
-    /** Returns false if there is no room. Thread-safe. */
-    public boolean offer(AuthenticSlice slice) {
+    /** Returns false if there is no room. Otherwise the replica's thread runs {@code first}, and then takes the slice. Thread-safe. */
+    public boolean offer(AuthenticSlice slice, Consumer<Replica> first) {
         boolean isReserved = Courier.carriesGovernance(slice.submission().header());
         if (waitingBytes.get() > MAX_WAITING_BYTES + (isReserved ? COURIER_RESERVE_BYTES : 0)) {
             return false;
@@ -28,6 +30,7 @@ public final class SubmissionQueue {
         waitingBytes.addAndGet(bytes);
         inbox.add(replica -> {
             waitingBytes.addAndGet(-bytes);
+            first.accept(replica);
             replica.onSubmission(slice);
         });
         return true;

@@ -24,6 +24,7 @@ import org.tallystick.ledger.wire.Standing;
 import org.tallystick.node.http.HttpRoutes;
 import org.tallystick.node.http.Response;
 import org.tallystick.node.monitor.HealthSampler;
+import org.tallystick.node.stages.StageTimes;
 import org.tallystick.node.work.Meters;
 import org.tallystick.node.work.ReplicaInbox;
 import org.tallystick.serving.Serving;
@@ -96,6 +97,11 @@ public final class Console {
                 Overview.of(seat, sources.roster.get(), sources.health, cases, leaders.latest(), seconds, counters));
     }
 
+    /** Answers {@code /stages}, which is there even if the console is off. */
+    public static Response stages(StageTimes times, URI uri) {
+        return json(times.since(number(uri, "since").orElse(0L)));
+    }
+
     private Response chain(URI uri) {
         Optional<Integer> partition =
                 number(uri, "partition").filter(id -> id <= Integer.MAX_VALUE).map(Long::intValue);
@@ -155,7 +161,7 @@ public final class Console {
     private static Response file(String name) {
         String type = FILE_TYPES.get(name);
         if (type == null) {
-            return Response.text(404, "There is nothing here. Try /, /health, /metrics or /ready.");
+            return Response.text(404, "There is nothing here. Try /, /health, /metrics, /ready or /stages.");
         }
         try (InputStream in = Objects.requireNonNull(Console.class.getResourceAsStream(name), name)) {
             return new Response(200, type, in.readAllBytes());

@@ -65,9 +65,15 @@ final class OutboundLink implements ConnectionHandler {
         });
     }
 
-    /** False if the frame was dropped. */
-    boolean send(WireFrame frame) {
-        return connection != null && connection.send(frame);
+    /** False if the frame was dropped. See {@link Connection#afterWritten}. */
+    boolean send(WireFrame frame, @Nullable Runnable whenWritten) {
+        if (connection == null || !connection.send(frame)) {
+            return false;
+        }
+        if (whenWritten != null) {
+            connection.afterWritten(whenWritten);
+        }
+        return true;
     }
 
     @Override

@@ -10,11 +10,17 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.message.Lane;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.node.assembly.PeerSender;
+import org.tallystick.node.stages.Sampler;
+import org.tallystick.node.stages.Stage;
+import org.tallystick.node.stages.StageTimes;
 import org.tallystick.transport.ConnectionHandler;
 import org.tallystick.transport.LinkLimits;
 import org.tallystick.transport.LocalIdentity;
@@ -35,9 +41,15 @@ public final class OutboundPeers implements PeerSender {
     private final List<Route> routes = new ArrayList<>();
     private final Counter bytesSent;
     private final Counter dropped;
+    private final LongSupplier clock;
+    private final Sampler sampler;
+    private volatile LongConsumer sendTimes = _ -> {};
     private volatile long absent;
 
-    public OutboundPeers(Seat seat, LocalIdentity self, PeerLoops loops, MeterRegistry meters) {
+    public OutboundPeers(
+            Seat seat, LocalIdentity self, PeerLoops loops, LongSupplier clockMicros, MeterRegistry meters) {
+        clock = clockMicros;
+        sampler = new Sampler(clock);
         bytesSent = meters.counter("peers.bytes-sent");
         dropped = meters.counter("peers.messages-dropped");
         for (Lane lane : Lane.values()) {
@@ -77,7 +89,8 @@ public final class OutboundPeers implements PeerSender {
         };
     }
 
-    public void start() {
+    public void start(StageTimes stageTimes) {
+        sendTimes = micros -> stageTimes.record(Stage.PEER_SEND, micros);
         routes.forEach(route -> route.links.values().forEach(OutboundLink::start));
     }
 
@@ -104,13 +117,14 @@ public final class OutboundPeers implements PeerSender {
             return;
         }
         route.unencoded.incrementAndGet();
+        Runnable whenWritten = sampler.picks() ? timeFrom(clock.getAsLong()) : null;
         route.loop.execute(() -> {
             route.unencoded.decrementAndGet();
             WireFrame frame = route.loop.encodeForNow(message);
             long skipped = message.isPerishable() ? absent : 0;
             route.links.forEach((peer, outboundLink) -> {
                 if ((member == EVERYONE || member == peer) && (skipped >> peer & 1) == 0) {
-                    write(outboundLink, frame);
+                    write(outboundLink, frame, whenWritten);
                 }
             });
         });
@@ -121,8 +135,12 @@ public final class OutboundPeers implements PeerSender {
         send(EVERYONE, message);
     }
 
-    private void write(OutboundLink outboundLink, WireFrame frame) {
-        if (outboundLink.send(frame)) {
+    private Runnable timeFrom(long sentAtMicros) {
+        return () -> sendTimes.accept(clock.getAsLong() - sentAtMicros);
+    }
+
+    private void write(OutboundLink outboundLink, WireFrame frame, @Nullable Runnable whenWritten) {
+        if (outboundLink.send(frame, whenWritten)) {
             bytesSent.increment(frame.sizeBytes());
         } else {
             dropped.increment();

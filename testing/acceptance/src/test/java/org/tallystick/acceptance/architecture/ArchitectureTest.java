@@ -130,7 +130,7 @@ class ArchitectureTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"consensus", "serving", "client.engine", "node.assembly", "faults.lies"})
+    @ValueSource(strings = {"consensus", "serving", "client.engine", "node.assembly", "node.stages", "faults.lies"})
     void theProtocolHasNoIoClockThreadOrUnseededRandomness(String part) {
         IS_DETERMINISTIC.check(CODE.that(resideInAnyPackage(packagesOf(List.of(part)))));
     }

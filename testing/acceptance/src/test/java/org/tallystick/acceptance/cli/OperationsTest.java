@@ -60,10 +60,18 @@ class OperationsTest {
         await(prometheus, "count(tallystick_partitions == 201) == 4");
         await(prometheus, "sum(tallystick_partitions_led{member='customs'}) == 201");
         await(prometheus, "sum(tallystick_clients_slices_acknowledged_total) > 0");
-        await(prometheus, "sum(tallystick_clients_certify_seconds_bucket{le='+Inf'}) > 0");
+        await(prometheus, "sum(tallystick_stage_seconds_bucket{stage='total',le='+Inf'}) > 0");
+        await(prometheus, "count(sum by (stage) (tallystick_stage_seconds_count{stage!='deliver'}) > 0) == 10");
         await(prometheus, "count(0.0001 < histogram_quantile(0.5, tallystick_disk_sync_seconds_bucket) < 3) == 4");
         await(prometheus, "abs(tallystick_clock_seconds - time()) < 60");
-        assertThat(series(node)).isEqualTo(before).hasSizeLessThan(200);
+        assertThat(series(node)).isEqualTo(before);
+        // Each of the eleven stages has six buckets, a count, a sum and a maximum.
+        assertThat(before)
+                .filteredOn(name -> name.startsWith("tallystick_stage_"))
+                .hasSize(11 * 9);
+        assertThat(before)
+                .filteredOn(name -> !name.startsWith("tallystick_stage_"))
+                .hasSizeLessThan(200);
     }
 
     private void allThatTheRulesAndTheDashboardNameExists(Prometheus prometheus) throws Exception {

@@ -1,6 +1,7 @@
 package org.tallystick.bench.broker;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -30,6 +31,11 @@ public interface BenchNodes extends AutoCloseable {
     OptionalLong pid(int member);
 
     Path dataFolder(int member);
+
+    /** Where the member says how long slices spend in each stage, if it does. */
+    default Optional<URI> stages(int member) {
+        return Optional.empty();
+    }
 
     /** The member's latest counters, which never fall, not even on a restart. Must not wait for a frozen node. */
     Counters counters(int member);

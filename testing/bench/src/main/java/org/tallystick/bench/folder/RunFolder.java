@@ -75,6 +75,18 @@ public record RunFolder(Path root) {
         return results().resolve("nodes-" + firstNode + ".json");
     }
 
+    public Path stagesFile(int node) {
+        return results().resolve("stages-" + node + ".json");
+    }
+
+    public List<NodeStages> stages() throws IOException {
+        var results = new ArrayList<NodeStages>();
+        for (int node = 0, count = plan().nodeCount(); node < count; node++) {
+            Json.readIfPresent(stagesFile(node), NodeStages.class).ifPresent(results::add);
+        }
+        return results;
+    }
+
     public List<LoadResult> loadResults() throws IOException {
         var results = new ArrayList<LoadResult>();
         for (int process = 0, count = plan().loadProcesses(); process < count; process++) {

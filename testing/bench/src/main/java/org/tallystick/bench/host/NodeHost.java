@@ -48,12 +48,18 @@ public final class NodeHost {
         RunClock clock = RunClock.await(folder, layout.workload());
         List<MemberMeter> meters =
                 members.stream().map(member -> new MemberMeter(nodes, member)).toList();
+        long startMillis = System.currentTimeMillis() - clock.micros() / 1000;
+        List<StageCollector> stages = members.stream()
+                .flatMap(member ->
+                        nodes.stages(member).map(uri -> new StageCollector(member, uri, startMillis)).stream())
+                .toList();
         var machineBusy = new ArrayList<Double>();
         List<HostResult.FaultRecord> faults;
         try (ExecutorService background = Executors.newCachedThreadPool()) {
             try {
                 var timeline = new FaultTimeline(layout, nodes, clock, background);
                 background.submit(() -> measureDisks(meters));
+                stages.forEach(collector -> background.submit(collector::askUntilInterrupted));
                 // Counters may be as old as the reading before, so it takes two readings to leave out the connecting.
                 clock.sleepUntil(-1_000_000);
                 meters.forEach(MemberMeter::begin);
@@ -73,6 +79,9 @@ public final class NodeHost {
             } finally {
                 background.shutdownNow();
             }
+        }
+        for (StageCollector collector : stages) {
+            collector.writeTo(folder);
         }
         Json.write(
                 folder.hostResultFile(Collections.min(members)),

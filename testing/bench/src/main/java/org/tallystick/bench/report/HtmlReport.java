@@ -16,6 +16,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.tallystick.bench.folder.HostResult;
 import org.tallystick.bench.workload.Workload;
+import org.tallystick.node.stages.Stage;
+import org.tallystick.node.stages.StageTimes.Percentiles;
 
 /** The report as one page that needs no other file and no network. */
 public final class HtmlReport {
@@ -31,6 +33,7 @@ public final class HtmlReport {
         html.head();
         html.tables();
         report.streams().forEach(html::streamPlots);
+        html.stages();
         html.resourcePlots();
         return html.page.append("</html>\n").toString();
     }
@@ -160,6 +163,37 @@ public final class HtmlReport {
         }
     }
 
+    private void stages() {
+        StageReport stages = report.stages();
+        if (stages.usual().isEmpty()) {
+            return;
+        }
+        page.append(tag("h2", "Where slices spent their time"));
+        table(
+                "Ended at|Home|Partition|Leader (view)|total|"
+                        + Stage.OF_A_SLICE.stream().map(Stage::toString).collect(Collectors.joining("|")),
+                stages.slowestRows());
+        List<Stage> others = List.of(Stage.DELIVER, Stage.PEER_INBOX, Stage.PEER_SEND, Stage.SYNC);
+        page.append(stages.ofMiddleNode(
+                        plot("Median of each stage, at the middle node", Plot.Axis.MILLIS),
+                        Stage.OF_A_SLICE,
+                        Percentiles::p50Micros)
+                .svg());
+        for (List<Stage> some : List.of(Stage.OF_A_SLICE, others)) {
+            page.append(stages.ofMiddleNode(
+                            plot("p99 of each stage, at the middle node", Plot.Axis.MILLIS),
+                            some,
+                            Percentiles::p99Micros)
+                    .svg());
+        }
+        page.append("<details><summary>Each stage at each node</summary>");
+        stages.usual()
+                .keySet()
+                .forEach(stage -> page.append(stages.ofEachNode(plot("p99 of " + stage, Plot.Axis.MILLIS), stage)
+                        .svg()));
+        page.append("</details>");
+    }
+
     private void resourcePlots() {
         List<RunReport.GeneratorSecond> generator = report.generator().seconds();
         page.append(tag("h2", "Machines"));
@@ -210,7 +244,7 @@ public final class HtmlReport {
         page.append(plot.svg());
     }
 
-    private static String nameOf(int node) {
+    static String nameOf(int node) {
         int group = node / Workload.MEMBERS;
         return "member " + node % Workload.MEMBERS + (group == 0 ? "" : " in group " + group);
     }

@@ -184,6 +184,7 @@ public final class ReportBuilder {
                 generator,
                 verdict,
                 members,
+                StageReport.of(folder.stages(), layout.workload().warmup()),
                 layout.topics().stream().map(this::topic).toList());
     }
 

@@ -31,6 +31,7 @@ public record RunReport(
         Generator generator,
         HistoryVerdict checker,
         List<HostResult.MemberSeries> members,
+        StageReport stages,
         List<TopicReport> topics) {
 
     public record Run(

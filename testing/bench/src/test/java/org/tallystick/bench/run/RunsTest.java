@@ -20,6 +20,7 @@ import org.tallystick.bench.Main;
 import org.tallystick.bench.Workloads;
 import org.tallystick.bench.folder.Json;
 import org.tallystick.bench.workload.Workload;
+import org.tallystick.node.stages.Stage;
 
 /** Whole runs on seven real node processes. They judge what happened, never how fast. */
 @Timeout(value = 10, unit = TimeUnit.MINUTES)
@@ -54,6 +55,12 @@ class RunsTest {
         assertThat(report.at("/checker/read_back").longValue())
                 .isEqualTo(offered * report.at("/run/read_back_from").size());
         assertThat(report.at("/checker/receipts_verified").longValue()).isPositive();
+        assertThat(report.at("/stages/usual")).hasSize(Stage.values().length);
+        assertThat(report.at("/stages/nodes"))
+                .hasSize(7)
+                .noneMatch(node -> node.get("seconds").isEmpty());
+        assertThat(report.at("/stages/slowest/0/slice/total_micros").longValue())
+                .isPositive();
         assertNothingIsLeft();
     }
 

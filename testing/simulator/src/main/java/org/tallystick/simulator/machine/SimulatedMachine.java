@@ -13,6 +13,7 @@ import org.tallystick.faults.lies.Behaviour;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.ledger.wire.Standing;
+import org.tallystick.node.stages.StageTimes;
 import org.tallystick.serving.AdmissionSizes;
 import org.tallystick.simulator.invariant.Invariant;
 import org.tallystick.simulator.invariant.InvariantViolation;
@@ -279,6 +280,11 @@ public final class SimulatedMachine {
 
     public int member() {
         return seat.member();
+    }
+
+    /** Where its present process has seen slices spend their time. */
+    public StageTimes stageTimes() {
+        return process().stageTimes();
     }
 
     public NetworkCosts costs() {

@@ -30,6 +30,7 @@ import org.tallystick.node.assembly.NodeAssembly;
 import org.tallystick.node.assembly.PeerSender;
 import org.tallystick.node.assembly.Platform;
 import org.tallystick.node.assembly.Scrubber;
+import org.tallystick.node.stages.StageTimes;
 import org.tallystick.node.work.ReplicaQueue;
 import org.tallystick.node.work.Worker;
 import org.tallystick.serving.ClientLink;
@@ -416,6 +417,10 @@ final class SimulatedNode implements Platform, PeerSender {
 
     Replica replica() {
         return assembly.replica();
+    }
+
+    StageTimes stageTimes() {
+        return assembly.stageTimes();
     }
 
     Serving serving() {

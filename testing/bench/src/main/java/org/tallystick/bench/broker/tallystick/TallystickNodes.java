@@ -1,6 +1,7 @@
 package org.tallystick.bench.broker.tallystick;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -32,6 +33,7 @@ import org.tallystick.faults.ExchangePlan;
 import org.tallystick.faults.FaultyExchange;
 import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.wire.NodeStatus;
+import org.tallystick.node.NodeConfig;
 import org.tallystick.node.local.ExchangeFolder;
 
 /** This machine's nodes. They are the shipped program, unless the workload has a fault that needs a way into it. */
@@ -119,6 +121,13 @@ final class TallystickNodes implements BenchNodes {
     @Override
     public Path dataFolder(int node) {
         return exchange.dataFolder(node);
+    }
+
+    @Override
+    public Optional<URI> stages(int node) {
+        ExchangeFolder folder = exchange.folder();
+        NodeConfig config = NodeConfig.read(folder.configFile(folder.memberOf(node), folder.groupOf(node)));
+        return Optional.ofNullable(config.httpListen()).map(address -> URI.create("http://" + address + "/stages"));
     }
 
     @Override
