@@ -79,6 +79,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [serving-clients](serving-clients.md) | Acknowledgements and deliveries are made off the replica's thread. | Amended by [the-cost-of-a-delivery](the-cost-of-a-delivery.md) and [publisher-ids-that-end](publisher-ids-that-end.md) |
 | [identities-in-tls](identities-in-tls.md) | An identity key signs a TLS key, so one process can hold thousands of identities. | Holds |
 | [watching-without-touching](watching-without-touching.md) | Metrics, health checks and logs must not slow the replica. | Holds |
+| [timing-the-stages](timing-the-stages.md) | A node follows a sample of slices from outside the replica, to say where they spent their time. | Holds |
 | [telling-when-a-group-is-halted](telling-when-a-group-is-halted.md) | The tools tell a halted group from one that is merely caught up. | Holds |
 | [a-console-without-a-login](a-console-without-a-login.md) | The console answers only callers on the node's own machine. | Holds |
 | [drawing-six-thousand-leaders](drawing-six-thousand-leaders.md) | The console draws each partition in the band of its usual leader. | Holds |

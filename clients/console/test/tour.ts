@@ -7,8 +7,8 @@ import { join } from "node:path";
 import { pathToFileURL } from "node:url";
 import { isDeepStrictEqual } from "node:util";
 import type { Page } from "playwright-core";
-import type { Governance } from "../src/api.js";
-import { colourOf } from "../src/format.js";
+import type { Governance, StageSecond } from "../src/api.js";
+import { colourOf, duration } from "../src/format.js";
 import { coloursOf, drop, launch, misdeeds, open, ROOT, sees, until } from "./browser.js";
 
 type Setting = "CONSOLE" | "INSURERS_CONSOLE" | "FINGERPRINT" | "SECRET" | "FOLDER" | "SCREENSHOTS";
@@ -171,8 +171,18 @@ async function aStormIsSeenAsItHappens(page: Page) {
 async function theSlicesThatWaitedNameTheFrozenLeader(page: Page) {
   await goTo(page, "stages");
   await sees(page, /Usual p99(\d[\d.]* m?s){8}/, ".stages tr");
-  await sees(page, /shipping-line \(\d+\), then [a-z-]+ \(\d+\)/, ".slowest tr");
-  await sees(page, /\d m?s/, '.slowest tr:has-text("shipping-line (") .longest[data-stage="propose"]');
+  const slices = async () =>
+    ((await (await fetch(CONSOLE + "stages")).json()) as StageSecond[]).flatMap((second) => second.slowest);
+  await until("a slice had waited for the frozen leader", async () =>
+    (await slices()).some((slice) => slice.firstLeader === 3 && slice.leader !== 3),
+  );
+  await until("the slowest slice came first, with its longest stage marked", async () => {
+    const slowest = (await slices()).reduce((a, b) => (b.totalMicros > a.totalMicros ? b : a));
+    const [stage, micros] = Object.entries(slowest.stageMicros).reduce((a, b) => (b[1] > a[1] ? b : a));
+    const first = page.locator(".slowest tr").nth(1);
+    const marked = await first.locator(`.longest[data-stage="${stage}"]`).allTextContents();
+    return marked[0] === duration(micros / 1000) && (await first.innerText()).includes(`(${slowest.view})`);
+  });
   await photograph(page, "stages");
 }
 

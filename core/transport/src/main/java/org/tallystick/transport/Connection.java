@@ -251,12 +251,12 @@ public final class Connection {
 
     /** The operating system has taken so many bytes of frames. */
     void onWritten(int bytes) {
+        long after = QUEUED_BYTES.addAndGet(this, -bytes);
         bytesUntilWritten -= bytes;
         if (whenWritten != null && bytesUntilWritten <= 0) {
             whenWritten.run();
             whenWritten = null;
         }
-        long after = QUEUED_BYTES.addAndGet(this, -bytes);
         if (after <= limits.writableBytes() && after + bytes > limits.writableBytes()) {
             loop.execute(() -> {
                 if (isOpen && handler != null) {

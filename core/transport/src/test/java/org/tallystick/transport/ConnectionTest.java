@@ -132,6 +132,29 @@ class ConnectionTest {
     }
 
     @Test
+    void aTaskAfterWritingWaitsForAFullSocket() throws Exception {
+        Connection sender = connect(server.address(), LIMITS).connection();
+        End receiver = next(server.accepted);
+        receiver.connection().setReading(false);
+        var frame = WireFrame.wrapping(new byte[Limits.MIB]);
+        var queuedThen = new CompletableFuture<Long>();
+
+        while (sender.queuedBytes() < 2 * Limits.MIB) {
+            CompletableFuture.runAsync(() -> sender.send(frame), sender.loop()).join();
+        }
+        CompletableFuture.runAsync(
+                        () -> {
+                            sender.send(frame);
+                            sender.afterWritten(() -> queuedThen.complete(sender.queuedBytes()));
+                        },
+                        sender.loop())
+                .join();
+        receiver.connection().setReading(true);
+
+        assertThat(queuedThen.get(30, TimeUnit.SECONDS)).isZero();
+    }
+
+    @Test
     void messagesEncodedOnTheLoopSurviveWaitingForAFullSocket() throws Exception {
         Connection sender = connect(server.address(), LIMITS).connection();
         End receiver = next(server.accepted);

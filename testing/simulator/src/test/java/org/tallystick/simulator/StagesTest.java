@@ -1,4 +1,6 @@
 package org.tallystick.simulator;
+import org.tallystick.simulator.machine.SharedDevice;
+import org.tallystick.ledger.governance.Topic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -60,6 +62,19 @@ class StagesTest extends SevenMemberStory {
         assertThat(slice.firstView()).isZero();
         assertThat(slice.view()).isEqualTo(1);
         assertThat(slice.leader()).isEqualTo(LeaderSchedule.leader(RELEASES, 1, 7));
+    }
+
+    @Test
+    void whatAnOverloadedExchangeHoldsBackShowsAtAdmission() {
+        var disk = new SharedDevice(2_000_000);
+        exchange.machines().forEach(machine -> machine.storage().putOn(disk));
+        Topic wide = topicOf("wide", 14);
+        for (int i = 0; i < 56; i++) {
+            exchange.publisherAt(CUSTOMS, true).publish(wide, i % 14, "trade " + i, 100_000);
+        }
+        exchange.runUntilAppsAreDone();
+
+        assertThat(longestMicros(CUSTOMS, Stage.ADMISSION)).isGreaterThan(SECOND);
     }
 
     @Test

@@ -44,10 +44,9 @@ public final class Flusher {
     void flush(Flush flush) {
         askedAtMicros = platform.nowMicros();
         platform.worker(Platform.Job.FLUSHES).execute(() -> {
-            long startMicros = platform.nowMicros();
             // P1: no vote leaves before its sync, as only this call makes an envelope.
             List<Envelope> envelopes = signer.syncAndSign(flush);
-            platform.afterAppend(() -> send(envelopes, platform.nowMicros() - startMicros));
+            platform.afterAppend(() -> send(envelopes));
         });
     }
 
@@ -57,7 +56,8 @@ public final class Flusher {
         return asked == IDLE ? 0 : platform.nowMicros() - asked;
     }
 
-    private void send(List<Envelope> envelopes, long tookMicros) {
+    private void send(List<Envelope> envelopes) {
+ long tookMicros = waitingMicros();
         askedAtMicros = IDLE;
         stageTimes.record(Stage.SYNC, tookMicros);
         slowSyncs.increment(tookMicros > SLOW_MICROS ? 1 : 0);
