@@ -1,6 +1,4 @@
 package org.tallystick.simulator;
-import org.tallystick.simulator.machine.SharedDevice;
-import org.tallystick.ledger.governance.Topic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,10 +10,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.tallystick.consensus.message.Relay;
+import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.node.stages.Stage;
 import org.tallystick.node.stages.StageTimes;
+import org.tallystick.simulator.machine.SharedDevice;
 import org.tallystick.simulator.machine.SimulatedNetwork;
 
 /** Each test holds a slice up in one place, and asks its home where that was. */

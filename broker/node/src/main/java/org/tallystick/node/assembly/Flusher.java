@@ -57,7 +57,7 @@ public final class Flusher {
     }
 
     private void send(List<Envelope> envelopes) {
- long tookMicros = waitingMicros();
+        long tookMicros = waitingMicros();
         askedAtMicros = IDLE;
         stageTimes.record(Stage.SYNC, tookMicros);
         slowSyncs.increment(tookMicros > SLOW_MICROS ? 1 : 0);

@@ -30,10 +30,8 @@ import org.tallystick.serving.Serving;
  * later stages are missing, and the one in which this node was left behind is long.
  */
 public final class SliceTracer {
-    /** About eight seconds' worth. Beyond it the oldest is recorded as it stands, so a node that certifies nothing still says where it waits. */
+    /** About eight seconds' worth. Beyond it the oldest is recorded as it stands, which bounds the memory. */
     private static final int MAX_TRACES = 4096;
-
-    private static final Consumer<Replica> NOT_TRACED = _ -> {};
 
     private final int members;
     private final LongSupplier clock;
@@ -58,7 +56,7 @@ public final class SliceTracer {
     /** On any thread. Returns what the replica's thread must run just before it takes the slice. */
     public Consumer<Replica> onAdmitted(SliceHeader slice, long waitedMicros) {
         if (!slices.picks()) {
-            return NOT_TRACED;
+            return _ -> {};
         }
         long admittedAt = clock.getAsLong();
         return replica -> {

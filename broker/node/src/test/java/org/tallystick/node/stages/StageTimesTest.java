@@ -3,9 +3,22 @@ package org.tallystick.node.stages;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.consensus.Replica;
+import org.tallystick.consensus.durable.RecoveredState;
+import org.tallystick.consensus.env.Effects;
+import org.tallystick.consensus.env.Tuning;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.roster.AppId;
+import org.tallystick.node.NodeConfig;
+import org.tallystick.node.local.Founding;
 
 class StageTimesTest {
     private long nowMicros = 1_000_000_000;
@@ -47,6 +60,33 @@ class StageTimesTest {
             times.record(Stage.SYNC, 1);
             nowMicros += 1_000_000;
         }
+    }
+
+    @Test
+    void ofTooManySlicesThatWaitTheOldestIsRecordedAsItStands(@TempDir Path folder) {
+        var ignored = (Effects) Proxy.newProxyInstance(
+                Effects.class.getClassLoader(), new Class<?>[] {Effects.class}, (_, _, _) -> null);
+        NodeConfig config = NodeConfig.read(Founding.onLoopback(folder, 4).configFile(0));
+        var replica = new Replica(config.seat(), Tuning.DEFAULT, 1, RecoveredState.EMPTY, ignored);
+        var tracer = new SliceTracer(4, () -> nowMicros, () -> nowMicros / 1000, times);
+        PublisherId publisher =
+                new PublisherId(new AppId(0, "desk", config.keys().publicKeys()), 1);
+
+        for (int sequence = 0; sequence <= 4096; sequence++) {
+            nowMicros += 10_000;
+            tracer.onAdmitted(new SliceHeader(publisher, 1, 1, sequence, 1, Digest.of(new byte[Digest.BYTES])), 7)
+                    .accept(replica);
+        }
+        nowMicros += 1_000_000;
+
+        assertThat(times.since(0))
+                .flatExtracting(StageTimes.Second::slowest)
+                .singleElement()
+                .satisfies(slice -> {
+                    assertThat(slice.isAcknowledged()).isFalse();
+                    assertThat(slice.stageMicros())
+                            .isEqualTo(Map.of(Stage.ADMISSION, 7L, Stage.INTAKE, 0L, Stage.PROPOSE, 4096 * 10_000L));
+                });
     }
 
     @Test

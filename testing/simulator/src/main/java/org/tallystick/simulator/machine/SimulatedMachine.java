@@ -284,7 +284,7 @@ public final class SimulatedMachine {
 
     /** Where its present process has seen slices spend their time. */
     public StageTimes stageTimes() {
-        return process().stageTimes();
+        return Objects.requireNonNull(process).stageTimes();
     }
 
     public NetworkCosts costs() {
