@@ -6,7 +6,7 @@ describes what there is now.
 
 | Choice | Lost | Why |
 |---|---|---|
-| Watch the replica from outside: proposals that go in, and flushes and certificates that come out. | Timestamps in the core's slots, or more calls to `CoreListener`. | The core stays as it was, and the simulator's seeds keep their fingerprints. The price is that a phase ends when this node begins to sync its next vote, which may be one send interval after the quorum was there. |
+| Watch the replica from outside: proposals that go in, and flushes and certificates that come out. | Timestamps in the core's slots, or more calls to `CoreListener`. | The core stays as it was, and the simulator's seeds take the course that they took. The price is that a phase ends when this node begins to sync its next vote, which may be one send interval after the quorum was there. |
 | Follow a sample, at the slice's home. | Timestamps that travel with every slice. | Those need a change of format, clocks that agree, and trust in what other members write. One clock gives stages that add up exactly. The price is that `propose` does not tell a slow leader from a slow link to it. |
 | Pick every nth slice, with n set for about 500 a second. | A fixed one in 16. One every 2 ms. One for each partition at a time. | The first shows next to nothing on a quiet node, and costs more the busier it is. The other two pass over the slices that queue behind a slow one, which are the ones that matter. |
 | Five bounds for Prometheus, and an HdrHistogram for each second at `/stages`. | Finer buckets alone. | Each bucket is a series for each stage, and a report needs percentiles by the second. The eleven stages are 99 series as it is. |

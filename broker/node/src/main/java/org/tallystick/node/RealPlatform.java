@@ -76,7 +76,7 @@ final class RealPlatform implements Platform {
                 rosters, seat.groupId(), seat.member(), config.keys().signing());
         peerLoops = parts.add(new PeerLoops(seat.member(), threads.peers()), PeerLoops::close);
         clientLoops = parts.add(new Transport("clients", threads.clients()), Transport::close);
-        replicaThread = new ReplicaThread(meters, onFailure);
+        replicaThread = new ReplicaThread(meters, onFailure, System::nanoTime);
         outbound = new OutboundPeers(seat, self, peerLoops, replicaThread::nowMicros, meters);
         peers = interceptors.toPeers(outbound);
         parents = new ParentLinks(seat, self, peerLoops, meters);

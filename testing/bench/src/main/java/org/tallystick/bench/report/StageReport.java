@@ -10,13 +10,14 @@ import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.tallystick.bench.folder.NodeStages;
+import org.tallystick.bench.workload.Workload;
 import org.tallystick.node.stages.Stage;
 import org.tallystick.node.stages.StageTimes;
 
 /**
  * Where the nodes say that slices spent their time. It is empty for other targets than Tallystick.
  *
- * @param usual by stage, the median over all nodes and all seconds after the warm-up
+ * @param usual by stage, the median over all nodes and all seconds from the warm-up to the end of the load
  * @param slowest after the warm-up, and at most one for each second, so that one stall does not fill the list
  * @param nodes all that each node said
  */
@@ -28,15 +29,18 @@ public record StageReport(Map<Stage, Usual> usual, List<Slow> slowest, List<Node
     /** @param at when it ended, in seconds of the run */
     public record Slow(double at, int home, StageTimes.TracedSlice slice) {}
 
-    static StageReport of(List<NodeStages> nodes, double warmup) {
+    static StageReport of(List<NodeStages> nodes, Workload workload) {
         var measured = new EnumMap<Stage, List<StageTimes.Percentiles>>(Stage.class);
         var slow = new ArrayList<Slow>();
         for (NodeStages node : nodes) {
             for (StageTimes.Second second : node.seconds()) {
-                if (node.timeOf(second.atMillis()) >= warmup) {
+                double at = node.timeOf(second.atMillis());
+                if (at >= workload.warmup() && at < workload.seconds()) {
                     second.stages()
                             .forEach((stage, figures) -> measured.computeIfAbsent(stage, _ -> new ArrayList<>())
                                     .add(figures));
+                }
+                if (at >= workload.warmup()) {
                     second.slowest()
                             .forEach(slice -> slow.add(new Slow(node.timeOf(slice.atMillis()), node.node(), slice)));
                 }
