@@ -23,8 +23,11 @@ record LoadShare(List<PublisherPlan> publishers, List<SubscriberPlan> subscriber
                         .sorted(Comparator.comparingDouble(PublisherPlan::peakRate)
                                 .reversed())
                         .toList();
-                List<SubscriberPlan> subscribers =
-                        layout.subscribers().stream().filter(cohort::holds).toList();
+                // A backlog keeps a thread busy. In their own order, all copies of the busiest topic could meet on one.
+                List<SubscriberPlan> subscribers = layout.subscribers().stream()
+                        .filter(cohort::holds)
+                        .sorted(Comparator.comparingDouble(each -> each.isLive() ? 0 : -layout.expectedMessages(each)))
+                        .toList();
                 return new LoadShare(
                         deal(busiestFirst, PublisherPlan::identity, hand, cohort.processes()),
                         deal(subscribers, SubscriberPlan::identity, hand, cohort.processes()));

@@ -155,6 +155,17 @@ public final class RunLayout {
         return share * publisher.peakRate() * publisher.stream().spec().meanSizeBytes();
     }
 
+    /** About how many messages a subscriber gets in the whole run, counting each partition as an even share of its topic. */
+    public double expectedMessages(SubscriberPlan subscriber) {
+        return topics.stream()
+                .mapToDouble(topic -> {
+                    int from = Math.max(subscriber.from(), topic.firstPartition());
+                    int to = Math.min(subscriber.to(), topic.firstPartition() + topic.partitions());
+                    return Math.max(0, to - from) * topic.expectedMessages() / topic.partitions();
+                })
+                .sum();
+    }
+
     /** A fresh pass over one publisher's messages. */
     public Schedule scheduleOf(PublisherPlan publisher) {
         return new Schedule(workload, publisher, Objects.requireNonNull(partitionWeights.get(publisher.topic())));

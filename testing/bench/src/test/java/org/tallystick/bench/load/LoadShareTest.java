@@ -2,6 +2,9 @@ package org.tallystick.bench.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -29,6 +32,23 @@ class LoadShareTest {
                 subscribers:
                   - {copies: 2, split: 25}
             """));
+
+    @Test
+    void theLargestBacklogsGoToDifferentProcesses() throws IOException {
+        var full = new RunLayout(WorkloadParser.parse(Files.readString(Path.of("../../workloads/mass-return.yaml"))));
+        List<Cohort> cohorts = List.of(new Cohort(0, Cohort.Kind.RETURNING, 10));
+        double largest = full.subscribers().stream()
+                .mapToDouble(full::expectedMessages)
+                .max()
+                .orElseThrow();
+
+        for (int process = 0; process < 10; process++) {
+            assertThat(LoadShare.of(full, cohorts, process).subscribers())
+                    .hasSize(160)
+                    .filteredOn(each -> full.expectedMessages(each) == largest)
+                    .hasSize(process < 4 ? 1 : 0);
+        }
+    }
 
     @Test
     void withTwoProcessesForEachMemberEveryClientRunsOnceAndAtItsHome() {

@@ -2,6 +2,9 @@ package org.tallystick.bench.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.tallystick.bench.folder.Cohort;
@@ -27,6 +30,14 @@ class CohortsTest {
                         new Cohort(0, Cohort.Kind.LIVE, 2),
                         new Cohort(0, Cohort.Kind.RETURNING, 1),
                         new Cohort(1, Cohort.Kind.LIVE, 2));
+    }
+
+    @Test
+    void aMassReturnAtTheFullSizeGetsMachinesForItsBacklog() throws IOException {
+        var full = new RunLayout(WorkloadParser.parse(Files.readString(Path.of("../../workloads/mass-return.yaml"))));
+
+        assertThat(new Cohorts(full, 600, 8).choose(36))
+                .containsExactly(new Cohort(0, Cohort.Kind.LIVE, 26), new Cohort(0, Cohort.Kind.RETURNING, 10));
     }
 
     @Test
