@@ -16,8 +16,8 @@ import org.tallystick.ledger.wire.ToNode;
 /**
  * What work costs, in microseconds of one core. {@code journal/stories-with-costs.md} says where each figure comes from.
  *
- * <p>A story may be <em>thinned</em>: it carries one message in so many, and each of those costs so many times as much. What
- * is paid for each beat, each wake-up and each view change stays as it is. So the nodes are as busy as at the full rate.
+ * <p>A story may be <em>thinned</em>: it carries one message in so many, and each of those is as large and as costly as so many.
+ * What is paid for each beat, each wake-up and each view change stays as it is. So the nodes are as busy as at the full rate.
  */
 final class Prices {
     static final double WAKE_UP = 15;
@@ -52,15 +52,9 @@ final class Prices {
         thinning = messagesForOne;
     }
 
-    /** How many bytes a message of the traffic stands for. */
-    long thickened(long bytes) {
-        return thinning * bytes;
-    }
-
-    long bytesOnTheWire(PeerMessage message, int bytes) {
-        return message instanceof Proposal || message instanceof Relay || message instanceof HistoryReply
-                ? thickened(bytes)
-                : bytes;
+    /** How many messages, slices or batches so many of them stand for. */
+    int thickened(int count) {
+        return thinning * count;
     }
 
     double toSend(long bytes) {
@@ -124,23 +118,23 @@ final class Prices {
 
     double toJournal(JournalRecord record) {
         return record instanceof JournalRecord.Held held
-                ? thinning * (BATCH_JOURNALED + held.batch().sizeBytes() * 2 * BYTE_COPIED)
+                ? thinning * BATCH_JOURNALED + held.batch().sizeBytes() * 2 * BYTE_COPIED
                 : STATEMENT;
     }
 
     double toRead(int bytes) {
-        return thinning * (DISK_READ + bytes * BYTE_HASHED);
+        return thinning * DISK_READ + bytes * BYTE_HASHED;
     }
 
     double toTake(ToNode request, int bytes) {
         if (!(request instanceof ToNode.Publish publish)) {
             return FRAME;
         }
-        double micros = CLIENT_FRAME + bytes * BYTE_HASHED;
+        double micros = CLIENT_FRAME;
         for (Submission submission : publish.submissions()) {
             micros += SLICE_INSPECTED + submission.header().count() * RECORD;
         }
-        return thinning * micros;
+        return thinning * micros + bytes * BYTE_HASHED;
     }
 
     double toAnswer(ToClient answer, int bytes) {
@@ -148,7 +142,7 @@ final class Prices {
                 || answer instanceof ToClient.Logged
                 || answer instanceof ToClient.Fetched
                 || answer instanceof ToClient.Refused;
-        return (isTraffic ? thinning : 1) * (CLIENT_FRAME + bytes * BYTE_COPIED);
+        return (isTraffic ? thinning : 1) * CLIENT_FRAME + bytes * BYTE_COPIED;
     }
 
     /** In a client. Stories are about nodes, so clients have cores to spare, and their costs are not thickened. */

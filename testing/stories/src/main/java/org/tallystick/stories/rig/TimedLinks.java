@@ -104,7 +104,7 @@ final class TimedLinks implements PeerSender {
         Objects.requireNonNull(writers.get(message.lane())).after(0, () -> {
             byte[] encoded = message.encode();
             PeerMessage decoded = ByteReader.decode(encoded, PeerMessage::read);
-            long bytes = rig.prices.bytesOnTheWire(message, encoded.length);
+            long bytes = encoded.length;
             long skipped = message.isPerishable() ? absent : 0;
             for (int peer : members) {
                 if ((skipped >> peer & 1) == 0) {

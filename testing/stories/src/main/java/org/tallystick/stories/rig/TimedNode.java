@@ -106,10 +106,8 @@ final class TimedNode implements Platform, NodeObserver {
     private void open() {
         Processor.TimedThread archive = processor.newThread("archive");
         StoreOptions usual = StoreOptions.DEFAULT;
-        int thinning = rig.hardware.thinning();
-        // Archive passes come as often as at the full rate. Padding would only fill the simulator's memory.
-        var options = new StoreOptions(
-                Disk.SECTOR_BYTES, usual.segmentBytes() / thinning, 0, usual.archivePassBytes() / thinning);
+        // Padding would only fill the simulator's memory.
+        var options = new StoreOptions(Disk.SECTOR_BYTES, usual.segmentBytes(), 0, usual.archivePassBytes());
         store = Store.open(
                 new ChargedDisk(machine.disk, processor, rig.prices),
                 machine.index,
@@ -264,7 +262,7 @@ final class TimedNode implements Platform, NodeObserver {
     private void readNext() {
         boolean mayRead = throttle.mayRead(processor.nowNanos());
         if (mayRead) {
-            throttle.onRead((int) rig.prices.thickened(backlog.element().run()));
+            throttle.onRead(backlog.element().run());
             backlog.remove();
         }
         if (!backlog.isEmpty()) {
@@ -274,7 +272,7 @@ final class TimedNode implements Platform, NodeObserver {
 
     @Override
     public void onLiveTraffic(int slices, long bytes) {
-        throttle.onLive((int) rig.prices.thickened(slices), rig.prices.thickened(bytes));
+        throttle.onLive(rig.prices.thickened(slices), bytes);
     }
 
     @Override
@@ -306,7 +304,7 @@ final class TimedNode implements Platform, NodeObserver {
 
     @Override
     public void afterAppend(Runnable task) {
-        worker(Job.FLUSHES).after(machine.drawSyncMicros(rig.prices.thickened(unsyncedBytes)), task);
+        worker(Job.FLUSHES).after(machine.drawSyncMicros(unsyncedBytes), task);
         unsyncedBytes = 0;
     }
 

@@ -126,8 +126,7 @@ final class TimedSocket implements Network.Connection {
         private void write(ToClient answer, int bytes) {
             node.processor.charge(rig.prices.toAnswer(answer, bytes));
             queuedBytes += bytes;
-            node.processor.handOff(
-                    () -> down.send(machine.transmit(rig.prices.thickened(bytes)), 0, () -> read(answer, bytes)));
+            node.processor.handOff(() -> down.send(machine.transmit(bytes), 0, () -> read(answer, bytes)));
         }
 
         /** On the client's thread. */

@@ -139,7 +139,7 @@ final class TimedTraffic {
         private final Schedule schedule;
         private final PublisherEngine publisher;
         private final Queue<Integer> due = new ArrayDeque<>();
-        private long roomBytes = PublisherOptions.DEFAULT.bufferBytes() / rig.hardware.thinning();
+        private long roomBytes = PublisherOptions.DEFAULT.bufferBytes();
 
         Writer(TimedClient client, PublisherPlan plan) {
             this.client = client;
@@ -182,7 +182,8 @@ final class TimedTraffic {
 
         private OutgoingMessage messageOf(int number) {
             PlannedMessage planned = playback.message(number);
-            return OutgoingMessage.of(plan.topic().name(), new byte[planned.sizeBytes()])
+            double others = (rig.hardware.thinning() - 1) * plan.stream().spec().meanSizeBytes();
+            return OutgoingMessage.of(plan.topic().name(), new byte[planned.sizeBytes() + (int) others])
                     .withKey(ByteBuffer.allocate(Integer.BYTES).putInt(number).array())
                     .withPartition(planned.partition() - plan.topic().firstPartition());
         }
