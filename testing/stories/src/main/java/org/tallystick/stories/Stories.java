@@ -32,7 +32,11 @@ import org.tallystick.stories.rig.Trouble;
 /** The workloads of the same names at the small size, cut short. All have 6,000 partitions, and are calm for 5 s. */
 final class Stories {
     private static final int CALM = 5;
-    private static final Hardware SMALL = new Hardware(4, 25);
+    
+/** Four hyperthreads do about the work of three cores. */
+private static final int CORES = 3;
+
+private static final Hardware SMALL = new Hardware(CORES, 25);
 
     private static final String TRADE = """
               - name: trade
@@ -56,7 +60,7 @@ final class Stories {
 
     static List<Story> all() {
         var all = new ArrayList<Story>();
-        all.add(new Story("quiet", workload(10, trade(250)), List.of(), new Hardware(4, 1), List.of()));
+        all.add(new Story("quiet", workload(10, trade(250)), List.of(), new Hardware(CORES, 1), List.of()));
         all.add(atPeak("peak", 10, List.of(), noLeaderChanges(0, 10)));
         all.addAll(freezes());
         all.addAll(lies());
@@ -160,8 +164,8 @@ final class Stories {
                         "flood",
                         workload(
                                 10,
-                                trade(4000),
-                                JOB.formatted(2, 32, 12, during(5, 8, 1_500_000), 64, "[{copies: 1, split: 8}]")),
+                                trade(400),
+                                JOB.formatted(2, 32, 12, during(5, 10, 150_000), 10, "[{copies: 1, split: 8}]")),
                         List.of(),
                         SMALL,
                         List.of(othersWithin(2, CALM, 5, 10))),
@@ -172,7 +176,7 @@ final class Stories {
                                 trade(2000),
                                 JOB.formatted(1, 1, 1, during(5, 8, 28_000), 40, "[{copies: 2, split: 1}]")),
                         List.of(),
-                        new Hardware(4, 1),
+                        new Hardware(CORES, 1),
                         List.of(othersWithin(2, CALM, 5, 8), jobWithin(2, 5, 8))),
                 new Story(
                         "mass-return",

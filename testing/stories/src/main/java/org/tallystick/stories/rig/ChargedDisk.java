@@ -5,11 +5,11 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import org.tallystick.storage.device.Disk;
 
-/** Charges the running thread for what it reads, which includes checking and decoding it. */
-record ChargedDisk(Disk disk, Processor processor, Prices prices) implements Disk {
+/** Says how many bytes each read takes, so that it can be charged for. */
+record ChargedDisk(Disk disk, IntConsumer charge) implements Disk {
     @Override
     public void read(String file, long position, ByteBuffer into) throws IOException {
-        processor.charge(prices.toRead(into.remaining()));
+        charge.accept(into.remaining());
         disk.read(file, position, into);
     }
 

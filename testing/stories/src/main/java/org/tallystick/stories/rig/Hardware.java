@@ -6,8 +6,8 @@ package org.tallystick.stories.rig;
  * @param thinning how many messages each simulated one stands for. The workload's rates are divided by it.
  */
 public record Hardware(double cores, int thinning) {
-    static final long ONE_WAY_MICROS = 400;
-    static final long SYNC_MICROS = 1_200;
+    static final long ONE_WAY_MICROS = 500;
+    static final long SYNC_MICROS = 1_800;
     static final double LINK_BYTES_PER_MICRO = 600;
     static final double DISK_BYTES_PER_MICRO = 400;
 

@@ -20,31 +20,31 @@ import org.tallystick.ledger.wire.ToNode;
  * What is paid for each beat, each wake-up and each view change stays as it is. So the nodes are as busy as at the full rate.
  */
 final class Prices {
-    static final double WAKE_UP = 15;
-    static final double TASK = 1;
-    static final double FRAME = 12;
-    static final double SIGN = 30;
-    static final double VERIFY = 55;
-    static final double TURN = 25;
-    static final double INPUT = 2;
-    static final double SYNC = 80;
-    static final double HANDSHAKE = 600;
+    static final double WAKE_UP = 25;
+    static final double TASK = 1.5;
+    static final double FRAME = 20;
+    static final double SIGN = 45;
+    static final double VERIFY = 85;
+    static final double TURN = 40;
+    static final double INPUT = 3;
+    static final double SYNC = 130;
+    static final double HANDSHAKE = 1000;
 
-    private static final double STATEMENT = 1.5;
-    private static final double VIEW_STATEMENT = 6;
-    private static final double NEW_VIEW = 60;
+    private static final double STATEMENT = 2.5;
+    private static final double VIEW_STATEMENT = 10;
+    private static final double NEW_VIEW = 100;
 
-    private static final double SLICE_INSPECTED = 4.5;
-    private static final double SLICE_ORDERED = 3;
-    private static final double SLICE_SUBMITTED = 3;
-    private static final double BATCH_CERTIFIED = 3.5;
-    private static final double BATCH_JOURNALED = 3.5;
+    private static final double SLICE_INSPECTED = 9;
+    private static final double SLICE_ORDERED = 6;
+    private static final double SLICE_SUBMITTED = 6;
+    private static final double BATCH_CERTIFIED = 7;
+    private static final double BATCH_JOURNALED = 7;
     private static final double RANGE_INSPECTED = 60;
-    private static final double CLIENT_FRAME = 10;
-    private static final double DISK_READ = 20;
-    private static final double RECORD = 0.3;
-    private static final double BYTE_HASHED = 0.0015;
-    private static final double BYTE_COPIED = 0.0005;
+    private static final double CLIENT_FRAME = 18;
+    private static final double DISK_READ = 30;
+    private static final double RECORD = 0.5;
+    private static final double BYTE_HASHED = 0.003;
+    private static final double BYTE_COPIED = 0.001;
 
     private int thinning = 1;
 
@@ -122,9 +122,11 @@ final class Prices {
                 : STATEMENT;
     }
 
-    double toRead(int bytes) {
-        return thinning * DISK_READ + bytes * BYTE_HASHED;
-    }
+    /** Reading, checking and decoding what is on the disk. */
+static double toRead(int bytes) { return DISK_READ + bytes * BYTE_HASHED; }
+
+/** Finding what a client or a peer has asked for, besides that. */
+double toLookUp() { return (thinning - 1) * DISK_READ; }
 
     double toTake(ToNode request, int bytes) {
         if (!(request instanceof ToNode.Publish publish)) {
@@ -145,8 +147,8 @@ final class Prices {
         return (isTraffic ? thinning : 1) * CLIENT_FRAME + bytes * BYTE_COPIED;
     }
 
-    /** In a client. Stories are about nodes, so clients have cores to spare, and their costs are not thickened. */
-    static double toVerify(int bytes) {
-        return FRAME + VERIFY + bytes * BYTE_HASHED;
+    /** In a client. Stories are about nodes, so each client has a core of its own, and its costs are not thickened. */
+    double toVerify(int bytes) {
+        return FRAME + bytes * BYTE_COPIED / thinning;
     }
 }

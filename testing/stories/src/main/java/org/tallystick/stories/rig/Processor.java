@@ -17,11 +17,17 @@ final class Processor {
     /** Less than this is rounding, and not work. */
     private static final double NO_MICROS = 1e-6;
 
+    /** Code that is not compiled yet costs so many times more. That falls to a quarter with this much work, and then further. */
+    private static final double COLD_SLOWNESS = 6;
+
+    private static final double WARMING_MICROS = 6e6;
+
     private final World world;
     private final List<TimedThread> threads = new ArrayList<>();
     private final List<TimedThread> busy = new ArrayList<>();
     private double cores;
-    private boolean isFrozen;
+    private final boolean isCold;
+    private int freezes;
     private boolean isDead;
     private @Nullable TimedThread running;
 
@@ -30,9 +36,12 @@ final class Processor {
 
     private long servedAtMicros;
     private double usedMicros;
+    private double slowness = 1;
     private long alarmMicros = Long.MAX_VALUE;
 
-    Processor(World world, double cores) {
+    /** @param isCold whether its code has yet to be compiled, and runs slowly at first */
+    Processor(World world, double cores, boolean isCold) {
+        this.isCold = isCold;
         this.world = world;
         this.cores = cores;
     }
@@ -50,7 +59,7 @@ final class Processor {
     /** Adds to the cost of the running task. */
     void charge(double micros) {
         if (running != null) {
-            running.chargedMicros += micros;
+            running.chargedMicros += micros * slowness;
         }
     }
 
@@ -82,15 +91,21 @@ final class Processor {
         setAlarm();
     }
 
-    void setFrozen(boolean freezes) {
+    /** No thread runs until there have been as many calls of {@link #thaw}. */
+    void freeze() {
         advance();
-        isFrozen = freezes;
+        freezes++;
+    }
+
+    void thaw() {
+        advance();
+        freezes--;
         threads.forEach(TimedThread::wake);
         setAlarm();
     }
 
     void kill() {
-        setFrozen(true);
+        freeze();
         isDead = true;
     }
 
@@ -104,7 +119,7 @@ final class Processor {
     }
 
     private double speed() {
-        return isFrozen || busy.isEmpty() ? 0 : Math.min(1, cores / busy.size());
+        return freezes > 0 || busy.isEmpty() ? 0 : Math.min(1, cores / busy.size());
     }
 
     private void advance() {
@@ -135,7 +150,7 @@ final class Processor {
         }
         alarmMicros = Long.MAX_VALUE;
         advance();
-        for (int i = 0; i < busy.size() && !isFrozen; i++) {
+        for (int i = 0; i < busy.size() && freezes == 0; i++) {
             if (busy.get(i).doneAtServedMicros <= servedMicros + NO_MICROS) {
                 busy.remove(i).finishTask();
                 break;
@@ -184,13 +199,16 @@ final class Processor {
         }
 
         private void wake() {
-            if (!isAwake && !isFrozen && !tasks.isEmpty()) {
+            if (!isAwake && freezes == 0 && !tasks.isEmpty()) {
                 isAwake = true;
                 startTask(Prices.WAKE_UP);
             }
         }
 
         private void startTask(double wakingMicros) {
+            slowness = isCold
+                    ? 1 + COLD_SLOWNESS / (1 + usedMicros / WARMING_MICROS) / (1 + usedMicros / WARMING_MICROS)
+                    : 1;
             chargedMicros = wakingMicros + Prices.TASK;
             running = this;
             tasks.remove().run();

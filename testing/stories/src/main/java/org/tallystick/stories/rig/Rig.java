@@ -6,7 +6,6 @@ import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.tallystick.bench.schedule.RunLayout;
 import org.tallystick.bench.workload.Workload;
 import org.tallystick.client.model.MemberChange;
@@ -18,9 +17,9 @@ import org.tallystick.simulator.machine.HeapWalk;
 import org.tallystick.simulator.world.SimulatedMembers;
 import org.tallystick.simulator.world.World;
 
-/** Seven machines and their clients' machines, which play one workload with its troubles. The workload's seed decides all. */
+/** Seven machines and their clients, which play one workload with its troubles. The workload's seed decides all. */
 public final class Rig {
-    private static final int CLIENT_CORES = 12;
+
     private static final int CHECKED_SIGNATURES = 1 << 18;
     private static final long SETUP_LIMIT_MICROS = 60 * World.SECOND;
     private static final int SECONDS_BETWEEN_HEAP_WALKS = 5;
@@ -31,7 +30,7 @@ public final class Rig {
     final SimulatedMembers founders = SimulatedMembers.of(Workload.MEMBERS);
     final SignatureCache signatures = new SignatureCache(CHECKED_SIGNATURES);
     final ProofCache proofs = new ProofCache(CHECKED_SIGNATURES);
-    final Processor clientProcessor;
+
     final List<TimedMachine> machines = new ArrayList<>();
 
     private final Workload workload;
@@ -51,8 +50,7 @@ public final class Rig {
         layout = new RunLayout(this.workload);
         playback = new Playback(layout, troubles, hardware);
         views = new long[layout.partitionCount() + 1];
-        clientProcessor = new Processor(world, CLIENT_CORES);
-        IntStream.range(0, CLIENT_CORES).forEach(_ -> clientProcessor.newThread("apps"));
+
         Workload.ALL_MEMBERS.forEach(member -> machines.add(new TimedMachine(this, member)));
     }
 

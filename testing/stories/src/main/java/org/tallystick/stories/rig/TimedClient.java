@@ -8,7 +8,7 @@ import org.tallystick.ledger.roster.AppId;
 import org.tallystick.simulator.world.SimulatedMembers;
 import org.tallystick.simulator.world.World;
 
-/** One app: a real client engine, on a thread that it shares with other apps. */
+/** One app: a real client engine, on a core of its own. */
 final class TimedClient {
     final AppId app;
     final Processor processor;
@@ -20,8 +20,8 @@ final class TimedClient {
 
     TimedClient(Rig rig, int home, String name) {
         world = rig.world;
-        processor = rig.clientProcessor;
-        thread = world.dice().oneOf(processor.threads());
+        processor = new Processor(world, 1, false);
+        thread = processor.newThread(name);
         SimulatedMembers.App identity = rig.founders.app(home, name);
         app = identity.credential().app();
         engine = new ClientEngine(

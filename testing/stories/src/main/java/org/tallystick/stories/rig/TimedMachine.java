@@ -39,8 +39,9 @@ final class TimedMachine {
         liar = new TimedLiar(this);
     }
 
+    /** A story begins with nodes that have long been running. */
     void start() {
-        node = new TimedNode(this);
+        node = new TimedNode(this, false);
     }
 
     /** Empty until it has recovered its store, and opened its ports. */
@@ -51,7 +52,7 @@ final class TimedMachine {
     void begin(Trouble trouble) {
         troubles.add(trouble);
         switch (trouble.kind()) {
-            case PAUSE -> withProcessor(processor -> processor.setFrozen(true));
+            case PAUSE -> withProcessor(Processor::freeze);
             case STARVE -> withProcessor(processor -> processor.setCores(usualCores() * trouble.amount() / 100));
             case CRASH, WIPE -> stop(trouble.kind() == Trouble.Kind.WIPE);
             case SPAM -> liar.spam();
@@ -62,9 +63,9 @@ final class TimedMachine {
     void end(Trouble trouble) {
         troubles.remove(trouble);
         switch (trouble.kind()) {
-            case PAUSE -> withProcessor(processor -> processor.setFrozen(isIn(Trouble.Kind.PAUSE)));
+            case PAUSE -> withProcessor(Processor::thaw);
             case STARVE -> withProcessor(processor -> processor.setCores(rig.hardware.cores()));
-            case CRASH, WIPE -> world.after(Hardware.BOOT_MICROS, this::start);
+            case CRASH, WIPE -> world.after(Hardware.BOOT_MICROS, () -> node = new TimedNode(this, true));
             default -> {}
         }
     }

@@ -26,7 +26,6 @@ import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.CertifiedRange;
-import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.trust.LatestRoster;
 import org.tallystick.ledger.wire.Standing;
@@ -41,9 +40,7 @@ import org.tallystick.node.work.ReplicaQueue;
 import org.tallystick.node.work.ReplicaThread;
 import org.tallystick.node.work.Worker;
 import org.tallystick.serving.AdmissionSizes;
-import org.tallystick.serving.ClientLink;
 import org.tallystick.serving.DiskTask;
-import org.tallystick.serving.Session;
 import org.tallystick.serving.ShardThread;
 import org.tallystick.simulator.world.World;
 import org.tallystick.storage.Store;
@@ -52,6 +49,8 @@ import org.tallystick.storage.device.Disk;
 
 /** One run of a node. It is the platform of a real {@link NodeAssembly}, with a simulated thread for each real one. */
 final class TimedNode implements Platform, NodeObserver {
+    private static final long WORK_BETWEEN_COLLECTIONS_MICROS = 7 * World.SECOND;
+    private static final long COLLECTION_MICROS = 25_000;
     private static final int READERS = 2;
     private static final int CATCH_UP_MIB_PER_SECOND = 32;
     private static final long BACKLOG_POLL_MICROS = 1_000;
@@ -59,6 +58,7 @@ final class TimedNode implements Platform, NodeObserver {
     final Processor processor;
     final TimedLinks links;
     final Processor.TimedThread clients;
+    final Processor.TimedThread handshakes;
     final SimpleMeterRegistry meters = new SimpleMeterRegistry();
 
     private final TimedMachine machine;
@@ -76,19 +76,21 @@ final class TimedNode implements Platform, NodeObserver {
     private boolean isListening;
     private boolean isAsleep;
     private long naps;
+    private double nextCollectionMicros;
     private long unsyncedBytes;
     private long nodeChecks;
     private long publisherChecks;
 
-    TimedNode(TimedMachine machine) {
+    TimedNode(TimedMachine machine, boolean isCold) {
         this.machine = machine;
         rig = machine.rig;
-        processor = new Processor(rig.world, rig.hardware.cores());
+        processor = new Processor(rig.world, rig.hardware.cores(), isCold);
         rosters = new LatestRoster(machine.seat.roster());
         inboxes = new ReplicaThread(meters, (_, _) -> {}, processor::nowNanos);
         throttle = new BacklogThrottle(CATCH_UP_MIB_PER_SECOND, processor.nowNanos());
         replica = processor.newThread("replica");
         clients = processor.newThread("clients");
+        handshakes = processor.newThread("handshakes");
         links = new TimedLinks(this, machine);
         backlogReader = processor.newThread("backlog-reads");
         for (Job job : Job.values()) {
@@ -101,6 +103,22 @@ final class TimedNode implements Platform, NodeObserver {
                             .toList());
         }
         replica.add(this::open);
+        collectGarbage();
+    }
+
+    /** Stops every thread for a moment, each time that the node has done so much work. */
+    private void collectGarbage() {
+        if (processor.usedMicros() >= nextCollectionMicros) {
+            nextCollectionMicros = processor.usedMicros()
+                    + rig.world
+                            .dice()
+                            .nextLong(WORK_BETWEEN_COLLECTIONS_MICROS / 2, WORK_BETWEEN_COLLECTIONS_MICROS * 3 / 2);
+            processor.freeze();
+            rig.world.after(COLLECTION_MICROS, processor::thaw);
+        }
+        if (!processor.isDead()) {
+            rig.world.after(rig.world.dice().around(5 * COLLECTION_MICROS), this::collectGarbage);
+        }
     }
 
     private void open() {
@@ -109,7 +127,7 @@ final class TimedNode implements Platform, NodeObserver {
         // Padding would only fill the simulator's memory.
         var options = new StoreOptions(Disk.SECTOR_BYTES, usual.segmentBytes(), 0, usual.archivePassBytes());
         store = Store.open(
-                new ChargedDisk(machine.disk, processor, rig.prices),
+                new ChargedDisk(machine.disk, bytes -> processor.charge(Prices.toRead(bytes) + (processor.isRunning(replica) || processor.isRunning(archive) ? 0 : rig.prices.toLookUp()))),
                 machine.index,
                 machine.seat,
                 options,
@@ -143,9 +161,8 @@ final class TimedNode implements Platform, NodeObserver {
         sockets.forEach(TimedSocket::hangUp);
     }
 
-    Session accept(TimedSocket socket, AppId app, ClientLink link) {
+    void onConnecting(TimedSocket socket) {
         sockets.add(socket);
-        return assembly().serving().shard(0).open(app, link);
     }
 
     /** The loop of {@link ReplicaThread}. */

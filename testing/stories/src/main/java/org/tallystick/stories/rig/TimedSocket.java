@@ -38,7 +38,10 @@ final class TimedSocket implements Network.Connection {
         if (nodeEnd == null) {
             hangUp();
         } else {
-            nodeEnd.up.send(SETUP_TRIPS * rig.drawOneWayMicros() + (long) Prices.HANDSHAKE, 0, nodeEnd::open);
+            nodeEnd.node.onConnecting(this);
+            nodeEnd.up.stop();
+            rig.world.after(
+                    SETUP_TRIPS * rig.drawOneWayMicros(), () -> nodeEnd.node.handshakes.add(nodeEnd::shakeHands));
         }
     }
 
@@ -86,8 +89,12 @@ final class TimedSocket implements Network.Connection {
             up = new Pipe(rig.world, node.processor, node.clients);
         }
 
-        void open() {
-            session = node.accept(TimedSocket.this, client.app, this);
+        void shakeHands() {
+            node.processor.charge(Prices.HANDSHAKE);
+            node.clients.after(0, () -> {
+                session = node.assembly().serving().shard(0).open(client.app, this);
+                up.resume();
+            });
         }
 
         void onClosed() {
@@ -137,7 +144,7 @@ final class TimedSocket implements Network.Connection {
                 rig.world.after(rig.drawOneWayMicros(), () -> node.clients.add(this::onWritable));
             }
             if (!isClosed) {
-                client.processor.charge(Prices.toVerify(bytes));
+                client.processor.charge(rig.prices.toVerify(bytes));
                 client.give(() -> receiver.onMessage(answer));
             }
         }
