@@ -1,11 +1,15 @@
 package org.tallystick.stories;
 
+import static org.tallystick.stories.Target.allAreBack;
 import static org.tallystick.stories.Target.allWithin;
+import static org.tallystick.stories.Target.carriesAtLeast;
 import static org.tallystick.stories.Target.everyPartitionResumes;
 import static org.tallystick.stories.Target.jobWithin;
 import static org.tallystick.stories.Target.noLeaderChanges;
 import static org.tallystick.stories.Target.noMessageOver;
+import static org.tallystick.stories.Target.normalAfterBacklog;
 import static org.tallystick.stories.Target.othersWithin;
+import static org.tallystick.stories.Target.p99Within;
 import static org.tallystick.stories.Target.unaffectedWithin;
 import static org.tallystick.stories.rig.Trouble.Kind.CENSOR;
 import static org.tallystick.stories.rig.Trouble.Kind.CRASH;
@@ -32,11 +36,11 @@ import org.tallystick.stories.rig.Trouble;
 /** The workloads of the same names at the small size, cut short. All have 6,000 partitions, and are calm for 5 s. */
 final class Stories {
     private static final int CALM = 5;
-    
-/** Four hyperthreads do about the work of three cores. */
-private static final int CORES = 3;
 
-private static final Hardware SMALL = new Hardware(CORES, 25);
+    /** Four hyperthreads do about the work of three cores. */
+    private static final int CORES = 3;
+
+    private static final Hardware SMALL = new Hardware(CORES, 25);
 
     private static final String TRADE = """
               - name: trade
@@ -150,16 +154,27 @@ private static final Hardware SMALL = new Hardware(CORES, 25);
                         List.of(everyPartitionResumes(4000, 9, 20))),
                 new Story(
                         "retries",
-                        workload(30, TRADE.formatted("[[0, 18000]]", 0.15, FOUR_COPIES)),
-                        List.of(Trouble.of(15, 8, ISOLATE, 2, 3, 5)),
+                        resending(30, 0.15),
+                        List.of(Trouble.of(12, 12, ISOLATE, 2, 3, 5)),
                         SMALL,
-                        List.of(everyPartitionResumes(2000, 23, 30))));
+                        List.of(everyPartitionResumes(2000, 24, 30))),
+                new Story(
+                        "resends",
+                        resending(15, 0.15),
+                        List.of(),
+                        SMALL,
+                        List.of(p99Within(
+                                1.2, new Story("no-resends", resending(15, 0), List.of(), SMALL, List.of()), 8, 15))));
+    }
+
+    private static Workload resending(int seconds, double share) {
+        return workload(seconds, TRADE.formatted("[[0, 1800], [1, 18000]]", share, FOUR_COPIES));
     }
 
     private static List<Story> overloads() {
         return List.of(
-                storm("storm-one-core", 1),
-                storm("storm-two-cores", 2),
+                storm("storm-one-core", 1, 90),
+                storm("storm-two-cores", 2, 60),
                 new Story(
                         "flood",
                         workload(
@@ -178,23 +193,24 @@ private static final Hardware SMALL = new Hardware(CORES, 25);
                         List.of(),
                         new Hardware(CORES, 1),
                         List.of(othersWithin(2, CALM, 5, 8), jobWithin(2, 5, 8))),
+                // They are away for a sixth of the workload's time, and have a sixth of its time to come back.
                 new Story(
                         "mass-return",
                         workload(
-                                35,
+                                40,
                                 TRADE.formatted(
-                                        "[[0, 25000]]",
+                                        "[[0, 2500], [1, 25000]]",
                                         0.005,
                                         "[{copies: 1, split: 40}, {copies: 4, split: 40, offline: [[5, 25]]}]")),
                         List.of(),
                         SMALL,
-                        List.of(allWithin(2, CALM, 25, 35))));
+                        List.of(allWithin(2, CALM, 25, 40), allAreBack(10_000, 25))));
     }
 
-    private static Story storm(String name, int cores) {
+    private static Story storm(String name, int cores, int seconds) {
         return new Story(
                 name,
-                workload(50, """
+                workload(seconds, """
               - name: trade
                 topics: 400
                 partitions: 15
@@ -205,7 +221,7 @@ private static final Hardware SMALL = new Hardware(CORES, 25);
             """),
                 List.of(Trouble.of(15, 8, PAUSE, 1), Trouble.of(25, 8, PAUSE, 3, 4)),
                 new Hardware(cores, 20),
-                List.of(noLeaderChanges(0, 15)));
+                List.of(noLeaderChanges(0, 15), carriesAtLeast(0.7, 15, 35), normalAfterBacklog(CALM, 35)));
     }
 
     private static Story atPeak(String name, int seconds, List<Trouble> troubles, Target... targets) {

@@ -11,6 +11,9 @@ import org.tallystick.stories.rig.Trouble;
 
 /** Traffic, the troubles that befall it, the machines that it runs on, and what it must achieve. */
 record Story(String name, Workload workload, List<Trouble> troubles, Hardware hardware, List<Target> targets) {
+    /** A calm node holds 20 MiB. This allows as much again as one member may make it hold of uncertified batches. */
+    private static final int MAX_HEAP_MIB = 20 + 64;
+
     Story on(Hardware other) {
         return new Story(name, workload, troubles, other, targets);
     }
@@ -35,7 +38,7 @@ record Story(String name, Workload workload, List<Trouble> troubles, Hardware ha
     }
 
     List<Target.Reading> judge(Playback playback) {
-        return Stream.concat(Stream.of(Target.noErrors()), targets.stream())
+        return Stream.concat(Stream.of(Target.noErrors(), Target.heapWithin(MAX_HEAP_MIB)), targets.stream())
                 .map(target -> target.read(playback))
                 .toList();
     }

@@ -5,6 +5,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.tallystick.ledger.log.Limits;
 import org.tallystick.stories.rig.Playback;
 
 /** A bound on what a story may cost. Times are seconds from the start of its traffic. */
@@ -111,6 +112,78 @@ interface Target {
                         .orElseThrow(),
                 millis,
                 String.format(Locale.ROOT, "ms from %.0f s until the last partition resumes", at));
+    }
+
+    /** Every 10 s from {@code from} on, against the 10 s before it, in which the same overload met no fault. */
+    static Target carriesAtLeast(double share, int from, int to) {
+        return playback -> {
+            double sustained = playback.goodput(from - 10, from);
+            double least = IntStream.rangeClosed(from, to - 10)
+                    .mapToDouble(start -> playback.goodput(start, start + 10))
+                    .min()
+                    .orElseThrow();
+            return new Reading(
+                    least >= share * sustained,
+                    String.format(
+                            Locale.ROOT,
+                            "least goodput of any 10 s%s: %.0f, at least %.0f",
+                            during(from, to),
+                            least,
+                            share * sustained));
+        };
+    }
+
+    /** The backlog has ended when all that was due in the overload has arrived, or was dropped. */
+    static Target normalAfterBacklog(double calmUntil, double overloadEnd) {
+        return playback -> {
+            double from = WINDOW_SECONDS
+                    + playback.liveTrips(0, overloadEnd)
+                            .mapToDouble(Playback.Trip::arrivedAt)
+                            .filter(Double::isFinite)
+                            .max()
+                            .orElseThrow();
+            double to = playback.workload().seconds();
+            return from + WINDOW_SECONDS > to
+                    ? new Reading(
+                            false,
+                            String.format(
+                                    Locale.ROOT,
+                                    "the backlog lasts until %.0f s, which is too late to see what follows",
+                                    from - WINDOW_SECONDS))
+                    : allWithin(1.5, calmUntil, from, to).read(playback);
+        };
+    }
+
+    /** Of the subscribers that were away, until the last message that comes more than a second late. */
+    static Target allAreBack(double millis, double returnAt) {
+        return playback -> Reading.atMost(
+                playback.trips()
+                        .filter(trip -> !trip.subscriber.isLive())
+                        .filter(trip -> trip.millis() > 1000)
+                        .mapToDouble(trip -> 1000 * (trip.arrivedAt() - returnAt))
+                        .max()
+                        .orElseThrow(),
+                millis,
+                "ms until all are back");
+    }
+
+    /** Against the same traffic without resends. It plays that story too. */
+    static Target p99Within(double times, Story without, double from, double to) {
+        return playback -> Reading.atMost(
+                Playback.percentile(playback.liveTrips(from, to), 0.99),
+                times * Playback.percentile(without.play(_ -> {}).liveTrips(from, to), 0.99),
+                "p99 in ms" + during(from, to));
+    }
+
+    static Target heapWithin(int mebibytes) {
+        return playback -> Reading.atMost(
+                playback.seconds().stream()
+                                .mapToLong(second -> second.heapBytes)
+                                .max()
+                                .orElseThrow()
+                        / (double) Limits.MIB,
+                mebibytes,
+                "MiB on a node's heap");
     }
 
     static Target noLeaderChanges(int from, int to) {

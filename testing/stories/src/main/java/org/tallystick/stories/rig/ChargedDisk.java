@@ -3,6 +3,7 @@ package org.tallystick.stories.rig;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.tallystick.storage.device.Disk;
 
 /** Says how many bytes each read takes, so that it can be charged for. */

@@ -123,10 +123,14 @@ final class Prices {
     }
 
     /** Reading, checking and decoding what is on the disk. */
-static double toRead(int bytes) { return DISK_READ + bytes * BYTE_HASHED; }
+    static double toRead(int bytes) {
+        return DISK_READ + bytes * BYTE_HASHED;
+    }
 
-/** Finding what a client or a peer has asked for, besides that. */
-double toLookUp() { return (thinning - 1) * DISK_READ; }
+    /** Finding what a client or a peer has asked for, besides that. */
+    double toLookUp() {
+        return (thinning - 1) * DISK_READ;
+    }
 
     double toTake(ToNode request, int bytes) {
         if (!(request instanceof ToNode.Publish publish)) {

@@ -127,7 +127,12 @@ final class TimedNode implements Platform, NodeObserver {
         // Padding would only fill the simulator's memory.
         var options = new StoreOptions(Disk.SECTOR_BYTES, usual.segmentBytes(), 0, usual.archivePassBytes());
         store = Store.open(
-                new ChargedDisk(machine.disk, bytes -> processor.charge(Prices.toRead(bytes) + (processor.isRunning(replica) || processor.isRunning(archive) ? 0 : rig.prices.toLookUp()))),
+                new ChargedDisk(
+                        machine.disk,
+                        bytes -> processor.charge(Prices.toRead(bytes)
+                                + (processor.isRunning(replica) || processor.isRunning(archive)
+                                        ? 0
+                                        : rig.prices.toLookUp()))),
                 machine.index,
                 machine.seat,
                 options,

@@ -33,11 +33,15 @@ import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.log.Retention;
+import org.tallystick.simulator.world.World;
 
 /** The workload's publishers and subscribers. The load is open: a message is due at its time, whatever became of the last. */
 final class TimedTraffic {
     /** Fewer than any member may own. */
     private static final int TOPICS_PER_OWNER = 64;
+
+    /** Resends come sooner than in the benchmark, so that a short story has their full rate. */
+    private static final long LATEST_RESEND_MICROS = 8 * World.SECOND;
 
     private final Rig rig;
     private final RunLayout layout;
@@ -207,7 +211,11 @@ final class TimedTraffic {
             long offset = receipt.offset();
             if (resendAfter >= 0) {
                 client.thread.after(
-                        resendAfter,
+                        Math.min(
+                                resendAfter,
+                                resendAfter
+                                        * LATEST_RESEND_MICROS
+                                        / Workload.micros(layout.workload().timeout())),
                         () -> client.give(() -> send(messageOf(number).withSequence(sequence), again -> {
                             if (again.offset() != offset) {
                                 playback.onError("message " + number + " got a second offset");
