@@ -1,7 +1,9 @@
 package org.tallystick.stories;
 
+import java.util.Comparator;
 import java.util.Locale;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -97,21 +99,24 @@ interface Target {
      * long of the later of the two.
      */
     static Target everyPartitionResumes(double millis, double at, double to) {
-        return playback -> Reading.atMost(
-                playback
-                        .liveTrips(0, to)
-                        .filter(trip -> trip.arrivedAt() > at)
-                        .collect(Collectors.toMap(
-                                trip -> trip.message.partition(),
-                                trip -> trip,
-                                (one, other) -> one.arrivedAt() <= other.arrivedAt() ? one : other))
-                        .values()
-                        .stream()
-                        .mapToDouble(trip -> 1000 * (trip.arrivedAt() - Math.max(at, trip.sentAt())))
-                        .max()
-                        .orElseThrow(),
-                millis,
-                String.format(Locale.ROOT, "ms from %.0f s until the last partition resumes", at));
+        ToDoubleFunction<Playback.Trip> wait = trip -> 1000 * (trip.arrivedAt() - Math.max(at, trip.sentAt()));
+        return playback -> {
+            Playback.Trip last = playback
+                    .liveTrips(0, to)
+                    .filter(trip -> trip.arrivedAt() > at)
+                    .collect(Collectors.toMap(
+                            trip -> trip.message.partition(),
+                            trip -> trip,
+                            (one, other) -> one.arrivedAt() <= other.arrivedAt() ? one : other))
+                    .values()
+                    .stream()
+                    .max(Comparator.comparingDouble(wait))
+                    .orElseThrow();
+            return Reading.atMost(
+                    wait.applyAsDouble(last),
+                    millis,
+                    String.format(Locale.ROOT, "ms from %.0f s until the last partition resumes (%s)", at, last));
+        };
     }
 
     /** Every 10 s from {@code from} on, against the 10 s before it, in which the same overload met no fault. */

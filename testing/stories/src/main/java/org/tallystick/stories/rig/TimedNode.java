@@ -75,6 +75,7 @@ final class TimedNode implements Platform, NodeObserver {
     private @Nullable NodeAssembly assembly;
     private boolean isListening;
     private boolean isAsleep;
+    private final long startMicros;
     private long naps;
     private double nextCollectionMicros;
     private long unsyncedBytes;
@@ -85,6 +86,7 @@ final class TimedNode implements Platform, NodeObserver {
         this.machine = machine;
         rig = machine.rig;
         processor = new Processor(rig.world, rig.hardware.cores(), isCold);
+        startMicros = rig.world.nowMicros();
         rosters = new LatestRoster(machine.seat.roster());
         inboxes = new ReplicaThread(meters, (_, _) -> {}, processor::nowNanos);
         throttle = new BacklogThrottle(CATCH_UP_MIB_PER_SECOND, processor.nowNanos());
@@ -222,9 +224,15 @@ final class TimedNode implements Platform, NodeObserver {
         publisherChecks = inspector.publisherChecks();
     }
 
+    /**
+     * The time at which the running task began, because the time within one would seem to go back for another thread. Only a read
+     * for a peer sees its own length, as it rests for as long again.
+     */
     @Override
     public long nowMicros() {
-        return inboxes.nowMicros();
+        boolean readsForPeer =
+                Objects.requireNonNull(workers.get(Job.PEER_READS)).stream().anyMatch(processor::isRunning);
+        return readsForPeer ? inboxes.nowMicros() : rig.world.nowMicros() - startMicros;
     }
 
     @Override
@@ -259,7 +267,7 @@ final class TimedNode implements Platform, NodeObserver {
 
             @Override
             public long nowMicros() {
-                return rig.world.nowMicros();
+                return TimedNode.this.nowMicros();
             }
         });
     }
