@@ -314,8 +314,8 @@ public final class Core {
         return epochs.honours(keysThrough, partition, peers.isCurrent());
     }
 
-    public boolean hasRoomToPropose() {
-        return shared.eligibility().isDiskVouchedFor() && rounds.hasRoomToPropose(seat.member());
+    public boolean hasRoomToPropose(long windowBytes) {
+        return shared.eligibility().isDiskVouchedFor() && rounds.hasRoomToPropose(seat.member(), windowBytes);
     }
 
     public JournalRecord.RecoveryStatus recovery() {

@@ -22,10 +22,8 @@ import org.tallystick.ledger.proof.SignedVote;
  */
 public final class Rounds {
     public static final int MAX_ROUNDS_PER_PROPOSER = 4096;
-    static final long MAX_BYTES_PER_PROPOSER = 48L * Limits.MIB;
-
-    /** A leader stops here, so that a follower that is a little behind has room for it all. */
-    public static final long MAX_BYTES_TO_PROPOSE = MAX_BYTES_PER_PROPOSER / 3;
+    public static final long MAX_BYTES_TO_PROPOSE = windowBytes(Limits.MAX_UNCERTIFIED_BYTES);
+    static final long MAX_BYTES_PER_PROPOSER = 3 * MAX_BYTES_TO_PROPOSE;
 
     private static final int MAX_EARLY_VOTES_PER_PEER = 4096;
     private static final int REMEMBERED_ROUNDS = 1 << 14;
@@ -123,9 +121,17 @@ public final class Rounds {
         shares.get(member).earlyVoteCount = 0;
     }
 
-    boolean hasRoomToPropose(int member) {
+    /**
+     * A leader stops at a quarter of what a follower holds on its word, so that one that is a little behind has room for it all.
+     * Followers that each had room for a different part would give no batch a quorum.
+     */
+    public static long windowBytes(long allowanceBytes) {
+        return allowanceBytes / 4;
+    }
+
+    boolean hasRoomToPropose(int member, long windowBytes) {
         Share share = shares.get(member);
-        return share.bytes < MAX_BYTES_TO_PROPOSE && share.rounds.size() < MAX_ROUNDS_PER_PROPOSER / 2;
+        return share.bytes < windowBytes && share.rounds.size() < MAX_ROUNDS_PER_PROPOSER / 2;
     }
 
     void expire(long now, boolean isFarBehind) {

@@ -11,8 +11,8 @@ import org.tallystick.ledger.log.Limits;
  * @param minPatienceMicros the least time that a slice may take before it counts as late
  * @param probationMicros how long a member must be well before it is handed its partitions back
  * @param clockToleranceMillis how far a new batch's time may be from this node's clock
- * @param uncertifiedBytes how much of uncertified batches it holds on one member's word. The default is four times what an
- *     honest leader has under way. Only simulations lower it, so as to reach it with little data
+ * @param uncertifiedBytes how much of uncertified batches it holds on one member's word. What it has under way as a
+ *     leader is derived from this. Only simulations lower it, so as to reach it with little data
  */
 public record Tuning(
         long paceMicros,
@@ -23,5 +23,5 @@ public record Tuning(
         long clockToleranceMillis,
         long uncertifiedBytes) {
     public static final Tuning DEFAULT =
-            new Tuning(3_000, 100_000, 1_000_000, 500_000, 15_000_000, 30_000, 64L * Limits.MIB);
+            new Tuning(3_000, 100_000, 1_000_000, 500_000, 15_000_000, 30_000, Limits.MAX_UNCERTIFIED_BYTES);
 }

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.core.Core;
 import org.tallystick.consensus.core.Partition;
 import org.tallystick.consensus.core.Partitions;
+import org.tallystick.consensus.core.Rounds;
 import org.tallystick.consensus.durable.SequenceState;
 import org.tallystick.consensus.env.Environment;
 import org.tallystick.consensus.health.CheckpointTimers;
@@ -32,7 +33,7 @@ import org.tallystick.ledger.roster.Seat;
 /** The leader's part: closes a batch for each partition that has something waiting, and proposes them as one bundle. */
 public final class Proposer {
     private static final int BATCH_BYTES = 512 * Limits.KIB;
-    private static final int BUNDLE_BYTES = 2 * Limits.MIB;
+    private static final int BUNDLES_PER_WINDOW = 8;
     /** Half of what a follower accepts, so that one that is a little behind can still vote. */
     private static final int PIPELINE_BATCHES = Limits.MAX_RANGE_BATCHES / 2;
 
@@ -51,6 +52,7 @@ public final class Proposer {
     private final List<Partition> unsynced = new ArrayList<>();
 
     private final TokenBucket bucket;
+    private final long windowBytes;
 
     public Proposer(
             Environment env,
@@ -70,6 +72,7 @@ public final class Proposer {
         this.pacemaker = pacemaker;
         this.disk = disk;
         this.bucket = new TokenBucket(sendInterval::micros, 2);
+        this.windowBytes = Rounds.windowBytes(env.tuning().uncertifiedBytes());
     }
 
     public void consider(Partition partition) {
@@ -108,14 +111,14 @@ public final class Proposer {
     }
 
     private boolean canPropose() {
-        return core.hasRoomToPropose() && !disk.isBehind();
+        return core.hasRoomToPropose(windowBytes) && !disk.isBehind();
     }
 
     private void propose() {
         var entries = new ArrayList<Proposal.Entry>();
 
         int bytes = 0;
-        while (!ready.isEmpty() && entries.size() < Limits.MAX_BUNDLE_LEAVES && bytes < BUNDLE_BYTES) {
+        while (!ready.isEmpty() && entries.size() < Limits.MAX_BUNDLE_LEAVES && bytes < windowBytes / BUNDLES_PER_WINDOW) {
             Partition partition = ready.removeFirst();
             if (!core.ensureViewSigned(partition)) {
                 unsynced.add(partition);

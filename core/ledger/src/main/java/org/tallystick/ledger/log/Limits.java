@@ -15,6 +15,9 @@ public final class Limits {
     public static final int MAX_BATCH_BYTES = 2 * MIB;
     public static final int MAX_BUNDLE_LEAVES = 1024;
 
+    /** What a replica holds of uncertified batches on one member's word. A leader's window is derived from it. */
+    public static final long MAX_UNCERTIFIED_BYTES = 64L * MIB;
+
     /** The most publisher IDs that a quorum can let one member's apps have in a partition. */
     public static final int MAX_ROWS_PER_MEMBER = 8192;
 
