@@ -97,8 +97,32 @@ What it served then was not marked as possibly stale. Now only hearing its peers
 All 20,000 seeds passed at `4a455cb5`. The simulator then came to run the node's real upkeep and eleven more lies, so every seed changed. At `031090cf` 19,997 passed, and no failure was one of safety.
 Seeds 7222 and 11945 were faults in the scrub, which are [mended](one-assembly-and-one-set-of-lies.md).
 
-**Seed 17282 at that commit is not mended.** It lowers a follower's allowance for uncertified batches to 5,449 bytes, which holds four, but the leader's own window stays at 16 MiB. With exactly a quorum up, one
+Seed 17282 at that commit lowered a follower's allowance for uncertified batches to 5,449 bytes, which holds four, but the leader's own window stayed at 16 MiB. With exactly a quorum up, one
 follower filled its allowance with other batches than the rest did. None reached a quorum until the views timed out 1.6 s later, and an honest leader was accused for it. With the real 64 MiB from that moment on,
-the same history passes. We have not shown that an allowance that is nearly full of abandoned batches cannot jam in the same way. The cure is to derive the leader's window from the allowance.
+the same history passes. We have not shown that an allowance that is nearly full of abandoned batches cannot jam in the same way.
 
 Of the 41 planted bugs, 36 were run at that commit with up to 3,000 seeds each, and 35 were caught. `inquiry-below-height-zero` was not, although it had been before the last changes to the lies and the timers.
+
+## One number for the allowance and the window
+
+A leader's window is now a quarter of a follower's allowance, and a bundle is an eighth of the window. The real sizes are as before, 16 MiB and 2 MiB. Seed 17282 passes on `031090cf` with this change.
+That alone shows little, since the change alters the run from its start. So we also let the same history run unchanged until just before the jam, and switched to the derived window only then. It passes too.
+`LeaderWindowTest` has the jam as a story: exactly a quorum is up, and one follower takes forty batches in the opposite order. It fails without the window, and its second test fails without the smaller bundle.
+
+## Extreme fields must be news
+
+`inquiry-below-height-zero` needs a proposal for height 0 and a true proof of height 1 in one turn. The volleys were made from certified ranges, which nearly every peer already had. A replica drops
+a lock that does not outrank its own and a range that it holds, before the code behind those checks sees either. So the volleys mostly tested the first check, and the bug needed a peer that happened to be behind.
+
+A lying leader now keeps some proposals from one peer, with a chance of one in the height. When the rest have certified the batch, that peer gets the volley about it. Nothing in this names a field or a value.
+
+| Step, each on top of the last | Seeds that catch the bug |
+|---|---|
+| Before | 0 of 3,000 |
+| A peer is kept behind, and gets 192 random mutants | 0 of 300 |
+| Each field of each message is tried three times, and the messages that carry the certificate come last | 5 of 600 |
+| A volley arrives at one moment, whatever holds up its lanes | 5 of 600 |
+| The true proposal comes after even those | 32 of 600, the first being seed 4 |
+
+The fourth row was a wrong guess, which we kept because it makes `sendTogether` do what its name says. A trace showed the real cause. The peer had all the votes already, so any mutant that left
+the batch unchanged certified it at once, and the rest of the volley was stale again.

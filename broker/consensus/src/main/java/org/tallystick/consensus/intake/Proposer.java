@@ -118,7 +118,9 @@ public final class Proposer {
         var entries = new ArrayList<Proposal.Entry>();
 
         int bytes = 0;
-        while (!ready.isEmpty() && entries.size() < Limits.MAX_BUNDLE_LEAVES && bytes < windowBytes / BUNDLES_PER_WINDOW) {
+        while (!ready.isEmpty()
+                && entries.size() < Limits.MAX_BUNDLE_LEAVES
+                && bytes < windowBytes / BUNDLES_PER_WINDOW) {
             Partition partition = ready.removeFirst();
             if (!core.ensureViewSigned(partition)) {
                 unsynced.add(partition);

@@ -1,10 +1,13 @@
 package org.tallystick.faults.lies;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.inspect.Inspector;
 import org.tallystick.consensus.message.Envelope;
@@ -20,6 +23,7 @@ import org.tallystick.consensus.message.Rejoin;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.message.ViewQuery;
 import org.tallystick.consensus.message.WaitNotice;
+import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.log.Submission;
@@ -33,7 +37,8 @@ import org.tallystick.ledger.wire.ToNode;
 /**
  * Well-formed messages with one extreme field, which {@link ExtremeValues} draws. They go in the place of the true message,
  * beside it, and in volleys among true messages about the same batches. A liar sends a peer only what passes inspection,
- * since nothing else reaches the replica.
+ * since nothing else reaches the replica. A replica also drops unread what it has seen certified, so a lying leader keeps some
+ * batches from one peer, for whom the volley about them is then news.
  */
 public final class ExtremeLies extends LieFamily implements ExtremeValues.Keys {
     /** Of all that a liar says. With more, its own node could not keep up with the others, and would have little to say. */
@@ -64,6 +69,10 @@ public final class ExtremeLies extends LieFamily implements ExtremeValues.Keys {
     /** One of each kind, so that a rare kind is tried as often as a common one. */
     private final Map<Class<?>, PeerMessage> latestByKind = new LinkedHashMap<>();
 
+    /** What has been kept from {@link #peerKeptBehind}, and is not certified yet. */
+    private final Set<Height> withheld = new LinkedHashSet<>();
+
+    private int peerKeptBehind;
     private @Nullable PeerMessage lastSaid;
     private @Nullable PeerMessage lastMutant;
     private boolean isSameForAll;
@@ -73,11 +82,15 @@ public final class ExtremeLies extends LieFamily implements ExtremeValues.Keys {
         super(liar);
         this.probes = probes;
         extremeValues = new ExtremeValues(dice, host.seat().size(), this);
+        peerKeptBehind = dice.oneOf(liar.peers());
     }
 
     @Override
     public List<PeerMessage> say(int peer, PeerMessage message) {
         latestByKind.put(message.getClass(), message);
+        if (peer == peerKeptBehind && message instanceof Proposal proposal && withholds(proposal)) {
+            return List.of();
+        }
         // Only a mutant that all are sent can find a quorum.
         if (!message.equals(lastSaid) || !isSameForAll) {
             lastSaid = message;
@@ -104,6 +117,51 @@ public final class ExtremeLies extends LieFamily implements ExtremeValues.Keys {
         return insteadOrBeside(message, mutant);
     }
 
+    /** The chance falls with the height, so that a long log costs little more than a short one. */
+    private boolean withholds(Proposal proposal) {
+        Batch batch = dice.oneOf(proposal.entries()).batch();
+        return liar.always(Lie.EXTREME_FIELD)
+                && dice.chance(1.0 / batch.height())
+                && withheld.add(new Height(batch.partition(), batch.height()));
+    }
+
+    private void breakNews() {
+        for (Height place : List.copyOf(withheld)) {
+            if (known.log(place.partition()).size() >= place.height()) {
+                withheld.remove(place);
+                sendNews(known.ranges(place.partition()).stream()
+                        .filter(range -> range.last().height() >= place.height())
+                        .findFirst()
+                        .orElseThrow());
+            }
+        }
+    }
+
+    private void sendNews(CertifiedRange range) {
+        var volley = new ArrayList<PeerMessage>();
+        for (PeerMessage real : passingInspection(peerKeptBehind, messagesAbout(range))) {
+            volley.add(real);
+            volley.addAll(toldTo(peerKeptBehind, extremeValues.mutantsOfEveryField(real, PeerMessage::read)));
+        }
+        probes.sendTogether(
+                peerKeptBehind,
+                dice.shuffled(volley).stream()
+                        .sorted(Comparator.comparingInt(message -> turnOf(message, range.last())))
+                        .toList());
+    }
+
+    /**
+     * Once the peer can certify the batch, the rest of the volley is stale, so whatever lets it do that comes late. The true
+     * proposal comes last: the peer has the votes for it already, and would then look at no proof.
+     */
+    private static int turnOf(PeerMessage message, Batch news) {
+        return switch (message) {
+            case Proposal proposal when proposal.entries().getFirst().batch().isSameAs(news) -> 2;
+            case LockChain _, HistoryReply _ -> 1;
+            default -> 0;
+        };
+    }
+
     /** Proposals are rare, have the most fields, and are looked into only while they are the next. */
     private static double shareOf(PeerMessage message) {
         return message instanceof Proposal ? 3 * SHARE_OF_MESSAGES : SHARE_OF_MESSAGES;
@@ -114,6 +172,7 @@ public final class ExtremeLies extends LieFamily implements ExtremeValues.Keys {
     public List<PeerMessage> hear(int peer, PeerMessage message) {
         latestByKind.put(message.getClass(), message);
         if (message instanceof Envelope envelope && liar.always(Lie.EXTREME_FIELD)) {
+            breakNews();
             for (Statement statement : envelope.statements()) {
                 if (statement instanceof Statement.ViewChange viewChange
                         && !known.ranges(viewChange.partition()).isEmpty()
@@ -175,7 +234,7 @@ public final class ExtremeLies extends LieFamily implements ExtremeValues.Keys {
         long view = range.certificate().leaf().view();
         var before = new Height(partition, range.first().height() - 1);
         return List.of(
-                new Proposal(List.of(forger.entry(view, range.last(), null))),
+                new Proposal(List.of(forger.entry(liar.nextViewLed(partition, view), range.last(), null))),
                 new LockChain(range.certificate(), range.batches()),
                 new HistoryReply(Purpose.CATCH_UP, dice.nextLong(4), List.of(range)),
                 new HistoryQuery(Purpose.CATCH_UP, 1, List.of(before)),
@@ -208,14 +267,22 @@ public final class ExtremeLies extends LieFamily implements ExtremeValues.Keys {
     }
 
     private void sendVolley(int peer, List<PeerMessage> candidates) {
-        List<PeerMessage> real = candidates.stream()
+        List<PeerMessage> real = passingInspection(peer, candidates);
+        var volley = new ArrayList<>(dice.someOf(real, 0.7));
+        volley.addAll(toldTo(peer, extremeValues.mutants(real, MUTANTS_PER_VOLLEY, PeerMessage::read)));
+        probes.sendTogether(peer, dice.shuffled(volley));
+    }
+
+    private List<PeerMessage> toldTo(int peer, List<PeerMessage> mutants) {
+        List<PeerMessage> passing = passingInspection(peer, mutants);
+        passing.forEach(_ -> liar.told(Lie.EXTREME_FIELD));
+        return passing;
+    }
+
+    private List<PeerMessage> passingInspection(int peer, List<PeerMessage> messages) {
+        return messages.stream()
                 .filter(message -> passesInspection(peer, message))
                 .toList();
-        var volley = new ArrayList<>(dice.someOf(real, 0.7));
-        extremeValues.mutants(real, MUTANTS_PER_VOLLEY, PeerMessage::read).stream()
-                .filter(mutant -> passesInspection(peer, mutant) && liar.told(Lie.EXTREME_FIELD))
-                .forEachOrdered(volley::add);
-        probes.sendTogether(peer, dice.shuffled(volley));
     }
 
     private boolean passesInspection(int peer, PeerMessage message) {

@@ -48,6 +48,7 @@ final class ExtremeValues {
 
     private static final List<Long> LARGEST_LONGS = List.of((1L << 62) - 1, Long.MAX_VALUE, Long.MIN_VALUE, -1L);
     private static final List<Integer> LARGEST_INTS = List.of(Integer.MAX_VALUE, 0xffff, 0xff);
+    private static final int TRIES_PER_FIELD = 3;
 
     private final Dice dice;
     private final int members;
@@ -67,16 +68,33 @@ final class ExtremeValues {
 
     /** Each is one of the models with one field changed. There are fewer than the tries if some do not decode. */
     <M extends Encodable> List<M> mutants(List<M> models, int tries, Function<ByteReader, M> read) {
-        // Fields are drawn by name, or those in a long list would crowd out the rest. They keep the order in
-        // which they were met, so that renaming a class changes no seed.
-        var fields = new LinkedHashMap<String, List<Supplier<Object>>>();
-        models.forEach(model -> collect("", model, UnaryOperator.identity(), fields));
-        List<List<Supplier<Object>>> byName = List.copyOf(fields.values());
+        List<List<Supplier<Object>>> byName = fieldsByName(models);
         var mutants = new ArrayList<M>();
         for (int i = 0; i < tries && !byName.isEmpty(); i++) {
             decoded(dice.oneOf(dice.oneOf(byName)), read).ifPresent(mutants::add);
         }
         return mutants;
+    }
+
+    /** Tries each of the model's fields a few times, where {@link #mutants} would miss most of them. */
+    <M extends Encodable> List<M> mutantsOfEveryField(M model, Function<ByteReader, M> read) {
+        var mutants = new ArrayList<M>();
+        for (List<Supplier<Object>> field : fieldsByName(List.of(model))) {
+            for (int i = 0; i < TRIES_PER_FIELD; i++) {
+                decoded(dice.oneOf(field), read).ifPresent(mutants::add);
+            }
+        }
+        return mutants;
+    }
+
+    /**
+     * Fields are drawn by name, or those in a long list would crowd out the rest. They keep the order in which they were met,
+     * so that renaming a class changes no seed.
+     */
+    private List<List<Supplier<Object>>> fieldsByName(List<?> models) {
+        var fields = new LinkedHashMap<String, List<Supplier<Object>>>();
+        models.forEach(model -> collect("", model, UnaryOperator.identity(), fields));
+        return List.copyOf(fields.values());
     }
 
     private static <M> Optional<M> decoded(Supplier<Object> change, Function<ByteReader, M> read) {

@@ -6,8 +6,8 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.BiConsumer;
-import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.message.Heartbeat;
@@ -121,16 +121,16 @@ public final class SimulatedNetwork {
 
     /** Sends to every machine of each of these members. */
     public void send(SimulatedMachine from, List<Integer> members, byte[] bytes) {
-        send(from, members, bytes, this::drawLatencyMicros);
+        send(from, members, bytes, OptionalLong.empty());
     }
 
-    /** Times messages of several lanes so that they arrive together and in this order, as a liar can, if no fault intervenes. */
+    /** A liar can time its own messages, so these keep their order and arrive at one moment, whatever holds up their lanes. */
     public void sendTogether(SimulatedMachine from, int member, List<PeerMessage> messages) {
-        long latency = drawLatencyMicros();
-        messages.forEach(message -> send(from, List.of(member), message.encode(), () -> latency));
+        var arrivesAt = OptionalLong.of(world.nowMicros() + drawLatencyMicros());
+        messages.forEach(message -> send(from, List.of(member), message.encode(), arrivesAt));
     }
 
-    private void send(SimulatedMachine from, List<Integer> members, byte[] bytes, LongSupplier latency) {
+    private void send(SimulatedMachine from, List<Integer> members, byte[] bytes, OptionalLong arrivesAt) {
         world.witness(bytes);
         // Messages are immutable, so all the receivers can share one decoding.
         PeerMessage message = decode(from, bytes);
@@ -145,9 +145,11 @@ public final class SimulatedNetwork {
                 from.costs().onSent(to, bytes.length);
                 PresentedIdentity identity = from.identity();
                 Runnable arrival = () -> takeIn(to, message, () -> to.receive(from, identity, message));
-                carry(from, to, message, latency, arrival);
+                carry(from, to, message, arrivesAt, arrival);
                 if (befalls(conditions.duplication, Accident.MESSAGE_DUPLICATED)) {
-                    world.after(dice.anyScale(1, 2 * World.SECOND), () -> carry(from, to, message, latency, arrival));
+                    world.after(
+                            dice.anyScale(1, 2 * World.SECOND),
+                            () -> carry(from, to, message, OptionalLong.empty(), arrival));
                 }
             }
         }
@@ -170,7 +172,7 @@ public final class SimulatedNetwork {
         world.witness(bytes);
         from.costs().onSent(to, bytes.length);
         if (decode(from, bytes) != null) {
-            carry(from, to, message, this::drawLatencyMicros, onArrival);
+            carry(from, to, message, OptionalLong.empty(), onArrival);
         }
     }
 
@@ -186,14 +188,22 @@ public final class SimulatedNetwork {
     }
 
     private void carry(
-            SimulatedMachine from, SimulatedMachine to, PeerMessage message, LongSupplier latency, Runnable onArrival) {
+            SimulatedMachine from,
+            SimulatedMachine to,
+            PeerMessage message,
+            OptionalLong arrivesAt,
+            Runnable onArrival) {
         if (isBlocked(from, to, message) || befalls(conditions.loss, Accident.MESSAGE_LOST)) {
             if (!(message instanceof Heartbeat)) {
                 world.trace(from, () -> "   lost on the way to " + to);
             }
             return;
         }
-        long arrival = world.nowMicros() + latency.getAsLong();
+        world.after(arrivesAt.orElseGet(() -> drawArrival(from, to, message)) - world.nowMicros(), onArrival);
+    }
+
+    private long drawArrival(SimulatedMachine from, SimulatedMachine to, PeerMessage message) {
+        long arrival = world.nowMicros() + drawLatencyMicros();
         for (Delay delay : delays) {
             arrival += delay.which.blocks(from, to, message) ? delay.micros : 0;
         }
@@ -206,7 +216,7 @@ public final class SimulatedNetwork {
                     : 0;
             arrival = lastArrivalMicros.merge(new Link(from, to, message.lane()), arrival, Math::max);
         }
-        world.after(arrival - world.nowMicros(), onArrival);
+        return arrival;
     }
 
     private boolean isBlocked(SimulatedMachine from, SimulatedMachine to, PeerMessage message) {
