@@ -131,7 +131,7 @@ public final class Rounds {
 
     boolean hasRoomToPropose(int member, long windowBytes) {
         Share share = shares.get(member);
-        return share.bytes < windowBytes && share.rounds.size() < MAX_ROUNDS_PER_PROPOSER / 2;
+        return share.bytes <= windowBytes && share.rounds.size() < MAX_ROUNDS_PER_PROPOSER / 2;
     }
 
     void expire(long now, boolean isFarBehind) {

@@ -120,7 +120,7 @@ public final class Proposer {
         int bytes = 0;
         while (!ready.isEmpty()
                 && entries.size() < Limits.MAX_BUNDLE_LEAVES
-                && bytes < windowBytes / BUNDLES_PER_WINDOW) {
+                && bytes <= windowBytes / BUNDLES_PER_WINDOW) {
             Partition partition = ready.removeFirst();
             if (!core.ensureViewSigned(partition)) {
                 unsynced.add(partition);
