@@ -108,6 +108,8 @@ Of the 41 planted bugs, 36 were run at that commit with up to 3,000 seeds each, 
 A leader's window is now a quarter of a follower's allowance, and a bundle is an eighth of the window. The real sizes are as before, 16 MiB and 2 MiB. Seed 17282 passes on `031090cf` with this change.
 That alone shows little, since the change alters the run from its start. So we also let the same history run unchanged until just before the jam, and switched to the derived window only then. It passes too.
 `LeaderWindowTest` has the jam as a story: exactly a quorum is up, and one follower takes forty batches in the opposite order. It fails without the window, and its second test fails without the smaller bundle.
+Our first version made the window 0 for an allowance of 1 byte, and nothing was ever proposed. And a leader that keeps to its window no longer fills a follower that keeps up,
+so `ProgressTest` stopped noticing if a refused batch was never looked at again. The third test fills a follower by delaying a certificate, and does notice.
 
 ## Extreme fields must be news
 

@@ -5,11 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.consensus.env.Tuning;
+import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Proposal;
+import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.rules.Holdings;
+import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.roster.LeaderSchedule;
 
 /** All that an honest leader has under way fits into a follower's allowance for it, whatever that allowance is (P8). */
@@ -64,6 +69,38 @@ class LeaderWindowTest {
                         .sum())
                 .isPositive()
                 .isLessThan(allowanceBytes);
+    }
+
+    /** The window cannot help a follower that learns late of a certificate. It must come back to the batch by itself. */
+    @Test
+    void aFollowerThatIsStillFullOfTheLastBatchPreparesTheNextOnceThatIsCertified() {
+        MemoryGroup group = groupWith(1);
+        MemoryGroup.Host leader = group.hosts.get(LEADER);
+        MemoryGroup.Host follower = group.hosts.getFirst();
+        group.hosts.subList(5, MEMBERS).forEach(host -> host.isUp = false);
+        var late = new ArrayList<Runnable>();
+        group.hosts.forEach(host -> host.reaches =
+                (to, message) -> !(to == 0 && attests(message) && late.add(() -> host.deliver(0, message))));
+
+        group.submit(LEADER, 0, 0, PARTITIONS.subList(0, 2), new byte[1]);
+        group.runFor(20 * MILLISECOND);
+        assertThat(leader.height(PARTITIONS.get(0))).isPositive();
+        assertThat(follower.height(PARTITIONS.get(0))).isZero();
+        assertThat(leader.height(PARTITIONS.get(1))).isZero();
+        group.hosts.forEach(host -> host.reaches = (_, _) -> true);
+        late.forEach(Runnable::run);
+
+        assertThat(group.runUntil(() -> leader.height(PARTITIONS.get(1)) > 0))
+                .as("simulated time, which must not include a timeout")
+                .isLessThan(250 * MILLISECOND);
+        assertThat(PARTITIONS.stream().map(leader.replica.views()::get)).containsOnly(0L);
+    }
+
+    private static boolean attests(PeerMessage message) {
+        return message instanceof Envelope envelope
+                && envelope.statements().stream()
+                        .anyMatch(
+                                statement -> statement instanceof Statement.Vote vote && vote.phase() == Phase.ATTEST);
     }
 
     private static MemoryGroup groupWith(long allowanceBytes) {
