@@ -1,11 +1,15 @@
 package org.tallystick.stories;
 
+import static org.tallystick.stories.Target.allAreBack;
 import static org.tallystick.stories.Target.allWithin;
+import static org.tallystick.stories.Target.carriesAtLeast;
 import static org.tallystick.stories.Target.everyPartitionResumes;
 import static org.tallystick.stories.Target.jobWithin;
 import static org.tallystick.stories.Target.noLeaderChanges;
 import static org.tallystick.stories.Target.noMessageOver;
+import static org.tallystick.stories.Target.normalAfterBacklog;
 import static org.tallystick.stories.Target.othersWithin;
+import static org.tallystick.stories.Target.p99Within;
 import static org.tallystick.stories.Target.unaffectedWithin;
 import static org.tallystick.stories.rig.Trouble.Kind.CENSOR;
 import static org.tallystick.stories.rig.Trouble.Kind.CRASH;
@@ -32,7 +36,11 @@ import org.tallystick.stories.rig.Trouble;
 /** The workloads of the same names at the small size, cut short. All have 6,000 partitions, and are calm for 5 s. */
 final class Stories {
     private static final int CALM = 5;
-    private static final Hardware SMALL = new Hardware(4, 25);
+
+    /** Four hyperthreads do about the work of three cores. */
+    private static final int CORES = 3;
+
+    private static final Hardware SMALL = new Hardware(CORES, 25);
 
     private static final String TRADE = """
               - name: trade
@@ -56,7 +64,7 @@ final class Stories {
 
     static List<Story> all() {
         var all = new ArrayList<Story>();
-        all.add(new Story("quiet", workload(10, trade(250)), List.of(), new Hardware(4, 1), List.of()));
+        all.add(new Story("quiet", workload(10, trade(250)), List.of(), new Hardware(CORES, 1), List.of()));
         all.add(atPeak("peak", 10, List.of(), noLeaderChanges(0, 10)));
         all.addAll(freezes());
         all.addAll(lies());
@@ -146,22 +154,33 @@ final class Stories {
                         List.of(everyPartitionResumes(4000, 9, 20))),
                 new Story(
                         "retries",
-                        workload(30, TRADE.formatted("[[0, 18000]]", 0.15, FOUR_COPIES)),
-                        List.of(Trouble.of(15, 8, ISOLATE, 2, 3, 5)),
+                        resending(30, 0.15),
+                        List.of(Trouble.of(12, 12, ISOLATE, 2, 3, 5)),
                         SMALL,
-                        List.of(everyPartitionResumes(2000, 23, 30))));
+                        List.of(everyPartitionResumes(2000, 24, 30))),
+                new Story(
+                        "resends",
+                        resending(15, 0.15),
+                        List.of(),
+                        SMALL,
+                        List.of(p99Within(
+                                1.2, new Story("no-resends", resending(15, 0), List.of(), SMALL, List.of()), 8, 15))));
+    }
+
+    private static Workload resending(int seconds, double share) {
+        return workload(seconds, TRADE.formatted("[[0, 1800], [1, 18000]]", share, FOUR_COPIES));
     }
 
     private static List<Story> overloads() {
         return List.of(
-                storm("storm-one-core", 1),
-                storm("storm-two-cores", 2),
+                storm("storm-one-core", 1, 90),
+                storm("storm-two-cores", 2, 60),
                 new Story(
                         "flood",
                         workload(
                                 10,
-                                trade(4000),
-                                JOB.formatted(2, 32, 12, during(5, 8, 1_500_000), 64, "[{copies: 1, split: 8}]")),
+                                trade(400),
+                                JOB.formatted(2, 32, 12, during(5, 10, 150_000), 10, "[{copies: 1, split: 8}]")),
                         List.of(),
                         SMALL,
                         List.of(othersWithin(2, CALM, 5, 10))),
@@ -172,25 +191,26 @@ final class Stories {
                                 trade(2000),
                                 JOB.formatted(1, 1, 1, during(5, 8, 28_000), 40, "[{copies: 2, split: 1}]")),
                         List.of(),
-                        new Hardware(4, 1),
+                        new Hardware(CORES, 1),
                         List.of(othersWithin(2, CALM, 5, 8), jobWithin(2, 5, 8))),
+                // They are away for a sixth of the workload's time, and have a sixth of its time to come back.
                 new Story(
                         "mass-return",
                         workload(
-                                35,
+                                40,
                                 TRADE.formatted(
-                                        "[[0, 25000]]",
+                                        "[[0, 2500], [1, 25000]]",
                                         0.005,
                                         "[{copies: 1, split: 40}, {copies: 4, split: 40, offline: [[5, 25]]}]")),
                         List.of(),
                         SMALL,
-                        List.of(allWithin(2, CALM, 25, 35))));
+                        List.of(allWithin(2, CALM, 25, 40), allAreBack(10_000, 25))));
     }
 
-    private static Story storm(String name, int cores) {
+    private static Story storm(String name, int cores, int seconds) {
         return new Story(
                 name,
-                workload(50, """
+                workload(seconds, """
               - name: trade
                 topics: 400
                 partitions: 15
@@ -201,7 +221,7 @@ final class Stories {
             """),
                 List.of(Trouble.of(15, 8, PAUSE, 1), Trouble.of(25, 8, PAUSE, 3, 4)),
                 new Hardware(cores, 20),
-                List.of(noLeaderChanges(0, 15)));
+                List.of(noLeaderChanges(0, 15), carriesAtLeast(0.7, 15, 35), normalAfterBacklog(CALM, 35)));
     }
 
     private static Story atPeak(String name, int seconds, List<Trouble> troubles, Target... targets) {

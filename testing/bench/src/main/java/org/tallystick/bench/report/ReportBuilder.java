@@ -190,6 +190,7 @@ public final class ReportBuilder {
                 generator,
                 verdict,
                 members,
+                StageReport.of(folder.stages(), layout.workload()),
                 layout.topics().stream().map(this::topic).toList());
     }
 

@@ -32,6 +32,7 @@ public record RunReport(
         Generator generator,
         HistoryVerdict checker,
         List<HostResult.MemberSeries> members,
+        StageReport stages,
         List<TopicReport> topics) {
 
     public record Run(
