@@ -113,6 +113,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | Page | What it records | State |
 |---|---|---|
 | [simulating-the-exchange](simulating-the-exchange.md) | The simulator checks the rules as well as the promises. | Amended by [simulating-halts](simulating-halts.md) and [one-assembly-and-one-set-of-lies](one-assembly-and-one-set-of-lies.md) |
+| [stories-with-costs](stories-with-costs.md) | Simulated machines whose work takes time, and how close they come to real ones. | Holds |
 | [simulating-halts](simulating-halts.md) | Why the simulator missed two halts, and how it now finds them. | Holds |
 | [modelling-the-core](modelling-the-core.md) | A model in Spin tries every run of the core within its bounds. | Holds |
 | [injecting-faults](injecting-faults.md) | Real nodes lie and fail under another main class. | Amended by [one-assembly-and-one-set-of-lies](one-assembly-and-one-set-of-lies.md) |

@@ -1,7 +1,6 @@
 package org.tallystick.stories;
 
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.tallystick.bench.workload.Workload;
 import org.tallystick.stories.rig.Hardware;
@@ -33,12 +32,18 @@ record Story(String name, Workload workload, List<Trouble> troubles, Hardware ha
         return new Story(name, reseeded, troubles, hardware, targets);
     }
 
-    Playback play(Consumer<String> notes) {
-        return Rig.play(workload, troubles, hardware, notes);
+    Playback play() {
+        return play(new Rig.Watcher(_ -> {}, ""));
+    }
+
+    Playback play(Rig.Watcher watcher) {
+        return Rig.play(workload, troubles, hardware, watcher);
     }
 
     List<Target.Reading> judge(Playback playback) {
-        return Stream.concat(Stream.of(Target.noErrors(), Target.heapWithin(MAX_HEAP_MIB)), targets.stream())
+        return Stream.concat(
+                        Stream.of(Target.noErrors(), Target.everyTroubleTakesEffect(), Target.heapWithin(MAX_HEAP_MIB)),
+                        targets.stream())
                 .map(target -> target.read(playback))
                 .toList();
     }

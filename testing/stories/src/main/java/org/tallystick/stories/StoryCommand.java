@@ -9,6 +9,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.stories.rig.Hardware;
 import org.tallystick.stories.rig.Playback;
+import org.tallystick.stories.rig.Rig;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -38,7 +39,15 @@ public final class StoryCommand implements Callable<Integer> {
     @Option(names = "--notes", description = "Print what the nodes log, and each client's change of member.")
     private boolean showsNotes;
 
-    @Option(names = "--work", description = "Print how many messages of each kind were sent, and each thread's CPU.")
+    @Option(
+            names = "--follow",
+            paramLabel = "CLIENT",
+            description = "Print all that one client, such as publisher-7, sends and gets.")
+    private String followed = "";
+
+    @Option(
+            names = "--work",
+            description = "Print the messages sent, each thread's CPU, and the slowest slice's stages.")
     private boolean showsWork;
 
     @Option(names = "--slowest", description = "Print the ways of so many of each row's slowest messages.")
@@ -73,9 +82,15 @@ public final class StoryCommand implements Callable<Integer> {
         return areMet ? 0 : 1;
     }
 
+    private void print(String note) {
+        if (showsNotes || (!followed.isEmpty() && (note.contains(followed + ":") || note.contains(followed + " ")))) {
+            System.out.println(note);
+        }
+    }
+
     private boolean play(Story story) {
         long startNanos = System.nanoTime();
-        Playback playback = story.play(showsNotes ? System.out::println : _ -> {});
+        Playback playback = story.play(new Rig.Watcher(this::print, followed));
         System.out.printf(
                 Locale.ROOT,
                 "%s, on %s, took %.0f s. Delays are in ms.%n",

@@ -5,8 +5,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.tallystick.bench.workload.Workload;
 import org.tallystick.ledger.log.Limits;
+import org.tallystick.node.stages.StageTimes;
 import org.tallystick.stories.rig.Playback;
 import org.tallystick.stories.rig.Trouble;
 
@@ -33,6 +35,11 @@ final class StoryTable {
                         .forEach(second ->
                                 second.messages.forEach((kind, count) -> sent.merge(kind, count, Integer::sum)));
                 text.append("        ").append(sent).append('\n');
+                playback.seconds().subList(from, to).stream()
+                        .flatMap(second -> Stream.ofNullable(second.slowestSlice))
+                        .min(StageTimes.TracedSlice.SLOWEST_FIRST)
+                        .ifPresent(
+                                slice -> text.append("        ").append(slice).append('\n'));
             }
         }
         return text.toString();

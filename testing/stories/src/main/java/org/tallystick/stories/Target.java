@@ -42,6 +42,13 @@ interface Target {
                                 .orElse(""));
     }
 
+    static Target everyTroubleTakesEffect() {
+        return playback -> Reading.atMost(
+                playback.troublesWithoutEffect().size(),
+                0,
+                "troubles without effect " + playback.troublesWithoutEffect());
+    }
+
     static Target noMessageOver(double millis, double from, double to) {
         return playback -> Reading.atMost(
                 Playback.percentile(playback.liveTrips(from, to), 1), millis, "worst delay in ms" + during(from, to));
@@ -176,7 +183,7 @@ interface Target {
     static Target p99Within(double times, Story without, double from, double to) {
         return playback -> Reading.atMost(
                 Playback.percentile(playback.liveTrips(from, to), 0.99),
-                times * Playback.percentile(without.play(_ -> {}).liveTrips(from, to), 0.99),
+                times * Playback.percentile(without.play().liveTrips(from, to), 0.99),
                 "p99 in ms" + during(from, to));
     }
 

@@ -3,18 +3,22 @@ package org.tallystick.stories.rig;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.bench.schedule.PlannedMessage;
 import org.tallystick.bench.schedule.PublisherPlan;
 import org.tallystick.bench.schedule.RunLayout;
 import org.tallystick.bench.schedule.SubscriberPlan;
 import org.tallystick.bench.workload.Workload;
 import org.tallystick.ledger.roster.LeaderSchedule;
+import org.tallystick.node.stages.StageTimes;
 import org.tallystick.simulator.world.World;
 
 /** What became of every message of one story. Times are seconds from the start of its traffic, and delays milliseconds. */
@@ -85,6 +89,9 @@ public final class Playback {
 
         public int leaderChanges;
 
+        /** Where the slowest of the slices that the nodes traced spent its time, or null if they traced none. */
+        public StageTimes.@Nullable TracedSlice slowestSlice;
+
         /** How often a client has left a member. */
         public int moves;
 
@@ -102,6 +109,8 @@ public final class Playback {
     private final Map<Long, Integer> acknowledgedBySecond = new HashMap<>();
     private final Map<String, Double> microsByThread = new TreeMap<>();
     private final List<String> errors = new ArrayList<>();
+    private final Set<Trouble> felt = new HashSet<>();
+
     private int tripsOver;
 
     Playback(RunLayout layout, List<Trouble> troubles, Hardware hardware) {
@@ -144,6 +153,10 @@ public final class Playback {
         errors.add(error);
     }
 
+    void onFelt(Trouble trouble) {
+        felt.add(trouble);
+    }
+
     void add(Second second) {
         seconds.add(second);
     }
@@ -167,6 +180,11 @@ public final class Playback {
     /** What clients were told that no trouble excuses. */
     public List<String> errors() {
         return errors;
+    }
+
+    /** Those that never stopped a process, lost or delayed a message, or led to a lie. A story with one proves nothing. */
+    public List<Trouble> troublesWithoutEffect() {
+        return troubles.stream().filter(trouble -> !felt.contains(trouble)).toList();
     }
 
     public List<Second> seconds() {

@@ -6,6 +6,7 @@ import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.tallystick.bench.schedule.RunLayout;
 import org.tallystick.bench.workload.Workload;
 import org.tallystick.client.model.MemberChange;
@@ -13,6 +14,7 @@ import org.tallystick.consensus.Replica;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.proof.ProofCache;
 import org.tallystick.ledger.roster.LeaderSchedule;
+import org.tallystick.node.stages.StageTimes;
 import org.tallystick.simulator.machine.HeapWalk;
 import org.tallystick.simulator.world.SimulatedMembers;
 import org.tallystick.simulator.world.World;
@@ -24,8 +26,16 @@ public final class Rig {
     private static final long SETUP_LIMIT_MICROS = 60 * World.SECOND;
     private static final int SECONDS_BETWEEN_HEAP_WALKS = 5;
 
+    /**
+     * @param notes takes a line for what each node would log, and for each client's change of member
+     * @param followed the name of a client for each of whose frames it takes a line too
+     */
+    public record Watcher(Consumer<String> notes, String followed) {}
+
     final World world;
     final Hardware hardware;
+    final Playback playback;
+    final Watcher watcher;
     final Prices prices = new Prices();
     final SimulatedMembers founders = SimulatedMembers.of(Workload.MEMBERS);
     final SignatureCache signatures = new SignatureCache(CHECKED_SIGNATURES);
@@ -35,16 +45,15 @@ public final class Rig {
 
     private final Workload workload;
     private final RunLayout layout;
-    private final Playback playback;
-    private final Consumer<String> notes;
+
     private final long[] views;
     private long startMicros = Long.MAX_VALUE;
     private Playback.Second second = new Playback.Second();
 
-    private Rig(Workload workload, List<Trouble> troubles, Hardware hardware, Consumer<String> notes) {
+    private Rig(Workload workload, List<Trouble> troubles, Hardware hardware, Watcher watcher) {
         this.workload = workload.withScales(workload.scale() / hardware.thinning(), workload.clientScale());
         this.hardware = hardware;
-        this.notes = notes;
+        this.watcher = watcher;
         world = new World(workload.seed(), null);
         world.allowAnyNumberOfEvents();
         layout = new RunLayout(this.workload);
@@ -54,9 +63,8 @@ public final class Rig {
         Workload.ALL_MEMBERS.forEach(member -> machines.add(new TimedMachine(this, member)));
     }
 
-    /** @param notes takes a line for what each node would log, and for each client's change of member */
-    public static Playback play(Workload workload, List<Trouble> troubles, Hardware hardware, Consumer<String> notes) {
-        var rig = new Rig(workload, troubles, hardware, notes);
+    public static Playback play(Workload workload, List<Trouble> troubles, Hardware hardware, Watcher watcher) {
+        var rig = new Rig(workload, troubles, hardware, watcher);
         rig.play(troubles);
         return rig.playback;
     }
@@ -108,6 +116,12 @@ public final class Rig {
             machine.node().ifPresent(node -> {
                 Replica replica = node.assembly().replica();
                 replica.views().forEach((partition, view) -> latest[partition] = Math.max(latest[partition], view));
+                for (StageTimes.Second traced : node.assembly().stageTimes().since(world.trueDateMillis() - 2_000)) {
+                    second.slowestSlice = Stream.concat(
+                                    Stream.ofNullable(second.slowestSlice), traced.slowest().stream())
+                            .min(StageTimes.TracedSlice.SLOWEST_FIRST)
+                            .orElse(null);
+                }
                 // A walk takes as long as a second of the story, so one node stands for all.
                 if (machine.member == 0 && nowMicros() / World.SECOND % SECONDS_BETWEEN_HEAP_WALKS == 0) {
                     second.heapBytes =
@@ -139,7 +153,7 @@ public final class Rig {
 
     void note(Object who, String what) {
         if (nowMicros() >= 0) {
-            notes.accept(String.format(Locale.ROOT, "%8.3f %s: %s", nowMicros() / 1e6, who, what));
+            watcher.notes.accept(String.format(Locale.ROOT, "%8.3f %s: %s", nowMicros() / 1e6, who, what));
         }
     }
 

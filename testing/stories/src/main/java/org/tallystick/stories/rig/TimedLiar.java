@@ -108,7 +108,10 @@ final class TimedLiar implements LiarHost, Knowledge {
         }
         if (!isOver) {
             int place = volley % (VOLLEYS_IN_A_LULL + VOLLEYS_IN_A_WAVE);
-            liar.spam().wellSigned().forEach(node.links::inject);
+            for (PeerMessage demand : liar.spam().wellSigned()) {
+                node.links.inject(demand);
+                machine.onFelt(Trouble.Kind.SPAM);
+            }
             if (place >= VOLLEYS_IN_A_LULL) {
                 liar.spam().badlySigned().forEach(node.links::inject);
             }
@@ -164,7 +167,7 @@ final class TimedLiar implements LiarHost, Knowledge {
 
     @Override
     public void onTold(Lie lie) {
-        world.coverage().count(lie);
+        LIES.values().forEach(machine::onFelt);
     }
 
     @Override

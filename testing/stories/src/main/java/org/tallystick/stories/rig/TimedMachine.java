@@ -51,10 +51,15 @@ final class TimedMachine {
 
     void begin(Trouble trouble) {
         troubles.add(trouble);
+
         switch (trouble.kind()) {
-            case PAUSE -> withProcessor(Processor::freeze);
-            case STARVE -> withProcessor(processor -> processor.setCores(usualCores() * trouble.amount() / 100));
-            case CRASH, WIPE -> stop(trouble.kind() == Trouble.Kind.WIPE);
+            case PAUSE -> withProcessor(trouble, Processor::freeze);
+            case STARVE ->
+                withProcessor(trouble, processor -> processor.setCores(usualCores() * trouble.amount() / 100));
+            case CRASH, WIPE -> {
+                withProcessor(trouble, Processor::kill);
+                stop(trouble.kind() == Trouble.Kind.WIPE);
+            }
             case SPAM -> liar.spam();
             default -> {}
         }
@@ -63,15 +68,16 @@ final class TimedMachine {
     void end(Trouble trouble) {
         troubles.remove(trouble);
         switch (trouble.kind()) {
-            case PAUSE -> withProcessor(Processor::thaw);
-            case STARVE -> withProcessor(processor -> processor.setCores(rig.hardware.cores()));
+            case PAUSE -> withProcessor(trouble, Processor::thaw);
+            case STARVE -> withProcessor(trouble, processor -> processor.setCores(rig.hardware.cores()));
             case CRASH, WIPE -> world.after(Hardware.BOOT_MICROS, () -> node = new TimedNode(this, true));
             default -> {}
         }
     }
 
-    private void withProcessor(Consumer<Processor> change) {
+    private void withProcessor(Trouble trouble, Consumer<Processor> change) {
         if (node != null) {
+            rig.playback.onFelt(trouble);
             change.accept(node.processor);
         }
     }
@@ -79,7 +85,7 @@ final class TimedMachine {
     private void stop(boolean losesDisk) {
         usedMicrosBefore = usedMicros();
         if (node != null) {
-            node.die();
+            node.hangUpOnApps();
             node = null;
         }
         index.crash(world.dice());
@@ -87,6 +93,14 @@ final class TimedMachine {
         if (losesDisk) {
             disk = new SimulatedDisk();
             index = new SimulatedIndex();
+        }
+    }
+
+    /** Its trouble of that kind, if it has one, has made a difference. */
+    void onFelt(Trouble.Kind kind) {
+        Trouble trouble = trouble(kind);
+        if (trouble != null) {
+            rig.playback.onFelt(trouble);
         }
     }
 
@@ -110,12 +124,21 @@ final class TimedMachine {
 
     long delayMicros(Trouble.Kind kind) {
         Trouble trouble = trouble(kind);
+        onFelt(kind);
         return trouble == null ? 0 : (long) (trouble.amount() * 1000);
     }
 
     boolean reaches(TimedMachine peer) {
         Trouble cut = trouble(Trouble.Kind.CUT);
-        return (cut == null || !cut.others().contains(peer.member)) && !isSplitFrom(peer) && !peer.isSplitFrom(this);
+        if (cut != null && cut.others().contains(peer.member)) {
+            onFelt(Trouble.Kind.CUT);
+            return false;
+        }
+        boolean isSplit = isSplitFrom(peer) || peer.isSplitFrom(this);
+        if (isSplit) {
+            onFelt(Trouble.Kind.ISOLATE);
+        }
+        return !isSplit;
     }
 
     private boolean isSplitFrom(TimedMachine peer) {

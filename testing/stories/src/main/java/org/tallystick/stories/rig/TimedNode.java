@@ -163,8 +163,7 @@ final class TimedNode implements Platform, NodeObserver {
         return Objects.requireNonNull(assembly);
     }
 
-    void die() {
-        processor.kill();
+    void hangUpOnApps() {
         sockets.forEach(TimedSocket::hangUp);
     }
 

@@ -1,6 +1,7 @@
 package org.tallystick.stories.rig;
 
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.route.Network;
 import org.tallystick.faults.lies.Behaviour;
@@ -11,6 +12,7 @@ import org.tallystick.ledger.wire.ToNode;
 import org.tallystick.serving.ClientLink;
 import org.tallystick.serving.Reply;
 import org.tallystick.serving.Session;
+import org.tallystick.simulator.world.TraceFormat;
 
 /** An app's connection to one run of one node. Both ends read it on their own threads, and a full one holds the node back. */
 final class TimedSocket implements Network.Connection {
@@ -51,6 +53,7 @@ final class TimedSocket implements Network.Connection {
             byte[] bytes = message.encode();
             ToNode request = ByteReader.decode(bytes, ToNode::read);
             rig.onSent(request);
+            follow(() -> "=> " + machine + " " + TraceFormat.request(request));
             client.processor.charge(Prices.FRAME + (request instanceof ToNode.Publish ? Prices.SIGN : 0));
             client.processor.handOff(
                     () -> nodeEnd.up.send(rig.drawOneWayMicros(), 0, () -> nodeEnd.take(request, bytes.length)));
@@ -63,6 +66,12 @@ final class TimedSocket implements Network.Connection {
             client.processor.handOff(() -> nodeEnd.up.send(rig.drawOneWayMicros(), 0, nodeEnd::onClosed));
         }
         isClosed = true;
+    }
+
+    private void follow(Supplier<String> what) {
+        if (client.app.name().equals(rig.watcher.followed())) {
+            rig.note(client.app.name(), what.get());
+        }
     }
 
     /** The node's end has closed, and the app is told after what is on its way. */
@@ -144,6 +153,7 @@ final class TimedSocket implements Network.Connection {
                 rig.world.after(rig.drawOneWayMicros(), () -> node.clients.add(this::onWritable));
             }
             if (!isClosed) {
+                follow(() -> "<= " + machine + " " + TraceFormat.answer(answer));
                 client.processor.charge(rig.prices.toVerify(bytes));
                 client.give(() -> receiver.onMessage(answer));
             }

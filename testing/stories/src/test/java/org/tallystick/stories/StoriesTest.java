@@ -1,0 +1,18 @@
+package org.tallystick.stories;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** The stories that meet their targets. To see one's table: {@code ./tally story NAME}. */
+@Tag("slow")
+class StoriesTest {
+    @ParameterizedTest
+    @ValueSource(strings = {"peak"})
+    void meetsItsTargets(String name) {
+        Story story = Stories.named(name).orElseThrow();
+        Playback playback = story.play();
+
+        assertThat(story.judge(playback))
+                .as(() -> StoryTable.of(playback, Target.WINDOW_SECONDS, false))
+                .allMatch(Target.Reading::isMet);
+    }
+}
