@@ -19,6 +19,7 @@ import static org.tallystick.stories.rig.Trouble.Kind.EQUIVOCATE;
 import static org.tallystick.stories.rig.Trouble.Kind.ISOLATE;
 import static org.tallystick.stories.rig.Trouble.Kind.PAUSE;
 import static org.tallystick.stories.rig.Trouble.Kind.SINGLE_OUT;
+import static org.tallystick.stories.rig.Trouble.Kind.SLOW_CORES;
 import static org.tallystick.stories.rig.Trouble.Kind.SLOW_DISK;
 import static org.tallystick.stories.rig.Trouble.Kind.SPAM;
 import static org.tallystick.stories.rig.Trouble.Kind.STALE;
@@ -130,6 +131,7 @@ final class Stories {
         return List.of(
                 gray("cut", Trouble.of(5, 10, CUT, 1, 4).to(0, 6)),
                 gray("deaf", Trouble.of(5, 10, CUT, 0, 1, 2, 3, 4, 6).to(5)),
+                gray("slow-machines", Trouble.of(5, 15, SLOW_CORES, 2, 5).by(50)),
                 gray("starve", Trouble.of(5, 10, STARVE, 3).by(60)),
                 gray("starve-two", Trouble.of(5, 10, STARVE, 2, 5).by(35)));
     }

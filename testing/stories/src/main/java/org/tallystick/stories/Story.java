@@ -17,6 +17,15 @@ record Story(String name, Workload workload, List<Trouble> troubles, Hardware ha
         return new Story(name, workload, troubles, other, targets);
     }
 
+    Story with(Trouble more) {
+        return new Story(
+                name,
+                workload,
+                Stream.concat(troubles.stream(), Stream.of(more)).toList(),
+                hardware,
+                targets);
+    }
+
     Story withSeed(long seed) {
         var reseeded = new Workload(
                 seed,

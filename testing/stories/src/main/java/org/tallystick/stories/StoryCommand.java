@@ -7,9 +7,11 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.bench.workload.Workload;
 import org.tallystick.stories.rig.Hardware;
 import org.tallystick.stories.rig.Playback;
 import org.tallystick.stories.rig.Rig;
+import org.tallystick.stories.rig.Trouble;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -35,6 +37,13 @@ public final class StoryCommand implements Callable<Integer> {
 
     @Option(names = "--thinning", description = "How many messages one stands for. 1 is the truest, and the slowest.")
     private @Nullable Integer thinning;
+
+    @Option(
+            names = "--slow",
+            paramLabel = "MEMBER",
+            split = ",",
+            description = "Their cores have two thirds of the speed, throughout.")
+    private List<Integer> slowMembers = List.of();
 
     @Option(names = "--notes", description = "Print what the nodes log, and each client's change of member.")
     private boolean showsNotes;
@@ -69,9 +78,17 @@ public final class StoryCommand implements Callable<Integer> {
             System.err.println("--window, --cores, --thinning and --slowest take numbers above 0.");
             return 2;
         }
+        if (!Workload.ALL_MEMBERS.containsAll(slowMembers)) {
+            System.err.println("--slow takes members from 0 to 6.");
+            return 2;
+        }
         boolean areMet = true;
         for (String name : names) {
             Story story = Stories.named(name).orElseThrow();
+            if (!slowMembers.isEmpty()) {
+                story = story.with(new Trouble(
+                        0, story.workload().seconds(), Trouble.Kind.SLOW_CORES, slowMembers, 67, List.of()));
+            }
             areMet &= play(story.withSeed(
                             Objects.requireNonNullElse(seed, story.workload().seed()))
                     .on(new Hardware(

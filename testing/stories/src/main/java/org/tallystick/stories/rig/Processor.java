@@ -37,6 +37,7 @@ final class Processor {
     private long servedAtMicros;
     private double usedMicros;
     private double slowness = 1;
+    private double coreSpeed = 1;
     private long alarmMicros = Long.MAX_VALUE;
 
     /** @param isCold whether its code has yet to be compiled, and runs slowly at first */
@@ -91,6 +92,12 @@ final class Processor {
         setAlarm();
     }
 
+    void setCoreSpeed(double share) {
+        advance();
+        coreSpeed = share;
+        setAlarm();
+    }
+
     /** No thread runs until there have been as many calls of {@link #thaw}. */
     void freeze() {
         advance();
@@ -119,13 +126,13 @@ final class Processor {
     }
 
     private double speed() {
-        return freezes > 0 || busy.isEmpty() ? 0 : Math.min(1, cores / busy.size());
+        return freezes > 0 || busy.isEmpty() ? 0 : coreSpeed * Math.min(1, cores / busy.size());
     }
 
     private void advance() {
         double served = (world.nowMicros() - servedAtMicros) * speed();
         servedMicros += served;
-        usedMicros += served * busy.size();
+        usedMicros += served * busy.size() / coreSpeed;
         servedAtMicros = world.nowMicros();
     }
 

@@ -56,6 +56,7 @@ final class TimedMachine {
             case PAUSE -> withProcessor(trouble, Processor::freeze);
             case STARVE ->
                 withProcessor(trouble, processor -> processor.setCores(usualCores() * trouble.amount() / 100));
+            case SLOW_CORES -> withProcessor(trouble, processor -> processor.setCoreSpeed(trouble.amount() / 100));
             case CRASH, WIPE -> {
                 withProcessor(trouble, Processor::kill);
                 stop(trouble.kind() == Trouble.Kind.WIPE);
@@ -70,6 +71,7 @@ final class TimedMachine {
         switch (trouble.kind()) {
             case PAUSE -> withProcessor(trouble, Processor::thaw);
             case STARVE -> withProcessor(trouble, processor -> processor.setCores(rig.hardware.cores()));
+            case SLOW_CORES -> withProcessor(trouble, processor -> processor.setCoreSpeed(1));
             case CRASH, WIPE -> world.after(Hardware.BOOT_MICROS, () -> node = new TimedNode(this, true));
             default -> {}
         }

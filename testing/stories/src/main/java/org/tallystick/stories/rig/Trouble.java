@@ -6,7 +6,7 @@ import java.util.Locale;
 /**
  * Something that befalls some members for a while. Times are seconds from the start of the traffic.
  *
- * @param amount milliseconds of delay, or the percentage of their CPU that starved members keep
+ * @param amount milliseconds of delay, or the percentage of their CPU or of its speed that the members keep
  * @param others those who do not hear the members during a cut, or whose messages the members single out
  */
 public record Trouble(
@@ -19,6 +19,8 @@ public record Trouble(
         ISOLATE,
         CUT,
         STARVE,
+        /** All their work takes longer, however many cores are free, as on an older machine. */
+        SLOW_CORES,
         SLOW_DISK,
         DRAG,
         CENSOR,
