@@ -1,5 +1,12 @@
 package org.tallystick.consensus;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.nio.charset.StandardCharsets;
+import org.tallystick.client.model.Receipt;
+import org.tallystick.consensus.recovery.NodeReport;
+import org.tallystick.consensus.recovery.RecoveryPlanner;
+import org.tallystick.ledger.crypto.MerkleTree;
+import org.tallystick.ledger.proof.SliceProof;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -152,16 +159,7 @@ class LostTopicTest {
      */
     @Test
     void aSavedUpLockCannotGiveALostTopicsPartitionsToAnother() throws InvalidProofException {
-        group.runFor(SECOND);
-        MemoryGroup.Host liar = group.hosts.getFirst();
-        List<PeerMessage> overheard = overhear(false);
-        Proposal early = creationAtHeightOne(0);
-        overheard.add(early);
-        liar.broadcast(early);
-        group.runFor(SECOND / 10);
-        LockChain lock = firstLockIn(overheard);
-        overhear(true);
-        liar.sends = message -> !(message instanceof Proposal);
+        LockChain lock = abandonedCreation();
         PlacementProof lost = create("sandbox");
         loseEverything(1);
         group.hosts.getFirst().sends = message -> !(message instanceof Proposal);
@@ -175,6 +173,61 @@ class LostTopicTest {
                 .map(PlacementProof::placement)
                 .as("a second proven placement of the partition that %s has", lost.placement())
                 .isEmpty();
+    }
+
+    /**
+     * As above, but the liar puts the lock in its report. The planner must keep it, because the reports would be the same had
+     * it been committed. Both topics then have a message, and each receipt is tried with the other topic's proof.
+     */
+    @Test
+    void aReportedLockCannotMakeAReceiptNameAnotherTopic() throws InvalidProofException {
+        LockChain lock = abandonedCreation();
+        Receipt lost = publishTo(create("sandbox"));
+
+        RecoveryBases bases = planWithOnly(lock);
+        assertThat(bases.of(LOG).batchHash()).isEqualTo(lock.proof().leaf().batchHash());
+        recover(bases, List.of(), lock);
+        group.runFor(30 * SECOND);
+        Receipt kept = publishTo(proofOf("early"));
+
+        assertThat(Receipt.verified(lost.encode(), group.roster).topic()).isEqualTo("sandbox");
+        assertThat(Receipt.verified(kept.encode(), group.roster).topic()).isEqualTo("early");
+        for (Receipt passedOff : List.of(underTheTopicOf(lost, kept), underTheTopicOf(kept, lost))) {
+            assertThatThrownBy(() -> Receipt.verified(passedOff.encode(), group.roster))
+                    .hasMessage("the partition is not in the topic");
+        }
+    }
+
+    /** The liar shows the lost topic's slice to every member, from before the kept lock is certified until long after. */
+    @Test
+    void aKeptLockHostsNothingUnderALostTopicsPartitionId() throws InvalidProofException {
+        LockChain lock = abandonedCreation();
+        int lost = create("sandbox").placement().firstPartition();
+
+        recover(planWithOnly(lock), List.of(), lock);
+        for (int turn = 0; turn < 300; turn++) {
+            group.submit(turn % 7, 0, 0, List.of(lost), new byte[1]);
+            group.runFor(SECOND / 10);
+        }
+
+        assertThat(catalog().topic("early")).isPresent();
+        assertThat(group.hosts).noneMatch(host -> host.replica.views().containsKey(lost));
+    }
+
+    /** The checkpoint may have been certified, and receipts may rest on it. */
+    @Test
+    void aTopicKeepsItsPartitionsIfTheKeptLockIsTheCheckpointThatPlacesIt() throws InvalidProofException {
+        PlacementProof before = create("kept");
+        List<CertifiedRange> log = List.copyOf(logOf(LOG));
+        var lock = new LockChain(log.getLast().certificate(), log.getLast().batches());
+
+        var bases = new RecoveryBases(
+                1, List.of(RecoveryBases.Base.of(lock.proof().leaf())));
+        recover(bases, log.subList(0, 1), lock);
+        group.runFor(30 * SECOND);
+
+        assertThat(catalog().recovery()).isEqualTo(1);
+        assertThat(publishTo(proofOf("kept")).provenance().placement()).isEqualTo(before.placement());
     }
 
     /** The recovery keeps no batch that names more of the governance log than is kept, but a liar still has its PREPAREs. */
@@ -234,6 +287,48 @@ class LostTopicTest {
         assertThat(catalog().topic("next")).isPresent();
     }
 
+    /** A quorum prepares the creation of the topic "early". Only member 0 hears the votes, and it proposes nothing more. */
+    private LockChain abandonedCreation() {
+        group.runFor(SECOND);
+        MemoryGroup.Host liar = group.hosts.getFirst();
+        List<PeerMessage> overheard = overhear(false);
+        Proposal early = creationAtHeightOne(0);
+        overheard.add(early);
+        liar.broadcast(early);
+        group.runFor(SECOND / 10);
+        LockChain lock = firstLockIn(overheard);
+        overhear(true);
+        liar.sends = message -> !(message instanceof Proposal);
+        return lock;
+    }
+
+    /** Member 0 reports that lock, and the others report from empty disks. */
+    private RecoveryBases planWithOnly(LockChain lock) throws InvalidProofException {
+        var planner = new RecoveryPlanner(group.roster, 0, 1);
+        for (int member = 0; member < group.hosts.size(); member++) {
+            List<NodeReport.Claim> claims = member == 0 ? List.of(new NodeReport.Claim(LOG, null, lock)) : List.of();
+            var report = new NodeReport(0, member, 1, 1, claims, RecoveryBases.NONE);
+            planner.addReport(member, report.signedBy(group.signingKeyOf(member), group.roster.exchange()));
+        }
+        return planner.plan().bases();
+    }
+
+    private Receipt publishTo(PlacementProof topic) {
+        int partition = topic.placement().firstPartition();
+        byte[] record = topic.placement().topic().getBytes(StandardCharsets.UTF_8);
+        group.submit(1, 0, 0, List.of(partition), record);
+        group.runUntil(() -> witness().height(partition) == 1);
+        return new Receipt(
+                Provenance.of(group.roster, topic, partition),
+                record,
+                MerkleTree.lonePath(),
+                SliceProof.of(logOf(partition).getFirst(), 0, 0));
+    }
+
+    private static Receipt underTheTopicOf(Receipt other, Receipt real) {
+        return new Receipt(other.provenance(), real.record(), real.path(), real.proof());
+    }
+
     /** All that is sent to member 0 from now on. If the others do not hear each other's votes, only it can make a lock of them. */
     private List<PeerMessage> overhear(boolean doOthersHearVotes) {
         var overheard = new ArrayList<PeerMessage>();
@@ -281,23 +376,26 @@ class LostTopicTest {
         recover(number, kept, null);
     }
 
-    /** Restarts every member with that much of the governance log, that lock above it, and nothing else. */
+    /** The plan keeps that much of the governance log, and gives up the lock. */
     private void recover(int number, List<CertifiedRange> kept, @Nullable LockChain lock) {
+        List<RecoveryBases.Base> bases = kept.reversed().stream()
+                .limit(1)
+                .map(range -> RecoveryBases.Base.of(range.certificate().leaf()))
+                .toList();
+        recover(new RecoveryBases(number, bases), kept, lock);
+    }
+
+    /** Restarts every member with that much of the governance log, that lock above it, and nothing else. */
+    private void recover(RecoveryBases bases, List<CertifiedRange> kept, @Nullable LockChain lock) {
         group.runFor(SECOND);
         group.hosts.forEach(host -> host.isUp = false);
         List<Batch> batches =
                 kept.stream().flatMap(range -> range.batches().stream()).toList();
-        List<CertifiedRange> last = kept.reversed().stream().limit(1).toList();
-        var bases = new RecoveryBases(
-                number,
-                last.stream()
-                        .map(range -> RecoveryBases.Base.of(range.certificate().leaf()))
-                        .toList());
         long counter = Statement.Progress.counterAt(0, group.wallMillis() + 1);
-        var status = new JournalRecord.RecoveryStatus(number, counter, bases);
+        var status = new JournalRecord.RecoveryStatus(bases.number(), counter, bases);
         for (int member = 0; member < group.hosts.size(); member++) {
             List<RecoveredPartition> stored =
-                    last.stream().map(range -> storedUpTo(range, batches, lock)).toList();
+                    kept.isEmpty() && lock == null ? List.of() : List.of(stored(kept, batches, lock));
             group.restartFrom(member, new RecoveredState(counter, false, List.of(), batches, stored, status));
             if (!kept.isEmpty()) {
                 group.hosts.get(member).log.put(LOG, new ArrayList<>(kept));
@@ -305,19 +403,19 @@ class LostTopicTest {
         }
     }
 
-    private RecoveredPartition storedUpTo(CertifiedRange last, List<Batch> batches, @Nullable LockChain lock) {
+    private RecoveredPartition stored(List<CertifiedRange> kept, List<Batch> batches, @Nullable LockChain lock) {
         LogSummary summary = LogSummary.empty(ChainHead.genesis(group.roster.exchange(), LOG));
         batches.forEach(summary::add);
         return new RecoveredPartition(
                 LOG,
                 0,
                 0,
-                last.last().head(),
+                kept.isEmpty() ? null : batches.getLast().head(),
                 new SequenceTable(List.of()),
                 lock == null ? List.of() : lock.batches(),
                 null,
                 null,
-                lock == null ? last.certificate() : lock.proof(),
+                lock == null ? kept.getLast().certificate() : lock.proof(),
                 summary);
     }
 
@@ -325,6 +423,10 @@ class LostTopicTest {
         group.runFor(SECOND);
         group.submit(1, 0, 0, List.of(LOG), new CreateTopic(name, 2).encode());
         group.runFor(10 * SECOND);
+        return proofOf(name);
+    }
+
+    private PlacementProof proofOf(String name) throws InvalidProofException {
         Catalog catalog = catalog();
         return catalog.placements()
                 .prove(catalog.topic(name).orElseThrow().firstPartition())
