@@ -47,7 +47,7 @@ a new one, so the age of the creating batch does not matter. A placement is a ru
 
 A new topic takes its first message one round of voting later than before. Just after the governance log's leader has changed it takes up to 3 s more, as every checkpoint does, and up to 30 s more if that
 log's last batch was dated ahead. The plain receipt among the vectors grew from 1,128 to 2,404 bytes. In memory a topic's receipts share that proof.
-At first `createTopic` waited for the checkpoint too. A simulator story in which only one member sees the creation certified got stuck on that, so now only those wait who make receipts.
+At first `createTopic` waited for the checkpoint too. A simulator story in which only one member sees the creation certified got stuck on that, so it does not. Readers [wait as publishers do](recovering-beyond-f.md).
 
 Writing the attack as a vector showed a sibling: in a chain of headers only the last one's group was used, to pick the keys. A forger could have put the hosting group in the first header and its own in
 the last. All headers of a proof must now be of one group.

@@ -66,5 +66,18 @@ Now one rule replaces it: such a lock is not adopted, starts no view, and is dro
 The holder goes back to the lock of an empty partition. Its head's certificate would be the natural choice, but the journal keeps only the highest lock. The low lock is safe, because the replica is silent until it has the base, and prepares
 only on top of what it has certified. The journal still holds the dropped lock until a higher one comes, and each restart drops it again. A liar can still put an abandoned lock in its report, and the planner cannot tell it from one that was committed.
 
+**A lock that the plan keeps.** That reported lock could create one topic where a lost rival had created another, both in the old range of IDs. `LostTopicTest` made a receipt that verified under either name.
+
+| Option | Why not |
+|---|---|
+| Bind the topic's name and creation into each batch header, and drop the ranges. | It mends the certificate alone. An app's slice names only the ID, so a liar could log what was signed for the lost topic in the new one. Votes, locks, evidence and subscriptions name only the ID too. Each would need the name, on the hot path. |
+| The plan keeps no uncertified batch of the governance log. | Two liars beside one lost disk can keep a certificate to themselves, and show it to other groups. They could then cause a loss at will. |
+| Renumber at the recovery's checkpoint, and host topics from their creation as before. | Until that checkpoint the lost topic's ID is open under the other's access list, and its receipts verify under the lost name. |
+| **An ID is provisional until a checkpoint states it, and the recovery's checkpoint renumbers what is provisional.** | Chosen. No format changes, and neither verifier does. |
+
+A lock can be prepared on a branch that is never certified, but a checkpoint states only what its voters have certified. That is why the checkpoint is the place to give out IDs. Publishers waited for it already.
+Readers now do too, which took a special case out of the client, and costs them nothing, since a topic that is not placed is empty. A new partition's first proposal now waits for the sync that used to overlap with that checkpoint.
+The recovery's checkpoint states no placements, because its voters may differ on whether an inherited checkpoint below it is certified yet.
+
 **What is left.** Logging the plan is a command of its own, because only an app can write a record to the governance log, and nothing forces the members to run it, though `tally status` asks them to. Other groups' copies of the governance log
 are not used in a recovery of group 0.

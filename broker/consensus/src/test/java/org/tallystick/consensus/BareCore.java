@@ -37,7 +37,7 @@ public final class BareCore implements Clock {
 
     public long now;
 
-    /** @param hasTopic whether its disk holds the topic's creation, or nothing at all */
+    /** @param hasTopic whether its disk holds those two batches, or nothing at all */
     public BareCore(int partitions, boolean hasTopic) {
         var group = new MemoryGroup(7);
         group.createPartitions(partitions);
@@ -59,7 +59,7 @@ public final class BareCore implements Clock {
                 0,
                 false,
                 List.of(),
-                governance.subList(0, hasTopic ? 1 : 0),
+                governance.subList(0, hasTopic ? 2 : 0),
                 List.of(),
                 JournalRecord.RecoveryStatus.NONE);
         core = new Core(

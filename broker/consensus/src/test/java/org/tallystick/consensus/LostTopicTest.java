@@ -1,14 +1,9 @@
 package org.tallystick.consensus;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.nio.charset.StandardCharsets;
-import org.tallystick.client.model.Receipt;
-import org.tallystick.consensus.recovery.NodeReport;
-import org.tallystick.consensus.recovery.RecoveryPlanner;
-import org.tallystick.ledger.crypto.MerkleTree;
-import org.tallystick.ledger.proof.SliceProof;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -20,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallystick.client.model.Receipt;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.LogSummary;
 import org.tallystick.consensus.durable.RecoveredPartition;
@@ -32,6 +28,9 @@ import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.RecoveryBases;
 import org.tallystick.consensus.message.Statement;
+import org.tallystick.consensus.recovery.NodeReport;
+import org.tallystick.consensus.recovery.RecoveryPlanner;
+import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.PlacementProof;
@@ -45,6 +44,7 @@ import org.tallystick.ledger.proof.LeafSet;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.SignedVote;
+import org.tallystick.ledger.proof.SliceProof;
 import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.trust.Provenance;
 
@@ -221,8 +221,8 @@ class LostTopicTest {
         List<CertifiedRange> log = List.copyOf(logOf(LOG));
         var lock = new LockChain(log.getLast().certificate(), log.getLast().batches());
 
-        var bases = new RecoveryBases(
-                1, List.of(RecoveryBases.Base.of(lock.proof().leaf())));
+        var bases =
+                new RecoveryBases(1, List.of(RecoveryBases.Base.of(lock.proof().leaf())));
         recover(bases, log.subList(0, 1), lock);
         group.runFor(30 * SECOND);
 

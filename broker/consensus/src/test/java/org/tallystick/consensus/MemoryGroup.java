@@ -427,6 +427,12 @@ final class MemoryGroup {
                     : 0;
         }
 
+        long nextOffset(int partition) {
+            return log.containsKey(partition)
+                    ? log.get(partition).getLast().last().head().nextOffset()
+                    : 0;
+        }
+
         private void later(long micros, Runnable input) {
             events.add(new Event(now + micros, order++, () -> {
                 if (isUp) {

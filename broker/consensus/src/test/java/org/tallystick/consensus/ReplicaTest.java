@@ -138,7 +138,7 @@ class ReplicaTest {
         group.submit(0, 0, sequence, PARTITIONS, new byte[100]);
         return group.runUntil(() -> group.hosts.stream()
                 .filter(host -> host.isUp)
-                .allMatch(host -> PARTITIONS.stream().allMatch(id -> host.height(id) == sequence + 1)));
+                .allMatch(host -> PARTITIONS.stream().allMatch(id -> host.nextOffset(id) == sequence + 1)));
     }
 
     private ReplicaStatus status(int member) {

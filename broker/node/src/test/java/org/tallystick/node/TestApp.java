@@ -10,6 +10,7 @@ import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.crypto.TagKey;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Authenticator;
 import org.tallystick.ledger.log.Authorship;
 import org.tallystick.ledger.log.ChainHead;
@@ -64,8 +65,12 @@ final class TestApp {
         publish(member, slice(Catalog.GOVERNANCE_PARTITION, 0, new CreateTopic(name, partitions).encode()));
         var catalog = new Catalog(roster);
         try (RawLink link = subscribe(member, Catalog.GOVERNANCE_PARTITION)) {
-            while (catalog.topic(name).isEmpty()) {
-                link.await(ToClient.Deliver.class).range().batches().forEach(catalog::apply);
+            var placed = new ArrayList<Topic>();
+            while (placed.stream().noneMatch(topic -> topic.name().equals(name))) {
+                link.await(ToClient.Deliver.class)
+                        .range()
+                        .batches()
+                        .forEach(batch -> placed.addAll(catalog.apply(batch)));
             }
         }
         return catalog.topic(name).orElseThrow().firstPartition();

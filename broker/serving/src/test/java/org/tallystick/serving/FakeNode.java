@@ -221,6 +221,7 @@ final class FakeNode implements ServingHost, ShardThread {
 
     void createTopic(String name, int partitions) {
         govern(bank, new CreateTopic(name, partitions));
+        placeTopics();
     }
 
     /** Something that is member 0's own affair. */
@@ -231,6 +232,19 @@ final class FakeNode implements ServingHost, ShardThread {
 
     void govern(App app, Encodable command) {
         certify(slice(app, app.keys().signing(), 0, governance.size(), List.of(command.encode())));
+    }
+
+    /** Announces the checkpoint without which no new topic is served. */
+    void placeTopics() {
+        var catalog = new Catalog(seat.roster());
+        governance.forEach(catalog::apply);
+        long height = governance.size();
+        var bare = new Checkpoint(snapshot(0, height), snapshot(0, 0), Retention.FOREVER);
+        Batch batch = Batch.checkpointAfter(
+                head(0), 0, 0, timeMillis, 0, catalog.placements().stateIn(bare, height));
+        heads.put(0, batch.head());
+        governance.add(batch);
+        announce(List.of(batch));
     }
 
     /** Announces one batch of these slices. */

@@ -74,6 +74,7 @@ class ServingBoundsTest {
     void subscriptionsAreLimited() {
         node.createTopic("wide", 10_000);
         node.govern(node.guest, new CreateTopic("wider", 10_000));
+        node.placeTopics();
         node.run();
         for (int partition = 1; partition <= Subscriptions.MAX_SUBSCRIPTIONS + 1; partition++) {
             greedy.subscribe(partition, 0);

@@ -9,6 +9,7 @@ import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.wire.QueryError;
 import org.tallystick.ledger.wire.Standing;
@@ -146,8 +147,8 @@ class SubscriptionsTest {
 
     @Test
     void theGovernanceLogIsFreeAndReadOnceForAllClients() {
-        for (int i = 1; i < 400; i++) {
-            node.createTopic("topic-" + i, 1);
+        for (int i = 2; i < 400; i++) {
+            node.govern(node.bank, new CreateTopic("topic-" + i, 1));
         }
         node.syncAndRun();
         for (int i = 0; i < 20; i++) {
@@ -162,8 +163,8 @@ class SubscriptionsTest {
 
     @Test
     void aGrowingGovernanceLogIsNotServedInEverMorePieces() {
-        for (int i = 1; i < 5; i++) {
-            node.createTopic("topic-" + i, 1);
+        for (int i = 2; i < 6; i++) {
+            node.govern(node.bank, new CreateTopic("topic-" + i, 1));
             node.syncAndRun();
             FakeClient client = node.connect(node.bank);
             client.subscribe(Catalog.GOVERNANCE_PARTITION, 0);

@@ -107,9 +107,9 @@ public final class Checkpoints {
         return rekeyHeight <= partition.createdAt || rekeyHeight <= partition.chain.checkpointedUnder();
     }
 
-    /** What its checkpoints state. Only the governance log has any. */
+    /** What its next checkpoint states. Only the governance log has any, and a recovery's checkpoint may be about to change them. */
     private Placements placementsOf(Partition partition) {
-        return partition.id == Catalog.GOVERNANCE_PARTITION
+        return partition.id == Catalog.GOVERNANCE_PARTITION && !hasUnstatedRecovery(partition)
                 ? partitions.catalog().placements()
                 : Placements.NONE;
     }

@@ -81,13 +81,13 @@ final class GovernanceFollower {
         if (height > before) {
             shared.eligibility().onGovernanceShared(height);
             partitions.all().reversed().stream()
-                    .takeWhile(partition -> partition.createdAt > before)
+                    .takeWhile(partition -> partition.placedAt > before)
                     .forEach(Partition::markChanged);
         }
     }
 
     /**
-     * Whatever this node once voted in, q - 1 others had stored its creation. They share an honest member with any q others
+     * Whatever this node once voted in, q - 1 others had stored its placement. They share an honest member with any q others
      * that have spoken since this start and remember their votes.
      */
     void confirmNoneLacking() {

@@ -90,8 +90,10 @@ public final class Partition {
 
     public final Chain chain;
 
-    /** The governance height at which it was created. */
+    /** The governance height at which its topic was created. */
     final long createdAt;
+    /** That of the checkpoint which placed its topic. No replica has the partition before. */
+    final long placedAt;
 
     /** Its leaves in unfinished rounds, lowest first. This and the next two are only a list of work, which is safe to lose. */
     final List<Slot> slots = new ArrayList<>(2);
@@ -135,14 +137,15 @@ public final class Partition {
     private boolean isRestricted;
     private boolean isChanged;
 
-    Partition(Shared shared, int index, long createdAt, Catalog catalog, RecoveredPartition stored) {
+    Partition(Shared shared, int index, long placedAt, Catalog catalog, RecoveredPartition stored) {
         this.topic = catalog.historyOf(stored.partition()).orElse(null);
         this.checksSignatures = topic != null && topic.latest().checksSignatures();
         this.isRestricted = topic != null && topic.hasRestrictedPublishers();
         this.shared = shared;
         this.id = stored.partition();
         this.index = index;
-        this.createdAt = createdAt;
+        this.createdAt = topic == null ? 0 : topic.latest().createdAtHeight();
+        this.placedAt = placedAt;
         ChainHead genesis = ChainHead.genesis(shared.seat.roster().exchange(), id);
         chain = new Chain(
                 shared.holdings,
@@ -553,9 +556,9 @@ public final class Partition {
         return shared.eligibility.isDiskVouchedFor() && !hasForgotten && !lacksRecoveryBase && isKnownToAQuorum();
     }
 
-    /** Until then a batch would name a governance height below the partition's creation, and be rejected. */
+    /** Until then too few replicas have the partition to vote in it. */
     public boolean isKnownToAQuorum() {
-        return createdAt <= shared.eligibility.sharedGovernanceHeight();
+        return placedAt <= shared.eligibility.sharedGovernanceHeight();
     }
 
     boolean mayVoteIn(long voteView) {

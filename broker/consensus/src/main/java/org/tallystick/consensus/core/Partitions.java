@@ -24,7 +24,7 @@ import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.Seat;
 
-/** The partitions that this node hosts, as the governance log has created them. */
+/** The partitions that this node hosts, as the governance log has placed them. */
 public final class Partitions {
     /** A new batch must be judged under all the governance that a voter has held for this long. */
     private static final long GOVERNANCE_GRACE_MICROS = 10_000_000;
@@ -141,7 +141,7 @@ public final class Partitions {
             onGroupsAdded(groupsBefore);
         }
         for (Topic topic : isImpostor ? List.<Topic>of() : topics) {
-            topic.partitionsIn(seat.groupId()).forEach(id -> created.add(add(id, topic.createdAtHeight())));
+            topic.partitionsIn(seat.groupId()).forEach(id -> created.add(add(id, batch.height())));
         }
         return created;
     }
@@ -159,11 +159,11 @@ public final class Partitions {
         }
     }
 
-    private Partition add(int id, long createdAt) {
+    private Partition add(int id, long placedAt) {
         var blank =
                 new RecoveredPartition(id, 0, 0, null, new SequenceTable(List.of()), List.of(), null, null, null, null);
         RecoveredPartition state = Objects.requireNonNullElse(stored.remove(id), blank);
-        var partition = new Partition(shared, all.size(), createdAt, catalog, state);
+        var partition = new Partition(shared, all.size(), placedAt, catalog, state);
         byId.put(id, partition);
         all.add(partition);
         partition.followRecovery();

@@ -192,7 +192,7 @@ public final class AdminEngine {
                 (catalog, isConfirmed) -> {
                     Topic topic = catalog.topic(command.name()).orElse(null);
                     if (topic != null) {
-                        result.complete(new TopicCreation(topics.use(topic, catalog), true));
+                        result.complete(new TopicCreation(topic, true));
                     } else if (objectionTo(command, catalog) == null) {
                         publish(command, result);
                     } else if (assurance == Assurance.QUORUM) {
@@ -227,7 +227,7 @@ public final class AdminEngine {
                 boolean isOurs = topic.createdAtHeight() == height
                         && topic.partitionCount() == command.partitionCount()
                         && topic.retention().equals(command.retention());
-                result.complete(new TopicCreation(topics.use(topic, catalog), !isOurs));
+                result.complete(new TopicCreation(topic, !isOurs));
             }
         });
     }

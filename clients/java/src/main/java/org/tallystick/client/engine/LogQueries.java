@@ -26,7 +26,6 @@ import org.tallystick.client.model.Position;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.governance.PlacementProof;
-import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.proof.SliceProof;
@@ -85,11 +84,7 @@ public final class LogQueries {
     }
 
     private CompletableFuture<Receipt> receiptAt(Place place, long offset) {
-        var proven = new CompletableFuture<Topic>();
-        topics.findProven(
-                place.name().topic(), routes.requestDeadline(), proven::complete, proven::completeExceptionally);
-        return proven.thenCompose(topic -> rangeAt(place, offset))
-                .thenApply(range -> topics.receiptFor(range.recordAt(offset)));
+        return rangeAt(place, offset).thenApply(range -> topics.receiptFor(range.recordAt(offset)));
     }
 
     /** The proof of the partition's topic and group, under the present keys of group 0. */

@@ -55,7 +55,10 @@ public final class Catalog {
         head = ChainHead.genesis(roster.exchange(), GOVERNANCE_PARTITION);
     }
 
-    /** Applies the next certified batch, and returns the topics that it created. */
+    /**
+     * Applies the next certified batch, and returns the topics that it places. Only a checkpoint places any. Until then a
+     * topic's partition IDs may change, so nobody may host, read or write them (P10).
+     */
     public List<Topic> apply(Batch batch) {
         return apply(batch, (app, objection) -> {});
     }
@@ -70,9 +73,8 @@ public final class Catalog {
         shares.charge(batch.slices());
         Checkpoint checkpoint = batch.checkpoint();
         if (checkpoint != null) {
-            topicTable.followRecovery(checkpoint.recovery());
+            return topicTable.follow(checkpoint, head.height());
         }
-        int firstNew = topicTable.nextPartition();
         for (Slice slice : batch.slices()) {
             AppId app = slice.header().publisher().app();
             for (byte[] record : slice.records().toList()) {
@@ -82,7 +84,7 @@ public final class Catalog {
                 }
             }
         }
-        return topicTable.from(firstNew).toList();
+        return List.of();
     }
 
     private @Nullable String apply(byte[] record, AppId app) {
@@ -248,7 +250,7 @@ public final class Catalog {
 
     /** In the order of their creation, without the deleted ones. */
     public List<Topic> topics() {
-        return topicTable.from(0).filter(topic -> !topic.isDeleted()).toList();
+        return topicTable.all().filter(topic -> !topic.isDeleted()).toList();
     }
 
     // The rest is for the effects of changes.

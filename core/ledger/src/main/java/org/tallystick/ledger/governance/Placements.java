@@ -17,18 +17,18 @@ import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
 
 /**
- * Every placement that the governance log has made, as a tree that only grows. Each checkpoint of that log states the tree's
- * root, so the latest one proves every topic to somebody who has not replayed the log.
+ * Every placement that the governance log has made, as a tree. Checkpoints of that log state the tree's root, so the latest
+ * one proves every topic to somebody who has not replayed the log. A leaf that has been stated never changes.
  */
 public final class Placements {
-    /** What the checkpoints of all other partitions state. */
+    /** What a recovery's checkpoint states, and those of all other partitions. */
     public static final Placements NONE = new Placements();
 
     private record Head(int size, Digest root) {}
 
     private final List<Placement> leaves = new ArrayList<>();
     private final NavigableMap<Integer, Integer> indexByFirstPartition = new TreeMap<>();
-    private final Accumulator tree = new Accumulator();
+    private Accumulator tree = new Accumulator();
 
     /** For each governance height that added to the tree, and for height 0. */
     private final NavigableMap<Long, Head> heads = new TreeMap<>();
@@ -46,6 +46,16 @@ public final class Placements {
         heads.put(height, new Head(leaves.size(), tree.root()));
     }
 
+    /** Drops the leaves that no checkpoint has stated. The rest count as growth, because a recovery's checkpoint states none. */
+    void keepOnly(int stated, long height) {
+        leaves.subList(stated, leaves.size()).clear();
+        indexByFirstPartition.values().removeIf(index -> index >= stated);
+        heads.values().removeIf(head -> head.size() > stated);
+        tree = new Accumulator();
+        leaves.forEach(leaf -> tree.append(MerkleTree.leafHash(leaf)));
+        heads.put(height, new Head(stated, tree.root()));
+    }
+
     /** The last governance height up to this one that placed anything, or 0. */
     public long lastGrowthUpTo(long governanceHeight) {
         return leaves.isEmpty() ? 0 : heads.floorKey(governanceHeight);
@@ -57,11 +67,11 @@ public final class Placements {
         return checkpoint.stating(head.size(), head.root());
     }
 
-    /** Keeps the last checkpoint of a verified range of the governance log, which the catalog has applied. */
+    /** Keeps the last checkpoint that states placements in a verified range of the governance log, which the catalog has applied. */
     public void learn(CertifiedRange range) throws InvalidProofException {
         for (int i = range.batches().size() - 1; i >= 0; i--) {
             Checkpoint checkpoint = range.batches().get(i).checkpoint();
-            if (checkpoint != null) {
+            if (checkpoint != null && checkpoint.placements() > 0) {
                 long height = range.batches().get(i).header().governanceHeight();
                 InvalidProofException.check(
                         checkpoint.equals(stateIn(checkpoint, height)),

@@ -6,7 +6,8 @@ import java.util.stream.IntStream;
 import org.tallystick.ledger.log.Retention;
 
 /**
- * A named run of partitions. A partition's ID is unique in the exchange and never reused, not even if a recovery loses the topic.
+ * A named run of partitions. Their IDs are final once a checkpoint has placed the topic. They are then unique in the exchange and
+ * never reused, not even if a recovery loses the topic.
  *
  * @param groups those that host it, which take its partitions in turn
  * @param createdAtHeight the height of the governance batch that created it
@@ -54,28 +55,23 @@ public record Topic(
     }
 
     Topic with(Access changed) {
-        return with(retention, changed, isDeleted);
+        return with(firstPartition, retention, changed, isDeleted);
     }
 
     Topic with(Retention changed) {
-        return with(changed, access, isDeleted);
+        return with(firstPartition, changed, access, isDeleted);
     }
 
     Topic deleted() {
-        return with(Retention.SHORTEST, Access.CLOSED, true);
+        return with(firstPartition, Retention.SHORTEST, Access.CLOSED, true);
     }
 
-    private Topic with(Retention kept, Access rights, boolean isGone) {
+    Topic startingAt(int partition) {
+        return with(partition, retention, access, isDeleted);
+    }
+
+    private Topic with(int first, Retention kept, Access rights, boolean isGone) {
         return new Topic(
-                name,
-                firstPartition,
-                partitionCount,
-                groups,
-                createdAtHeight,
-                kept,
-                checksSignatures,
-                owner,
-                rights,
-                isGone);
+                name, first, partitionCount, groups, createdAtHeight, kept, checksSignatures, owner, rights, isGone);
     }
 }

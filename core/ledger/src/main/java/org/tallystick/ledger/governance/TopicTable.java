@@ -1,5 +1,7 @@
 package org.tallystick.ledger.governance;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -7,10 +9,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.tallystick.ledger.log.Checkpoint;
 
 /** The topics that the governance log has created, deleted ones included, and the room that they take. */
 final class TopicTable {
@@ -29,13 +33,16 @@ final class TopicTable {
     }
 
     /**
-     * Topics that are created after recovery k take the IDs from k times this on. A recovery may have lost topics without a
+     * Topics that are placed after recovery k take the IDs from k times this on. A recovery may have lost topics without a
      * trace, and the proofs of their placements stay valid, so their IDs must never be another topic's.
      */
     static final int IDS_PER_RECOVERY = 2_000_000;
 
     private final Map<String, TopicHistory> byName = new HashMap<>();
     private final NavigableMap<Integer, TopicHistory> byFirstPartition = new TreeMap<>();
+    /** Those that no checkpoint has stated yet, oldest first. */
+    private final Queue<TopicHistory> unplaced = new ArrayDeque<>();
+
     private final Map<String, Holdings> holdings = new HashMap<>();
     final Placements placements = new Placements();
     private int[] partitionsByGroup = {};
@@ -46,11 +53,34 @@ final class TopicTable {
         return recovery;
     }
 
-    void followRecovery(int number) {
-        if (number > recovery) {
-            recovery = number;
-            nextPartition = number * IDS_PER_RECOVERY + 1;
+    /** Returns the topics that this checkpoint is the first to state. */
+    List<Topic> follow(Checkpoint checkpoint, long height) {
+        if (checkpoint.recovery() > recovery) {
+            recovery = checkpoint.recovery();
+            nextPartition = recovery * IDS_PER_RECOVERY + 1;
+            renumberUnplaced(height);
+            return List.of();
         }
+        var placed = new ArrayList<Topic>();
+        while (!unplaced.isEmpty() && placedCount() < checkpoint.placements()) {
+            placed.add(unplaced.remove().latest());
+        }
+        return placed;
+    }
+
+    /** The recovery may have kept their creation in place of a lost rival, whose topics were placed under the same IDs. */
+    private void renumberUnplaced(long height) {
+        List<Topic> moving = unplaced.stream().map(TopicHistory::latest).toList();
+        placements.keepOnly(placedCount(), height);
+        unplaced.clear();
+        for (Topic topic : moving) {
+            byFirstPartition.remove(topic.firstPartition());
+            enter(topic.startingAt(nextPartition), height);
+        }
+    }
+
+    private int placedCount() {
+        return byName.size() - unplaced.size();
     }
 
     void setGroupCount(int groups) {
@@ -79,13 +109,18 @@ final class TopicTable {
     }
 
     void add(Topic topic) {
+        enter(topic, topic.createdAtHeight());
+        topic.groups().forEach(group -> partitionsByGroup[group] = partitionsWith(topic, group));
+        holdings.put(topic.owner(), heldBy(topic.owner()).plus(topic.isCommon(), topic.partitionCount()));
+    }
+
+    private void enter(Topic topic, long height) {
         var history = new TopicHistory(topic);
         byName.put(topic.name(), history);
         byFirstPartition.put(topic.firstPartition(), history);
-        topic.groups().forEach(group -> partitionsByGroup[group] = partitionsWith(topic, group));
+        unplaced.add(history);
         nextPartition += topic.partitionCount();
-        placements.add(Placement.of(topic), topic.createdAtHeight());
-        holdings.put(topic.owner(), heldBy(topic.owner()).plus(topic.isCommon(), topic.partitionCount()));
+        placements.add(Placement.of(topic), height);
     }
 
     /** A deleted topic stays as it is. */
@@ -115,13 +150,9 @@ final class TopicTable {
                 .map(Map.Entry::getValue);
     }
 
-    int nextPartition() {
-        return nextPartition;
-    }
-
     /** In the order of their creation. */
-    Stream<Topic> from(int partition) {
-        return byFirstPartition.tailMap(partition, true).values().stream().map(TopicHistory::latest);
+    Stream<Topic> all() {
+        return byFirstPartition.values().stream().map(TopicHistory::latest);
     }
 
     private int partitionsWith(Topic topic, int group) {

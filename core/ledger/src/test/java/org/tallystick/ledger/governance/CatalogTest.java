@@ -9,6 +9,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.crypto.Accumulator;
+import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.log.Authorship;
@@ -81,7 +83,10 @@ class CatalogTest {
         var informed = new Catalog(founding.with(signed(1, newGroup())));
         Batch batch = batchOf(new CreateTopic("one", 1), new CreateTopic("two", 1));
 
-        assertThat(informed.apply(batch)).isEqualTo(catalog.apply(batch));
+        informed.apply(batch);
+        catalog.apply(batch);
+
+        assertThat(informed.topics()).hasSize(2).isEqualTo(catalog.topics());
     }
 
     @Test
@@ -123,6 +128,25 @@ class CatalogTest {
     }
 
     @Test
+    void aRecoveryRenumbersTheTopicsThatNoCheckpointHasPlacedAndNoOthers() {
+        apply(new CreateTopic("placed", 2));
+        assertThat(catalog.apply(batchOf(new CreateTopic("first", 3), new CreateTopic("second", 1))))
+                .isEmpty();
+
+        assertThat(stateRecovery(1)).isEmpty();
+        assertThat(stateRecovery(2)).isEmpty();
+
+        assertThat(statePlacements()).extracting(Topic::firstPartition).containsExactly(4_000_001, 4_000_004);
+        assertThat(IntStream.of(1, 3, 6, 2_000_001, 4_000_001)
+                        .filter(id -> catalog.topicOf(id).isPresent()))
+                .containsExactly(1, 4_000_001);
+        var tree = new Accumulator();
+        catalog.topics().forEach(topic -> tree.append(MerkleTree.leafHash(Placement.of(topic))));
+        assertThat(catalog.placements().stateIn(checkpoint(), Long.MAX_VALUE))
+                .isEqualTo(checkpoint().stating(3, tree.root()));
+    }
+
+    @Test
     void noTopicTakesAnIdOfTheNextRecovery() {
         var topicTable = new TopicTable();
         topicTable.setGroupCount(100);
@@ -134,7 +158,8 @@ class CatalogTest {
         var oneMore = new CreateTopic("one-more", 1);
 
         assertThat(topicTable.place(oneMore, "owner", 1)).isEmpty();
-        topicTable.followRecovery(1);
+        topicTable.follow(checkpoint().stating(topicTable.all().toList().size(), founding.exchange()), 2);
+        topicTable.follow(checkpoint().afterRecovery(1), 3);
         assertThat(topicTable.place(oneMore, "owner", 1)).isPresent();
     }
 
@@ -149,11 +174,22 @@ class CatalogTest {
                 .isEqualTo(32_768 / 64);
     }
 
-    private void stateRecovery(int number) {
-        Snapshot empty = Snapshot.empty(catalog.head());
-        Checkpoint checkpoint = new Checkpoint(empty, empty, Retention.FOREVER).afterRecovery(number);
-        catalog.apply(
+    private List<Topic> stateRecovery(int number) {
+        return state(checkpoint().afterRecovery(number));
+    }
+
+    private List<Topic> statePlacements() {
+        return state(catalog.placements().stateIn(checkpoint(), catalog.head().height()));
+    }
+
+    private List<Topic> state(Checkpoint checkpoint) {
+        return catalog.apply(
                 Batch.checkpointAfter(catalog.head(), 0, 0, 0, catalog.head().height(), checkpoint));
+    }
+
+    private Checkpoint checkpoint() {
+        Snapshot empty = Snapshot.empty(catalog.head());
+        return new Checkpoint(empty, empty, Retention.FOREVER);
     }
 
     private RecoveryPlan recoveryPlan(int number) {
@@ -173,7 +209,8 @@ class CatalogTest {
     }
 
     private List<Topic> apply(Encodable... commands) {
-        return catalog.apply(batchOf(commands));
+        catalog.apply(batchOf(commands));
+        return statePlacements();
     }
 
     private Batch batchOf(Encodable... commands) {

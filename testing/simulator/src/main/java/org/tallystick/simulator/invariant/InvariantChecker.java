@@ -304,13 +304,13 @@ public final class InvariantChecker {
                 log.groupOf(leaf.partition()) == group,
                 () -> honestMembers.nameOf(member) + " of group " + group + " voted for " + leaf);
         if (group != 0) {
-            long createdAt = log.createdAt(leaf.partition());
+            long placedAt = log.placedAt(leaf.partition());
             long holders = honestMembers.honest().stream()
-                    .filter(peer -> highestGovernanceSynced[peer] >= createdAt)
+                    .filter(peer -> highestGovernanceSynced[peer] >= placedAt)
                     .count();
             Invariant.NO_STATEMENT_BEFORE_ITS_SYNC.require(
                     honestMembers.isQuorumWithLiars(holders),
-                    () -> honestMembers.nameOf(member) + " voted for " + leaf + ", whose creation only " + holders
+                    () -> honestMembers.nameOf(member) + " voted for " + leaf + ", whose placement only " + holders
                             + " honest members have stored");
         }
     }

@@ -31,6 +31,7 @@ final class LogAudit {
     private final MessageRecord messageRecord;
     private final Map<Lane, SliceHeader> latest = new HashMap<>();
     private final Catalog catalog;
+    private final Map<String, Long> placedAt = new HashMap<>();
     private long latestDateAllowed;
 
     LogAudit(World world, HonestMembers honestMembers, MessageRecord messageRecord, Roster roster) {
@@ -50,8 +51,10 @@ final class LogAudit {
         return catalog.roster().groups().size();
     }
 
-    long createdAt(int partition) {
-        return catalog.topicOf(partition).map(Topic::createdAtHeight).orElse(0L);
+    long placedAt(int partition) {
+        return catalog.topicOf(partition)
+                .map(topic -> placedAt.getOrDefault(topic.name(), Long.MAX_VALUE))
+                .orElse(0L);
     }
 
     void allowDate(long millis) {
@@ -105,7 +108,7 @@ final class LogAudit {
                 () -> "certified " + batch.header());
         boolean isGovernance = batch.partition() == Catalog.GOVERNANCE_PARTITION;
         if (isGovernance) {
-            catalog.apply(batch);
+            catalog.apply(batch).forEach(topic -> placedAt.put(topic.name(), batch.height()));
         }
         boolean mustBeSigned = isGovernance
                 || catalog.topicOf(batch.partition())

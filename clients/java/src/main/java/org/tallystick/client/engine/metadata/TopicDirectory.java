@@ -31,9 +31,6 @@ public final class TopicDirectory {
     /** How long the group first asked has to itself. */
     private static final long HEAD_START_MICROS = 3 * Scheduler.SECONDS;
 
-    /** In place of an epoch, for a look-up that makes no receipts. Reading must not wait for anything but the topic. */
-    private static final int NO_PROOF = -1;
-
     /** A partition by its name, its ID and the group that hosts it. */
     public record Place(TopicPartition name, int partition, int group) {}
 
@@ -64,27 +61,17 @@ public final class TopicDirectory {
         return used.get(name);
     }
 
-    /** Null unless receipts can be made for it. */
-    public @Nullable Topic proven(String name) {
-        return known(name, 0);
-    }
-
     private @Nullable Topic known(String name, int proofEpoch) {
         Topic topic = used.get(name);
-        if (topic == null || proofEpoch == NO_PROOF) {
-            return topic;
-        }
-        PlacementProof proof = receipts.proofOf(topic.firstPartition());
+        PlacementProof proof = topic == null ? null : receipts.proofOf(topic.firstPartition());
         return proof != null && proof.epoch() >= proofEpoch ? topic : null;
     }
 
-    /** Calls back at the end of a turn, never from within this call. */
+    /**
+     * P10: waits for the checkpoint that places the topic, because until then its partition IDs may be a lost topic's. Calls back
+     * at the end of a turn, never from within this call.
+     */
     public void find(String name, long deadlineMicros, Consumer<Topic> found, Consumer<ClientException> failed) {
-        findProven(name, NO_PROOF, deadlineMicros, found, failed);
-    }
-
-    /** Like {@link #find}, and also waits for the checkpoint that receipts need in order to name the topic. */
-    public void findProven(String name, long deadlineMicros, Consumer<Topic> found, Consumer<ClientException> failed) {
         findProven(name, 0, deadlineMicros, found, failed);
     }
 
@@ -130,7 +117,7 @@ public final class TopicDirectory {
                 failed);
     }
 
-    /** For a record of a topic that {@link #findProven} has found. */
+    /** For a record of a topic that {@link #find} has found. */
     public Receipt receiptFor(LoggedRecord logged) {
         if (receipts.lastRekeying() > 0) {
             renewIfOld(Objects.requireNonNull(receipts.proofOf(logged.batch().partition())));
@@ -233,8 +220,7 @@ public final class TopicDirectory {
         private boolean isAnsweredBy(Catalog catalog) {
             return isOver
                     || catalog.topic(name)
-                            .filter(topic -> proofEpoch == NO_PROOF
-                                    || catalog.placements().canProve(topic.firstPartition(), proofEpoch))
+                            .filter(topic -> catalog.placements().canProve(topic.firstPartition(), proofEpoch))
                             .isPresent();
         }
 
@@ -274,7 +260,7 @@ public final class TopicDirectory {
     }
 
     /** Remembers a topic of the verified catalog, with the proof that its receipts need. */
-    public Topic use(Topic topic, Catalog catalog) {
+    private Topic use(Topic topic, Catalog catalog) {
         receipts.learn(topic, catalog);
         used.put(topic.name(), topic);
         trusted.learnHosts(topic);

@@ -107,7 +107,7 @@ public final class PublisherEngine {
             assign(lastTopic, message);
             return message.receipt;
         }
-        Topic topic = topics.proven(message.topic);
+        Topic topic = topics.known(message.topic);
         if (stoppedBy != null) {
             results.fail(message, stoppedBy);
         } else if (topic == null || awaitingTopic.containsKey(message.topic)) {
@@ -143,7 +143,7 @@ public final class PublisherEngine {
 
     private Deque<PendingMessage> lookUp(String name) {
         var waiting = new ArrayDeque<PendingMessage>();
-        topics.findProven(
+        topics.find(
                 name,
                 Scheduler.NEVER,
                 topic -> {

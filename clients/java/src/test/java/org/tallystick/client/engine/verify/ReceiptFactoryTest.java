@@ -47,11 +47,11 @@ class ReceiptFactoryTest {
     }
 
     @Test
-    void publishingWaitsForTheTopicsCheckpointAndReadingDoesNot() throws InvalidProofException {
+    void publishingAndReadingWaitForTheTopicsCheckpoint() throws InvalidProofException {
         exchange.statesPlacements = false;
         exchange.await(app.engine.createTopic("fresh", 1));
         CompletableFuture<Receipt> sent = app.publisher().send(to("fresh"));
-        exchange.await(exchange.app().subscriber().subscribe("fresh", Start.beginning()));
+        CompletableFuture<?> subscribed = app.subscriber().subscribe("fresh", Start.beginning());
         var surveys = new AtomicInteger();
         exchange.nodes.get(3).hears = request -> {
             surveys.addAndGet(request instanceof ToNode.HeadProofQuery ? 1 : 0);
@@ -60,11 +60,12 @@ class ReceiptFactoryTest {
 
         exchange.runFor(5_000);
 
-        assertThat(sent).isNotDone();
+        assertThat(List.of(sent, subscribed)).noneMatch(CompletableFuture::isDone);
         assertThat(surveys).hasValueBetween(1, 6);
 
         exchange.statePlacements();
 
+        exchange.await(subscribed);
         assertThat(Receipt.verified(exchange.await(sent).encode(), exchange.log.roster)
                         .topic())
                 .isEqualTo("fresh");
