@@ -76,7 +76,7 @@ class PermissionsTest {
     @Test
     void aRevokedAppGetsTheProofOfThatAndNoMore() {
         FakeClient customs = node.connect(node.customs).withCredit();
-        customs.subscribe(Catalog.GOVERNANCE_PARTITION, 3);
+        customs.subscribe(Catalog.GOVERNANCE_PARTITION, 4);
         node.enact(new Revoke("member-0", "customs", null));
         node.syncAndRun();
         node.createTopic("later", 1);
@@ -84,7 +84,7 @@ class PermissionsTest {
         customs.publish(node.slice(node.customs, SECRETS, 1, "more"));
 
         assertAllIsRefused(customs);
-        assertThat(customs.heightsDelivered(Catalog.GOVERNANCE_PARTITION)).containsExactly(4L);
+        assertThat(customs.heightsDelivered(Catalog.GOVERNANCE_PARTITION)).containsExactly(5L);
         assertThat(customs.refusals()).containsExactly(Refusal.FORBIDDEN);
         assertThat(node.submitted).isEmpty();
     }
