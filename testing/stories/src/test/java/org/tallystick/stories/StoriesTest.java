@@ -3,21 +3,26 @@ package org.tallystick.stories;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.tallystick.stories.rig.Playback;
 
-/** The stories that meet their targets. To see one's table: {@code ./tally story NAME}. */
+/** The stories that meet their targets. Each has a method, so that a planted bug can name it. */
 @Tag("slow")
+@Execution(ExecutionMode.CONCURRENT)
 class StoriesTest {
-    @ParameterizedTest
-    @ValueSource(strings = {"peak"})
-    void meetsItsTargets(String name) {
+    @Test
+    void peak() {
+        meetsItsTargets("peak");
+    }
+
+    private static void meetsItsTargets(String name) {
         Story story = Stories.named(name).orElseThrow();
         Playback playback = story.play();
 
         assertThat(story.judge(playback))
-                .as(() -> StoryTable.of(playback, Target.WINDOW_SECONDS, false))
+                .as(() -> "./tally story " + name + "\n" + StoryTable.of(playback, Target.WINDOW_SECONDS, false))
                 .allMatch(Target.Reading::isMet);
     }
 }

@@ -133,7 +133,7 @@ final class TimedSocket implements Network.Connection {
 
         @Override
         public void send(Reply reply) {
-            ToClient honest = ByteReader.decode(reply.bytes(), ToClient::read);
+            ToClient honest = reply.message();
             List<ToClient> told = lies().tell(honest);
             hasWithheld |= honest instanceof ToClient.Deliver && !told.contains(honest);
             told.forEach(answer -> write(answer, reply.bytes().length));
