@@ -56,11 +56,7 @@ final class Acknowledgements {
                 List<Session> waiting = sessions.get(slices.get(slice).header().publisher());
                 if (waiting != null) {
                     var reply = new Reply(ToClient.Logged.of(announcement.range(), batch, slice));
-                    for (Session session : waiting) {
-                        session.send(reply);
-                        session.publishHandler.admissionQueue.onCertified(
-                                slices.get(slice).header());
-                    }
+                    waiting.forEach(session -> session.send(reply));
                     servingCounters.slicesAcknowledged.increment();
                 }
             }

@@ -3,12 +3,12 @@ package org.tallystick.serving;
 import org.tallystick.ledger.log.Limits;
 
 /**
- * The fixed sizes of a node's admission control. None of them bears on safety.
+ * The credits that a node grants whatever it has measured. None of them bears on safety.
  *
- * @param ordinaryShareBytes what one connection may have in the ordinary window
- * @param ordinaryFloorBytes the least size of the node's ordinary windows together
- * @param bulkFloorBytes the same for its bulk windows
+ * @param connectionFloorBytes what one connection may always have under way
+ * @param memberFloorBytes what the apps of the node's own member may always have under way together
+ * @param burstBytes what either may have under way while nobody has lately had to wait, so that a job starts at full speed
  */
-public record AdmissionSizes(int ordinaryShareBytes, int ordinaryFloorBytes, int bulkFloorBytes) {
-    public static final AdmissionSizes DEFAULT = new AdmissionSizes(128 * Limits.KIB, 2 * Limits.MIB, 256 * Limits.KIB);
+public record AdmissionSizes(int connectionFloorBytes, int memberFloorBytes, int burstBytes) {
+    public static final AdmissionSizes DEFAULT = new AdmissionSizes(128 * Limits.KIB, 256 * Limits.KIB, Limits.MIB);
 }

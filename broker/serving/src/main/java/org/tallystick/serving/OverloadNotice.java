@@ -16,24 +16,15 @@ final class OverloadNotice {
     private static final long UNUSUAL_MICROS = 300_000;
 
     private static final long NOTICE_GAP_MICROS = 1_000_000;
-    /**
-     * A client is told for this long after its last slow slice, because one that a window has written off may still be
-     * waiting.
-     */
-    private static final long LATELY_MICROS = 5_000_000;
 
     private final Shard shard;
-    private final AdmissionController ownController;
     private final WaitReports waitReports;
     private final Collection<Session> sessions;
     private boolean isTickSet;
     private long nextNoticeMicros = Long.MIN_VALUE;
 
-    /** @param ownController only its wait is reported, since a liar's apps can block their own controller at every node */
-    OverloadNotice(
-            Shard shard, AdmissionController ownController, WaitReports waitReports, Collection<Session> sessions) {
+    OverloadNotice(Shard shard, WaitReports waitReports, Collection<Session> sessions) {
         this.shard = shard;
-        this.ownController = ownController;
         this.waitReports = waitReports;
         this.sessions = sessions;
     }
@@ -49,12 +40,7 @@ final class OverloadNotice {
     private void onTick() {
         isTickSet = false;
         shard.readClock();
-        boolean isBusy = false;
-        for (AdmissionController controller : shard.controllers) {
-            controller.admit();
-            isBusy |= !controller.isIdle();
-        }
-        long waitMicros = ownController.longestWaitMicros();
+        long waitMicros = shard.admission.longestWaitMicros();
         if (waitMicros > UNUSUAL_MICROS) {
             waitReports.measured(waitMicros, shard.nowMicros);
         }
@@ -63,7 +49,7 @@ final class OverloadNotice {
             nextNoticeMicros = shard.nowMicros + NOTICE_GAP_MICROS;
             tell(new Reply(notice));
         }
-        if (isBusy) {
+        if (!shard.admission.isIdle()) {
             start();
         }
         shard.settle();
@@ -74,9 +60,9 @@ final class OverloadNotice {
      * take those pauses for a freeze, but a mere flood must not make them slow to notice a real one.
      */
     private void tell(Reply notice) {
-        boolean isStrained = ownController.isStrained();
+        boolean isStrained = shard.admission.longestWaitMicros() > UNUSUAL_MICROS;
         for (Session session : sessions) {
-            boolean isConcerned = session.publishHandler.admissionQueue.hasWaitedSince(shard.nowMicros - LATELY_MICROS)
+            boolean isConcerned = shard.admission.isActive(session.publishHandler.admissionQueue)
                     || (isStrained && session.subscriptions.isReading());
             if (isConcerned && session.isWritable()) {
                 session.send(notice);

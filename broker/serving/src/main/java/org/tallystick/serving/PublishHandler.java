@@ -37,21 +37,22 @@ final class PublishHandler {
     private final Set<PublisherId> publishers = new LinkedHashSet<>();
 
     private int forgeries;
+    private boolean isPaused;
 
     PublishHandler(Session session, AppId app) {
         this.session = session;
         this.shard = session.shard;
         this.app = app;
-        this.admissionQueue = new AdmissionQueue(session, shard.controllers[app.member()]);
+        this.admissionQueue = shard.admission.newQueue(app);
     }
 
-    void publish(List<Submission> submissions, long ageMicros) {
-        shard.readClock();
+    void publish(List<Submission> submissions) {
+        shard.overloadNotice.start();
         Refusal refusal = null;
         for (Submission submission : submissions) {
             // After a refusal the rest is not tried: it would leave a gap, or cost a signature check for each forgery.
             if (refusal == null) {
-                refusal = submit(submission, ageMicros);
+                refusal = submit(submission);
             }
             if (refusal != null) {
                 refuse(submission.header(), refusal);
@@ -60,10 +61,31 @@ final class PublishHandler {
         }
         if (forgeries > MAX_FORGERIES) {
             session.drop("the client keeps sending slices that are not authentic");
+        } else if (!isPaused && shard.admission.isBackedUp(admissionQueue)) {
+            setPaused(true);
         }
     }
 
-    private @Nullable Refusal submit(Submission submission, long ageMicros) {
+    private void setPaused(boolean pauses) {
+        isPaused = pauses;
+        session.setPaused(pauses);
+        if (pauses) {
+            shard.thread.schedule(NodeDurations.PAUSED_MICROS, this::whilePaused);
+        }
+    }
+
+    /** A connection that is not being read would get no answer to its pings, so it is answered unasked. */
+    private void whilePaused() {
+        if (!session.isClosed()) {
+            setPaused(shard.admission.isBackedUp(admissionQueue));
+            if (session.isWritable()) {
+                session.send(new ToClient.Pong(0));
+                shard.settle();
+            }
+        }
+    }
+
+    private @Nullable Refusal submit(Submission submission) {
         PublisherId publisher = submission.header().publisher();
         if (!publisher.app().equals(app)) {
             return Refusal.NOT_AUTHENTIC;
@@ -84,7 +106,7 @@ final class PublishHandler {
         SliceVerdict sliceVerdict = shard.inspector.inspect(
                 submission, shard.heights.checksSignatures(submission.header().partition()));
         if (sliceVerdict instanceof AuthenticSlice slice) {
-            return admissionQueue.offer(slice, ageMicros) ? null : Refusal.BUSY;
+            return shard.admission.offer(admissionQueue, slice) ? null : Refusal.BUSY;
         }
         if (sliceVerdict == SliceVerdict.Declined.UNCHECKED) {
             return Refusal.BUSY;
@@ -128,7 +150,6 @@ final class PublishHandler {
      * latest slice follows, to prove how far the log has come and which session owns it.
      */
     void onPassed(SliceHeader slice) {
-        admissionQueue.onDeclined(slice);
         session.reads.lookUp(
                 slice.partition(),
                 (log, _) -> log.whatPassed(slice),
@@ -144,7 +165,6 @@ final class PublishHandler {
     }
 
     void onRefused(SliceHeader slice, Refusal reason) {
-        admissionQueue.onDeclined(slice);
         refuse(slice, reason);
         if (reason == Refusal.SEQUENCE_GAP) {
             session.reads.lookUp(
@@ -162,20 +182,18 @@ final class PublishHandler {
         }
     }
 
-    void refuse(SliceHeader slice, Refusal reason) {
+    private void refuse(SliceHeader slice, Refusal reason) {
         shard.servingCounters.slicesRefused.increment();
         session.send(ToClient.Refused.of(slice, reason));
     }
 
-    void close() {
-        admissionQueue.dropWaiting();
-        stopListeningIfDone();
+    /** P5: a node without a quorum takes no publishes. */
+    void refuseWaiting() {
+        shard.admission.dropWaiting(admissionQueue).forEach(slice -> refuse(slice, Refusal.UNAVAILABLE));
     }
 
-    /** A closed connection goes on hearing of its slices until it has no tickets, or those would keep the window shut. */
-    void stopListeningIfDone() {
-        if (!admissionQueue.hasTickets()) {
-            List.copyOf(publishers).forEach(this::forget);
-        }
+    void close() {
+        shard.admission.dropWaiting(admissionQueue);
+        List.copyOf(publishers).forEach(this::forget);
     }
 }

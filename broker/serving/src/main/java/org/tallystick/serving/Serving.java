@@ -51,6 +51,7 @@ public final class Serving {
     private final PartitionHeights heights = new PartitionHeights();
     private final WaitReports waitReports;
     private final ServingCounters servingCounters = new ServingCounters();
+    private final AdmissionController admission;
     private final List<Mailbox> mailboxes = new ArrayList<>();
     private Standing standing = Standing.CATCHING_UP;
     private TurnOutput turn = new TurnOutput();
@@ -68,6 +69,7 @@ public final class Serving {
         groupId = seat.groupId();
         this.host = host;
         waitReports = new WaitReports(seat, host);
+        admission = new AdmissionController(seat, host, servingCounters);
         catalog = new Catalog(seat.roster());
         permissions = new Permissions(catalog, inspector::roster);
         heights.raise(Catalog.GOVERNANCE_PARTITION, 0);
@@ -84,7 +86,7 @@ public final class Serving {
         var memoryQuotas = new MemoryQuotas(seat);
         for (ShardThread thread : threads) {
             mailboxes.add(new Mailbox(new Shard(
-                    seat,
+                    admission,
                     inspector,
                     history,
                     host,
@@ -134,11 +136,13 @@ public final class Serving {
 
     /** See {@link Effects#passed}. */
     public void passed(SliceHeader slice) {
+        turn.declined.add(slice);
         notice(shard -> shard.onPassed(slice));
     }
 
     /** See {@link Effects#refused}. */
     public void refused(SliceHeader slice, Refusal reason) {
+        turn.declined.add(slice);
         notice(shard -> shard.onRefused(slice, reason));
     }
 
@@ -166,6 +170,7 @@ public final class Serving {
     public Map<String, Long> counters() {
         var values = new TreeMap<String, Long>();
         servingCounters.addTo(values);
+        admission.addGaugesTo(values);
         return values;
     }
 
@@ -185,6 +190,7 @@ public final class Serving {
 
     /** Call this after each {@link Replica#finishTurn}. Nothing reaches a client before. */
     public void finishTurn() {
+        admission.onTurn(turn);
         boolean hasNews = turn.sizeBytes > 0;
         for (Mailbox mailbox : mailboxes) {
             if (mailbox.hasMissedTurns) {

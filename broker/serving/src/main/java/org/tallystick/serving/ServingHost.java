@@ -7,10 +7,17 @@ import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.inspect.AuthenticSlice;
 import org.tallystick.ledger.proof.WaitReport;
 
-/** What serving needs from its node. Every method is called from the shards' threads, and none may block. */
+/** What serving needs from its node. Every method may be called from any of its threads, and none may block. */
 public interface ServingHost {
-    /** Queues a slice for {@link Replica#onSubmission}. False if the queue is full: the client is told to try again. */
-    boolean submit(AuthenticSlice slice);
+    /** A clock that never goes back, and starts at 0 or above. */
+    long nowMicros();
+
+    /**
+     * Queues a slice for {@link Replica#onSubmission}. False if the queue is full.
+     *
+     * @param waitedMicros how long it has waited for admission
+     */
+    boolean submit(AuthenticSlice slice, long waitedMicros);
 
     /** From 0 while the store keeps up, to 1 when no more slices should be let in. */
     default double storePressure() {
@@ -39,9 +46,6 @@ public interface ServingHost {
 
     /** What one turn certified, checkpoints aside, for a host that paces catch-up by it. Unlike the rest, called on the replica's thread. */
     default void onLiveTraffic(int slices, long bytes) {}
-
-    /** The time from admission to certificate, of a sample of the slices. */
-    default void onSliceTimed(long micros) {}
 
     /** Runs a short task on the replica's thread. A connection has only a few unfinished. Drops none. */
     void withReplica(Consumer<Replica> task);

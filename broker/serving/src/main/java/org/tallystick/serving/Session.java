@@ -58,7 +58,7 @@ public final class Session {
             return;
         }
         switch (request) {
-            case ToNode.Publish publish -> publishHandler.publish(publish.submissions(), publish.ageMillis() * 1000L);
+            case ToNode.Publish publish -> publishHandler.publish(publish.submissions());
             case ToNode.Subscribe subscribe -> subscriptions.subscribe(subscribe);
             case ToNode.Unsubscribe unsubscribe -> unsubscribe.partitions().forEach(subscriptions::unsubscribe);
             case ToNode.Credit credit -> subscriptions.addCredit(credit.bytes());
@@ -211,9 +211,6 @@ public final class Session {
     void settle() {
         subscriptions.catchUp();
         isUnsettled = false;
-        if (isClosed) {
-            publishHandler.stopListeningIfDone();
-        }
         if (isOverrun) {
             drop("the client has stopped reading, and the node needs the memory");
         } else if (!isClosed) {

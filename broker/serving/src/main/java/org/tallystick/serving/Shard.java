@@ -1,7 +1,6 @@
 package org.tallystick.serving;
 
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -13,7 +12,6 @@ import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.roster.AppId;
-import org.tallystick.ledger.roster.Seat;
 import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.ledger.wire.ToClient;
@@ -32,17 +30,13 @@ public final class Shard {
     final History history;
     final Permissions permissions;
     final MemoryQuotas memoryQuotas;
-    final AdmissionSizes admissionSizes;
+    final AdmissionController admission;
     final DiskReads promptReads;
     final DiskReads backlogReads;
     final SubscriptionIndex subscriptionIndex;
     final UnreadBytes unread;
     final GovernanceCache governance = new GovernanceCache();
     final Acknowledgements acknowledgements;
-    /** By the member that issued the app. */
-    final AdmissionController[] controllers;
-
-    final TrafficMix mix = new TrafficMix();
     final WriteCoalescer writeCoalescer;
     final OverloadNotice overloadNotice;
     PartitionHeights heights;
@@ -63,7 +57,7 @@ public final class Shard {
     private boolean isLeaving;
 
     Shard(
-            Seat seat,
+            AdmissionController admission,
             Inspector inspector,
             History history,
             ServingHost host,
@@ -84,13 +78,9 @@ public final class Shard {
         this.subscriptionIndex = new SubscriptionIndex(RECENT_BYTES_PER_NODE / shardCount);
         this.unread = new UnreadBytes(shardCount);
         this.acknowledgements = new Acknowledgements(servingCounters);
-        this.controllers = new AdmissionController[seat.size()];
-        this.admissionSizes = host.admissionSizes();
-        var own = new AdmissionController(this, shardCount, null);
-        Arrays.setAll(
-                controllers, member -> member == seat.member() ? own : new AdmissionController(this, shardCount, own));
-        this.writeCoalescer = new WriteCoalescer(this, own.baselineLatency);
-        this.overloadNotice = new OverloadNotice(this, own, waitReports, sessions);
+        this.admission = admission;
+        this.writeCoalescer = new WriteCoalescer(this);
+        this.overloadNotice = new OverloadNotice(this, waitReports, sessions);
         this.history = history;
         this.promptReads = new DiskReads(this, task -> host.read(task::run), MAX_PROMPT_READS);
         this.backlogReads = new DiskReads(this, host::readBacklog, MAX_BACKLOG_READS);
@@ -127,10 +117,6 @@ public final class Shard {
         for (Consumer<Shard> notice : turn.notices) {
             notice.accept(this);
         }
-        mix.add(turn, nowMicros);
-        for (AdmissionController controller : controllers) {
-            controller.admit();
-        }
         writeCoalescer.writeWhatIsDue();
         settle();
     }
@@ -158,7 +144,7 @@ public final class Shard {
         for (Session session : sessions) {
             session.send(reply);
             if (changed != Standing.CURRENT) {
-                session.publishHandler.admissionQueue.refuseWaiting();
+                session.publishHandler.refuseWaiting();
             }
         }
     }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.log.SliceHeader;
 
 /**
  * What one turn of the replica has for clients. The replica's thread fills it, and then every shard reads it.
@@ -21,6 +22,9 @@ final class TurnOutput {
 
     final List<Announcement> announcements = new ArrayList<>(32);
     final List<Consumer<Shard>> notices = new ArrayList<>(0);
+    /** Local clients' slices that the replica will not get logged. */
+    final List<SliceHeader> declined = new ArrayList<>(0);
+
     int[] partitions = new int[32];
     long[] lastHeights = new long[32];
     int[] publisherHashes = new int[32];

@@ -21,14 +21,12 @@ final class WriteCoalescer {
     private static final long TICK_MICROS = 2_000;
 
     private final Shard shard;
-    private final BaselineLatency delay;
     private final ArrayDeque<Session> waiting = new ArrayDeque<>();
     private final Runnable tick = this::onTick;
     private final TokenBucket budget = new TokenBucket(() -> MICROS_PER_WRITE, BURST_WRITES);
     private boolean isTickSet;
 
-    WriteCoalescer(Shard shard, BaselineLatency delay) {
-        this.delay = delay;
+    WriteCoalescer(Shard shard) {
         this.shard = shard;
     }
 
@@ -47,7 +45,7 @@ final class WriteCoalescer {
         }
         long now = shard.nowMicros;
 
-        long holdMicros = Math.min(MIN_HOLD_MICROS + delay.excessMicros(now) / 3, MAX_HOLD_MICROS);
+        long holdMicros = Math.min(MIN_HOLD_MICROS + shard.admission.queueMicros() / 3, MAX_HOLD_MICROS);
         for (Session next; (next = waiting.peek()) != null; waiting.remove()) {
             if (!budget.trySpend(now) && next.awaitsWriteSinceMicros + holdMicros >= now + TICK_MICROS) {
                 setTick();

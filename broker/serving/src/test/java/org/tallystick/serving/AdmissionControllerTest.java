@@ -166,12 +166,12 @@ class AdmissionControllerTest {
 
     @Test
     void aWindowFullOfStuckSlicesOpensAgainByItself() {
-        fillBulkWindow();
+        useUpTheCredits();
         int stuck = node.submitted.size();
         node.connect(node.customs).publish(bulk(node.customs, HEALTHY, 0));
         assertThat(node.submitted).hasSize(stuck);
 
-        node.runFor(2 * AdmissionWindow.WRITE_OFF_MICROS);
+        node.runFor(2 * NodeDurations.PROBE_MICROS);
 
         assertThat(node.submitted).hasSize(stuck + 1);
     }
@@ -206,7 +206,7 @@ class AdmissionControllerTest {
 
     @Test
     void slicesThatTheReplicaDeclinesFreeTheirRoomAtOnce() {
-        fillBulkWindow();
+        useUpTheCredits();
         List<AuthenticSlice> stuck = List.copyOf(node.submitted);
         node.connect(node.customs).publish(bulk(node.customs, HEALTHY, 0));
 
@@ -218,7 +218,7 @@ class AdmissionControllerTest {
 
     @Test
     void aClosedConnectionsSlicesKeepTheirRoomUntilTheyAreCertified() {
-        fillBulkWindow().hangUp();
+        useUpTheCredits().hangUp();
         List<AuthenticSlice> underWay = List.copyOf(node.submitted);
         node.connect(node.customs).publish(bulk(node.customs, HEALTHY, 0));
         assertThat(node.submitted).hasSize(underWay.size());
@@ -242,12 +242,12 @@ class AdmissionControllerTest {
         node.certify(slice);
         node.runShard();
 
-        assertThat(node.serving.shard(0).controllers[0].isIdle()).isTrue();
+        assertThat(node.serving.counters().get("admission.held-bytes")).isZero();
     }
 
     @Test
     void whatWaitsIsBoundedAndIsForgottenWithItsConnection() {
-        fillBulkWindow();
+        useUpTheCredits();
         Submission slice = node.slice(node.bank, node.bank.keys().signing(), 1, 0, List.of(new byte[Limits.MIB]));
         List<FakeClient> crowd =
                 IntStream.range(0, 140).mapToObj(_ -> node.connect(node.bank)).toList();
@@ -258,26 +258,26 @@ class AdmissionControllerTest {
 
         crowd.forEach(FakeClient::hangUp);
 
-        assertThat(node.serving.shard(0).controllers[0].waitingBytes).isZero();
+        assertThat(node.serving.counters().get("admission.waiting-bytes")).isZero();
     }
 
     @Test
     void aSliceSentAgainWhileItWaitsGoesInOnce() {
-        fillBulkWindow();
+        useUpTheCredits();
         node.submitted.clear();
         FakeClient impatient = node.connect(node.customs);
         Submission slice = bulk(node.customs, HEALTHY, 0);
         impatient.publish(slice);
         impatient.publish(slice);
 
-        node.runFor(4 * AdmissionWindow.WRITE_OFF_MICROS);
+        node.runFor(4 * NodeDurations.PROBE_MICROS);
 
         assertThat(node.submitted).hasSize(1);
     }
 
     @Test
     void whatWaitsIsRefusedOnceTheNodeIsCutOff() {
-        fillBulkWindow();
+        useUpTheCredits();
         FakeClient late = node.connect(node.customs);
         late.publish(bulk(node.customs, HEALTHY, 0));
 
@@ -287,11 +287,9 @@ class AdmissionControllerTest {
         assertThat(late.refusals()).containsExactly(Refusal.UNAVAILABLE);
     }
 
-    private FakeClient fillBulkWindow() {
-        node.certifyRange(HEALTHY, 1, Limits.MIB);
-        node.runShard();
+    private FakeClient useUpTheCredits() {
         FakeClient client = node.connect(node.bank);
-        for (int i = 0; i < AdmissionSizes.DEFAULT.bulkFloorBytes() / BULK_BYTES; i++) {
+        for (int i = 0; i < AdmissionSizes.DEFAULT.burstBytes() / BULK_BYTES; i++) {
             client.publish(bulk(node.bank, FROZEN, i));
         }
         return client;

@@ -356,7 +356,7 @@ final class FakeNode implements ServingHost, ShardThread {
     }
 
     @Override
-    public boolean submit(AuthenticSlice slice) {
+    public boolean submit(AuthenticSlice slice, long waitedMicros) {
         return !isReplicaFull && submitted.add(slice);
     }
 

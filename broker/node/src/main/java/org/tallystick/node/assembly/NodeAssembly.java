@@ -3,11 +3,9 @@ package org.tallystick.node.assembly;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.Timer;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
@@ -288,10 +286,13 @@ public final class NodeAssembly {
 
     /** Gives serving a way to the replica's thread, and threads that may wait for the disk. */
     private final class ServingSupport implements ServingHost {
-        private final Timer timeToCertify = meters.timer("clients.certify");
+        @Override
+        public long nowMicros() {
+            return platform.nowMicros();
+        }
 
         @Override
-        public boolean submit(AuthenticSlice slice) {
+        public boolean submit(AuthenticSlice slice, long waitedMicros) {
             return submissions.offer(slice);
         }
 
@@ -325,11 +326,6 @@ public final class NodeAssembly {
         @Override
         public void onLiveTraffic(int slices, long bytes) {
             platform.onLiveTraffic(slices, bytes);
-        }
-
-        @Override
-        public void onSliceTimed(long micros) {
-            timeToCertify.record(micros, TimeUnit.MICROSECONDS);
         }
 
         @Override

@@ -103,7 +103,13 @@ public final class Metrics {
         for (String name : counters.get().keySet()) {
             DoubleSupplier reading = () -> counters.get().getOrDefault(name, 0L);
             switch (name) {
-                case "clients.connections", "clients.subscriptions" -> level(name, help, reading);
+                case "clients.connections",
+                        "clients.subscriptions",
+                        "admission.credit-bytes",
+                        "admission.held-bytes",
+                        "admission.waiting-bytes" -> level(name, help, reading);
+                case "admission.delay-micros", "admission.usual-delay-micros" ->
+                    level(name.replace("-micros", ".seconds"), help, () -> reading.getAsDouble() / 1e6);
                 case "clients.wait-micros" ->
                     total("clients.wait.seconds", help, Tags.empty(), () -> reading.getAsDouble() / 1e6);
                 default -> total(name, help, Tags.empty(), reading);

@@ -1,0 +1,237 @@
+package org.tallystick.serving;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.SequencedMap;
+import org.tallystick.consensus.inspect.AuthenticSlice;
+import org.tallystick.ledger.governance.Courier;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.SliceHeader;
+
+/**
+ * The credits of one member's apps at this node, and the line in which they wait for more.
+ *
+ * <p>One law holds at two levels: <b>what may be under way is a floor, plus what was lately certified in one target delay.</b> So
+ * credits grow while slices take less than the target and shrink when they take more, whether processors, links or disks are short.
+ * A connection's target is tight, so that a flood delays only its sender. The member's is patient, and binds only when ordinary
+ * traffic is too much.
+ */
+final class MemberAdmission {
+    /** Added to the size of each slice, because it costs the exchange some work however small it is. */
+    private static final int SLICE_OVERHEAD_BYTES = 2 * Limits.KIB;
+
+    /** Only one slice can be logged under these, so one answer settles every copy and rival. */
+    private record Position(PublisherId publisher, int partition, long firstSequence) {
+        Position(SliceHeader slice) {
+            this(slice.publisher(), slice.partition(), slice.firstSequence());
+        }
+    }
+
+    private record Loan(AdmissionQueue queue, int costBytes, long atMicros) {}
+
+    private record Place(AdmissionQueue queue, boolean holdsCredits, long sinceMicros) {}
+
+    final DelayTargets targets = new DelayTargets();
+    long heldBytes;
+    long waitingBytes;
+
+    private final ServingHost host;
+    private final ServingCounters counters;
+    private final AdmissionSizes sizes;
+    /** Oldest first. */
+    private final SequencedMap<Position, List<Loan>> underWay = new LinkedHashMap<>();
+    /** A connection that had nothing under way goes first, as it cannot have caused the wait. Then the oldest slice does. */
+    private final PriorityQueue<Place> line =
+            new PriorityQueue<>(Comparator.comparing(Place::holdsCredits).thenComparingLong(Place::sinceMicros));
+
+    private final FadingSum certifiedBytes = new FadingSum();
+    /** The share of the recent past in which somebody waited. */
+    private double crowding;
+
+    private long nowMicros;
+    private long admittedAtMicros;
+
+    MemberAdmission(ServingHost host, ServingCounters counters, AdmissionSizes sizes) {
+        this.host = host;
+        this.counters = counters;
+        this.sizes = sizes;
+    }
+
+    void advanceTo(long micros) {
+        double kept = FadingSum.remainderAfter(micros - nowMicros, targets.memberTargetMicros());
+        crowding = kept * crowding + (line.isEmpty() ? 0 : 1 - kept);
+        nowMicros = micros;
+    }
+
+    /** They shrink, and at last are none, while the store is behind. */
+    long creditBytes() {
+        double earnedBytes = certifiedBytes.get(nowMicros, targets.memberTargetMicros());
+        return (long) (Math.max(burstBytes(), sizes.memberFloorBytes() + earnedBytes) * (1 - host.storePressure()));
+    }
+
+    /** The slice that goes in next may overdraw the credits. */
+    private boolean hasCredits(AdmissionQueue queue) {
+        return queue.heldBytes < Math.max(burstBytes(), sizes.connectionFloorBytes())
+                || queue.heldBytes < sizes.connectionFloorBytes() + queue.earnedBytes(targets, nowMicros);
+    }
+
+    private double burstBytes() {
+        return sizes.burstBytes() * (1 - crowding);
+    }
+
+    /**
+     * A member's proposal or vote waits for no other traffic (P9). Couriers have few connections, and each gets one at a time.
+     * Others need not look at the line, because {@link #admitWaiting} leaves in it nobody who could go.
+     */
+    boolean mayGoAtOnce(AdmissionQueue queue, AuthenticSlice slice) {
+        boolean isVote = queue.heldBytes == 0
+                && Courier.carriesGovernance(slice.submission().header());
+        return queue.waiting.isEmpty() && (isVote || (heldBytes < creditBytes() && hasCredits(queue)));
+    }
+
+    /** False if the replica has no room for it. */
+    boolean admit(AdmissionQueue queue, AuthenticSlice slice, long arrivedAtMicros) {
+        if (!host.submit(slice, nowMicros - arrivedAtMicros)) {
+            return false;
+        }
+        var loan = new Loan(queue, costOf(slice), nowMicros);
+        underWay.computeIfAbsent(new Position(slice.submission().header()), _ -> new ArrayList<>(1))
+                .add(loan);
+        queue.heldBytes += loan.costBytes;
+        heldBytes += loan.costBytes;
+        admittedAtMicros = nowMicros;
+        counters.slicesTaken.increment();
+        return true;
+    }
+
+    void hold(AdmissionQueue queue, AuthenticSlice slice) {
+        queue.waiting.put(slice.submission().slice().digest(), new AdmissionQueue.Arrival(slice, nowMicros));
+        countWaiting(queue, costOf(slice));
+        counters.slicesHeld.increment();
+        if (queue.waiting.size() == 1) {
+            joinLine(queue);
+        }
+    }
+
+    /** Its credits stay taken until its slices are answered, or a client could make room for itself by connecting again. */
+    void dropWaiting(AdmissionQueue queue) {
+        if (!queue.waiting.isEmpty()) {
+            line.removeIf(place -> place.queue.equals(queue));
+            queue.waiting.clear();
+            countWaiting(queue, -queue.waitingBytes);
+        }
+    }
+
+    /**
+     * If credits are merely stuck, a probe overtakes them. To write them off by age would admit as much again just when the exchange
+     * is slowest.
+     */
+    void admitWaiting() {
+        if (line.isEmpty()) {
+            return;
+        }
+        long creditBytes = creditBytes();
+        boolean isProbeDue = creditBytes > 0 && nowMicros - admittedAtMicros >= NodeDurations.PROBE_MICROS;
+        var passedOver = new ArrayList<Place>();
+        while (!line.isEmpty() && (heldBytes < creditBytes || isProbeDue)) {
+            Place place = line.remove();
+            if (!(isProbeDue || hasCredits(place.queue)) || !admitNext(place.queue)) {
+                passedOver.add(place);
+            }
+            isProbeDue = false;
+        }
+        line.addAll(passedOver);
+    }
+
+    private boolean admitNext(AdmissionQueue queue) {
+        AdmissionQueue.Arrival next = queue.next();
+        if (!admit(queue, next.slice(), next.atMicros())) {
+            return false;
+        }
+        queue.waiting.pollFirstEntry();
+        countWaiting(queue, -costOf(next.slice()));
+        if (!queue.waiting.isEmpty()) {
+            joinLine(queue);
+        }
+        return true;
+    }
+
+    private void joinLine(AdmissionQueue queue) {
+        line.add(new Place(queue, queue.heldBytes > 0, queue.next().atMicros()));
+    }
+
+    void onCertified(SliceHeader slice) {
+        List<Loan> loans = underWay.isEmpty() ? null : underWay.remove(new Position(slice));
+        if (loans == null) {
+            return;
+        }
+        Loan first = loans.getFirst();
+        long tookMicros = nowMicros - first.atMicros;
+        counters.slicesTimed.increment();
+        counters.waitMicros.add(tookMicros);
+        targets.add(tookMicros, heldToMicros(), nowMicros);
+        certifiedBytes.add(first.costBytes, nowMicros, targets.memberTargetMicros());
+        first.queue.onCertified(first.costBytes, targets, isCrowded(), nowMicros);
+        loans.forEach(this::repay);
+        writeOffOvertakenBy(first);
+    }
+
+    /** The replica will not get the slice logged. */
+    void onDeclined(SliceHeader slice) {
+        List<Loan> loans = underWay.remove(new Position(slice));
+        if (loans != null) {
+            loans.forEach(this::repay);
+        }
+    }
+
+    /**
+     * A slice that waits for a frozen leader, or for a sequence number that never comes, says nothing about the queue that all others
+     * share. So its credits come back once a slice that went in a whole delay later has been certified.
+     */
+    private void writeOffOvertakenBy(Loan certified) {
+        long beforeMicros = certified.atMicros - Math.max(targets.delayMicros(), targets.connectionTargetMicros());
+        while (oldestMicros() < beforeMicros) {
+            underWay.pollFirstEntry().getValue().forEach(this::repay);
+        }
+    }
+
+    private long oldestMicros() {
+        return underWay.isEmpty() ? nowMicros : underWay.firstEntry().getValue().getFirst().atMicros;
+    }
+
+    private void repay(Loan loan) {
+        loan.queue.heldBytes -= loan.costBytes;
+        heldBytes -= loan.costBytes;
+    }
+
+    private boolean isCrowded() {
+        return crowding > 0.5;
+    }
+
+    /** Credits come back in bursts, so the member's count as the limit from half of them on. */
+    private long heldToMicros() {
+        if (!isCrowded()) {
+            return 0;
+        }
+        return 2 * heldBytes > creditBytes() ? targets.memberTargetMicros() : targets.connectionTargetMicros();
+    }
+
+    /** The longest present wait from arrival to certificate. Overtaken slices do not count, since only their leader delays them. */
+    long longestWaitMicros() {
+        long sinceMicros = line.stream().mapToLong(Place::sinceMicros).min().orElse(nowMicros);
+        return nowMicros - sinceMicros + nowMicros - oldestMicros();
+    }
+
+    private void countWaiting(AdmissionQueue queue, long bytes) {
+        queue.waitingBytes += bytes;
+        waitingBytes += bytes;
+    }
+
+    private static int costOf(AuthenticSlice slice) {
+        return slice.submission().sizeBytes() + SLICE_OVERHEAD_BYTES;
+    }
+}
