@@ -35,20 +35,16 @@ final class AdmissionQueue {
      */
     double earnedBytes(DelayTargets targets, long nowMicros) {
         return Math.max(
-                bytesPerMicro(targets, nowMicros) * targets.connectionTargetMicros(),
+                certifiedBytes.perMicro(nowMicros, targets.memoryMicros()) * targets.connectionTargetMicros(),
                 usualBytesPerMicro * targets.delayMicros());
     }
 
     void onCertified(int costBytes, DelayTargets targets, boolean isCrowded, long nowMicros) {
-        certifiedBytes.add(costBytes, nowMicros, targets.memberTargetMicros());
+        certifiedBytes.add(costBytes, nowMicros, targets.memoryMicros());
         if (!isCrowded) {
             double kept = FadingSum.remainderAfter(nowMicros - certifiedAtMicros, NodeDurations.USUAL_MICROS);
             usualBytesPerMicro = kept * usualBytesPerMicro + (double) costBytes / NodeDurations.USUAL_MICROS;
         }
         certifiedAtMicros = nowMicros;
-    }
-
-    private double bytesPerMicro(DelayTargets targets, long nowMicros) {
-        return certifiedBytes.get(nowMicros, targets.memberTargetMicros()) / targets.memberTargetMicros();
     }
 }

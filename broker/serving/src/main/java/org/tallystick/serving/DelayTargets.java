@@ -34,6 +34,11 @@ final class DelayTargets {
         return connectionTargetMicros() + NodeDurations.OVERLOAD_QUEUE_MICROS;
     }
 
+    /** How far back rates and means look. Certificates come in clumps up to a whole delay apart, and one clump is no rate. */
+    long memoryMicros() {
+        return Math.max(memberTargetMicros(), delayMicros);
+    }
+
     /**
      * While credits hold the delay to a target, that delay must not become the usual one, or a long flood would be allowed a further
      * queue on top of its own, again and again. But at twice the target the credits are down to their floor, so the path itself has
@@ -42,7 +47,7 @@ final class DelayTargets {
      * @param heldToMicros the target to which senders are being held, or 0 if they are not
      */
     void add(long tookMicros, long heldToMicros, long nowMicros) {
-        long memoryMicros = memberTargetMicros();
+        long memoryMicros = memoryMicros();
         totalMicros.add((double) tookMicros, nowMicros, memoryMicros);
         slices.add(1, nowMicros, memoryMicros);
         delayMicros = (long) (totalMicros.get(nowMicros, memoryMicros) / slices.get(nowMicros, memoryMicros));

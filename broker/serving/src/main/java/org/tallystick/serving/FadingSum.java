@@ -1,6 +1,6 @@
 package org.tallystick.serving;
 
-/** A sum whose terms fade with their age. Divided by the memory, it is the rate at which they have lately come. */
+/** A sum whose terms fade with their age. */
 final class FadingSum {
     private double sum;
     private long atMicros;
@@ -13,6 +13,10 @@ final class FadingSum {
         sum *= remainderAfter(nowMicros - atMicros, memoryMicros);
         atMicros = nowMicros;
         return sum;
+    }
+
+    double perMicro(long nowMicros, long memoryMicros) {
+        return get(nowMicros, memoryMicros) / memoryMicros;
     }
 
     /** The share of a term that is left at this age. Strict arithmetic lets a simulation repeat on any machine. */

@@ -62,14 +62,14 @@ final class MemberAdmission {
     }
 
     void advanceTo(long micros) {
-        double kept = FadingSum.remainderAfter(micros - nowMicros, targets.memberTargetMicros());
+        double kept = FadingSum.remainderAfter(micros - nowMicros, targets.memoryMicros());
         crowding = kept * crowding + (line.isEmpty() ? 0 : 1 - kept);
         nowMicros = micros;
     }
 
     /** They shrink, and at last are none, while the store is behind. */
     long creditBytes() {
-        double earnedBytes = certifiedBytes.get(nowMicros, targets.memberTargetMicros());
+        double earnedBytes = certifiedBytes.perMicro(nowMicros, targets.memoryMicros()) * targets.memberTargetMicros();
         return (long) (Math.max(burstBytes(), sizes.memberFloorBytes() + earnedBytes) * (1 - host.storePressure()));
     }
 
@@ -174,7 +174,7 @@ final class MemberAdmission {
         counters.slicesTimed.increment();
         counters.waitMicros.add(tookMicros);
         targets.add(tookMicros, heldToMicros(), nowMicros);
-        certifiedBytes.add(first.costBytes, nowMicros, targets.memberTargetMicros());
+        certifiedBytes.add(first.costBytes, nowMicros, targets.memoryMicros());
         first.queue.onCertified(first.costBytes, targets, isCrowded(), nowMicros);
         loans.forEach(this::repay);
         writeOffOvertakenBy(first);
