@@ -7,6 +7,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.Anchors;
+import org.tallystick.consensus.durable.CertifiedBatch;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.durable.EncodedRange;
 import org.tallystick.consensus.durable.History;
@@ -18,10 +19,10 @@ import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedHeader;
-import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.FinalSequenceProof;
 import org.tallystick.ledger.proof.KeptHead;
 import org.tallystick.ledger.proof.SequenceProof;
+import org.tallystick.ledger.proof.SliceProof;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
@@ -174,16 +175,17 @@ final class LogReader {
 
     /** Empty if the batch has just been trimmed. */
     private Optional<ToClient.Logged> lastMatch(int partition, long height, Predicate<SliceHeader> isWanted) {
-        CertifiedRange range =
-                history.read(partition, height - 1, 1).map(anchors::addTo).orElse(null);
-        if (range == null && height <= history.startHeight(partition)) {
+        CertifiedBatch stored = history.readBatch(partition, height).orElse(null);
+        if (stored == null && height <= history.startHeight(partition)) {
             return Optional.empty();
         }
-        if (range != null) {
-            List<Slice> slices = range.first().slices();
+        if (stored != null) {
+            List<Slice> slices = stored.batch().slices();
             for (int index = slices.size() - 1; index >= 0; index--) {
                 if (isWanted.test(slices.get(index).header())) {
-                    return Optional.of(ToClient.Logged.of(range, 0, index));
+                    SliceProof proof = SliceProof.of(stored.batch(), anchors.addTo(stored.proof()), index);
+                    return Optional.of(new ToClient.Logged(
+                            proof, slices.get(index).records().hashes()));
                 }
             }
         }

@@ -9,6 +9,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.durable.CertifiedBatch;
 import org.tallystick.consensus.durable.EncodedRange;
 import org.tallystick.consensus.durable.History;
 import org.tallystick.consensus.durable.Journal;
@@ -218,6 +219,11 @@ public final class Store implements Journal, History, AutoCloseable {
     @Override
     public Optional<CertifiedRange> read(int partition, long afterHeight, int softLimitBytes) {
         return rangeReader.read(partition, afterHeight, softLimitBytes);
+    }
+
+    @Override
+    public Optional<CertifiedBatch> readBatch(int partition, long height) {
+        return rangeReader.readBatch(partition, height);
     }
 
     @Override

@@ -7,6 +7,7 @@ import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.proof.Anchor;
+import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.roster.Roster;
@@ -29,6 +30,13 @@ public final class Anchors {
         return anchor == null
                 ? range
                 : new CertifiedRange(range.batches(), range.certificate().with(anchor));
+    }
+
+    public CertifiedHeader addTo(CertifiedHeader proof) {
+        Anchor anchor = anchorFor(proof.chain().getLast(), proof.certificate());
+        return anchor == null
+                ? proof
+                : new CertifiedHeader(proof.chain(), proof.certificate().with(anchor));
     }
 
     /** @param prefix that with which the range was read */

@@ -6,6 +6,7 @@ import org.tallystick.ledger.crypto.InclusionProof;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
+import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.LogStart;
 
@@ -30,6 +31,12 @@ public interface History {
     default Optional<EncodedRange> readEncoded(
             Encodable prefix, int partition, long afterHeight, long untilHeight, int softLimitBytes) {
         return read(partition, afterHeight, softLimitBytes).map(range -> EncodedRange.of(prefix, range));
+    }
+
+    /** One batch. A store need not decode and hash the others that share its certificate, which may be a hundred. */
+    default Optional<CertifiedBatch> readBatch(int partition, long height) {
+        return read(partition, height - 1, 1)
+                .map(range -> new CertifiedBatch(range.first(), CertifiedHeader.of(range, 0)));
     }
 
     /** The latest checkpoint. Batches up to the height of its {@code start} cannot be read. */

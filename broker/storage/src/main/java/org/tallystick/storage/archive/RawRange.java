@@ -2,11 +2,14 @@ package org.tallystick.storage.archive;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.tallystick.consensus.durable.CertifiedBatch;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.QuorumProof;
 
@@ -47,18 +50,30 @@ public record RawRange(List<ByteBuffer> batches, ByteBuffer certificate) {
                         .map(batch -> ByteReader.decode(batch, Batch::read))
                         .toList(),
                 ByteReader.decode(certificate, QuorumProof::read));
-        for (int i = 1; i < batches.size(); i++) {
+        requireChain(CertifiedHeader.of(range, 0));
+        return range;
+    }
+
+    /** Like {@link #decode}, but it hashes only the headers of the batches after the first. */
+    public CertifiedBatch decodeFirst() {
+        var proof = new CertifiedHeader(
+                batches.stream()
+                        .map(batch -> BatchHeader.read(new ByteReader(batch)))
+                        .toList(),
+                ByteReader.decode(certificate, QuorumProof::read));
+        requireChain(proof);
+        return new CertifiedBatch(ByteReader.decode(batches.getFirst(), Batch::read), proof);
+    }
+
+    private static void requireChain(CertifiedHeader proof) {
+        List<BatchHeader> chain = proof.chain();
+        for (int i = 1; i < chain.size(); i++) {
             MalformedException.require(
-                    range.batches()
-                            .get(i - 1)
-                            .head()
-                            .isFollowedBy(range.batches().get(i).header()),
-                    "the hash chain is broken");
+                    ChainHead.at(chain.get(i - 1)).isFollowedBy(chain.get(i)), "the hash chain is broken");
         }
         MalformedException.require(
-                range.last().hash().equals(range.certificate().leaf().batchHash()),
+                chain.getLast().hash().equals(proof.certificate().leaf().batchHash()),
                 "the certificate is for another batch");
-        return range;
     }
 
     /** A checksum says that bytes are whole, but not that they are the ones that were asked for. */

@@ -7,7 +7,6 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.MalformedException;
-import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
@@ -88,11 +87,16 @@ public final class HeightSearch {
                 partition,
                 start -> !publisher.isExpiredAt(start.parent().timeMillis())
                         && start.sequences().nextSequence(publisher.rowKey()) <= sequence,
-                batch -> ByteReader.decode(batch, Batch::read).slices().stream()
-                        .map(Slice::header)
-                        .anyMatch(slice -> slice.firstSequence() <= sequence
-                                && sequence < slice.nextSequence()
-                                && slice.publisher().equals(publisher)));
+                batch -> holds(new ByteReader(batch), publisher, sequence));
+    }
+
+    private static boolean holds(ByteReader batch, PublisherId publisher, long sequence) {
+        for (int left = BatchHeader.read(batch).sliceCount(); left > 0; left--) {
+            if (Slice.skipAndTest(batch, publisher, sequence)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** The first retained match, which lies in the last block that starts early enough, or else in the very first. */

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Optional;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.durable.CertifiedBatch;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.durable.EncodedRange;
 import org.tallystick.ledger.codec.ByteWriter;
@@ -34,6 +35,14 @@ public final class RangeReader {
                     .map(RawRange::decode);
         } catch (MalformedException e) {
             throw BlockLocator.damaged(partition, afterHeight + 1, e);
+        }
+    }
+
+    public Optional<CertifiedBatch> readBatch(int partition, long height) {
+        try {
+            return gather(partition, height - 1, height, 1).map(RawRange::decodeFirst);
+        } catch (MalformedException e) {
+            throw BlockLocator.damaged(partition, height, e);
         }
     }
 

@@ -116,6 +116,15 @@ public final class Records implements Encodable {
         return new Records(in.bytes(Limits.MAX_SLICE_BODY_BYTES));
     }
 
+    /** Returns how many there were. */
+    static int skip(ByteReader in) {
+        int count = 0;
+        for (long end = (long) in.u32() + in.position(); in.position() < end; count++) {
+            in.skip(in.u32());
+        }
+        return count;
+    }
+
     @Override
     public void write(ByteWriter out) {
         out.bytes(body);

@@ -113,6 +113,16 @@ public final class Slice implements Encodable {
                 records);
     }
 
+    /** Moves past a slice without hashing it, and says whether it holds the publisher's sequence number. */
+    public static boolean skipAndTest(ByteReader in, PublisherId publisher, long sequence) {
+        boolean isOwn = PublisherId.read(in).equals(publisher);
+        in.skip(PLACE_BYTES - Long.BYTES);
+        long firstSequence = in.u64();
+        Authorship.skip(in);
+        int count = Records.skip(in);
+        return isOwn && firstSequence <= sequence && sequence - firstSequence < count;
+    }
+
     @Override
     public void write(ByteWriter out) {
         out.raw(lead);

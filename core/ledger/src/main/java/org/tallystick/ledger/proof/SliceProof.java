@@ -14,18 +14,16 @@ public record SliceProof(
         SliceHeader header, Authorship authorship, int recordsBefore, MerklePath path, CertifiedHeader batch)
         implements Encodable {
     public static SliceProof of(CertifiedRange range, int batchIndex, int sliceIndex) {
-        Batch batch = range.batches().get(batchIndex);
+        return of(range.batches().get(batchIndex), CertifiedHeader.of(range, batchIndex), sliceIndex);
+    }
+
+    public static SliceProof of(Batch batch, CertifiedHeader proof, int sliceIndex) {
         int recordsBefore = 0;
         for (int i = 0; i < sliceIndex; i++) {
             recordsBefore += batch.slices().get(i).header().count();
         }
         Slice slice = batch.slices().get(sliceIndex);
-        return new SliceProof(
-                slice.header(),
-                slice.authorship(),
-                recordsBefore,
-                batch.pathOf(sliceIndex),
-                CertifiedHeader.of(range, batchIndex));
+        return new SliceProof(slice.header(), slice.authorship(), recordsBefore, batch.pathOf(sliceIndex), proof);
     }
 
     public long firstOffset() {
