@@ -23,6 +23,7 @@ import org.tallystick.consensus.inspect.Inspector;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.RecoveryBases;
 import org.tallystick.consensus.message.WaitNotice;
 import org.tallystick.ledger.crypto.PrivateKeys;
@@ -36,6 +37,10 @@ import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.Standing;
+import org.tallystick.node.stages.Sampler;
+import org.tallystick.node.stages.SliceTracer;
+import org.tallystick.node.stages.Stage;
+import org.tallystick.node.stages.StageTimes;
 import org.tallystick.node.work.Meters;
 import org.tallystick.node.work.ReplicaQueue;
 import org.tallystick.serving.AdmissionSizes;
@@ -71,6 +76,9 @@ public final class NodeAssembly {
     private final Store store;
     private final PeerSender peers;
     private final Inspector inspector;
+    private final StageTimes stageTimes;
+    private final SliceTracer tracer;
+    private final Sampler peerMessages;
     private final Flusher flusher;
     private final HistoryServer history;
     private final PeerReadPool peerReads;
@@ -102,7 +110,11 @@ public final class NodeAssembly {
         countChecks("credentials-checked", Inspector::credentialChecks);
         Gauge.builder("signatures.members-suspected", inspector::suspectedMembers)
                 .register(meters);
-        flusher = new Flusher(new EnvelopeSigner(seat, settings.keys.signing(), platform.journal()), platform, meters);
+        stageTimes = new StageTimes(meters, platform::dateMillis);
+        tracer = new SliceTracer(seat.size(), platform::nowMicros, platform::dateMillis, stageTimes);
+        peerMessages = new Sampler(platform::nowMicros);
+        flusher = new Flusher(
+                new EnvelopeSigner(seat, settings.keys.signing(), platform.journal()), platform, stageTimes, meters);
         history = new HistoryServer(store, platform.rosters(), observer::onDamagedRead);
         peerReads = new PeerReadPool(seat.size(), history, platform);
         diskSpace = new DiskSpaceMonitor(platform, observer, meters);
@@ -143,9 +155,18 @@ public final class NodeAssembly {
     public void deliver(InspectedMessage inspected, ReplicaQueue sendersInbox) {
         if (inspected.message() instanceof HistoryReply reply && reply.purpose() == HistoryQuery.Purpose.REPAIR) {
             scrubber.onReply(inspected.sender(), reply);
-        } else {
-            sendersInbox.add(replica -> replica.onPeerMessage(inspected));
+            return;
         }
+        long queuedAt = peerMessages.picks() ? platform.nowMicros() : -1;
+        sendersInbox.add(replica -> {
+            if (queuedAt >= 0) {
+                stageTimes.record(Stage.PEER_INBOX, platform.nowMicros() - queuedAt);
+            }
+            if (inspected.message() instanceof Proposal proposal) {
+                tracer.onProposal(proposal);
+            }
+            replica.onPeerMessage(inspected);
+        });
     }
 
     /** What a node of a child group gets when it asks for the governance log, if there is more. It reads the disk. */
@@ -177,6 +198,10 @@ public final class NodeAssembly {
         return serving;
     }
 
+    public StageTimes stageTimes() {
+        return stageTimes;
+    }
+
     public Flusher flusher() {
         return flusher;
     }
@@ -201,6 +226,9 @@ public final class NodeAssembly {
         @Override
         public void broadcast(PeerMessage message) {
             peers.broadcast(message);
+            if (message instanceof Proposal proposal) {
+                tracer.onProposal(proposal);
+            }
         }
 
         @Override
@@ -219,6 +247,7 @@ public final class NodeAssembly {
         @Override
         public void flush(Flush flush) {
             flusher.flush(flush);
+            tracer.onFlush(flush);
         }
 
         @Override
@@ -230,6 +259,7 @@ public final class NodeAssembly {
         public void certified(List<Batch> batches, Supplier<CertifiedRange> range) {
             observer.onCertified(batches, range);
             serving.certified(batches, range);
+            tracer.onCertified(batches, serving);
         }
 
         @Override
@@ -240,11 +270,13 @@ public final class NodeAssembly {
         @Override
         public void passed(SliceHeader slice) {
             serving.passed(slice);
+            tracer.forget(slice);
         }
 
         @Override
         public void refused(SliceHeader slice, Refusal reason) {
             serving.refused(slice, reason);
+            tracer.forget(slice);
         }
 
         @Override
@@ -293,7 +325,7 @@ public final class NodeAssembly {
 
         @Override
         public boolean submit(AuthenticSlice slice, long waitedMicros) {
-            return submissions.offer(slice);
+            return submissions.offer(slice, tracer.onAdmitted(slice.submission().header(), waitedMicros));
         }
 
         @Override
