@@ -49,7 +49,9 @@ final class MemberAdmission {
             new PriorityQueue<>(Comparator.comparing(Place::holdsCredits).thenComparingLong(Place::sinceMicros));
 
     private final FadingSum certifiedBytes = new FadingSum();
-    /** The share of the recent past in which somebody waited. */
+    /** Whether the latest slice took longer than a connection's target. */
+    private boolean isLate;
+    /** The share of the recent past in which slices were late while more waited. A pause of the exchange hardly raises it. */
     private double crowding;
 
     private long nowMicros;
@@ -63,20 +65,19 @@ final class MemberAdmission {
 
     void advanceTo(long micros) {
         double kept = FadingSum.remainderAfter(micros - nowMicros, targets.memoryMicros());
-        crowding = kept * crowding + (line.isEmpty() ? 0 : 1 - kept);
+        crowding = kept * crowding + (isLate && !line.isEmpty() ? 1 - kept : 0);
         nowMicros = micros;
     }
 
     /** They shrink, and at last are none, while the store is behind. */
     long creditBytes() {
         double earnedBytes = certifiedBytes.perMicro(nowMicros, targets.memoryMicros()) * targets.memberTargetMicros();
-        return (long) (Math.max(burstBytes(), sizes.memberFloorBytes() + earnedBytes) * (1 - host.storePressure()));
+        return (long) ((sizes.memberFloorBytes() + burstBytes() + earnedBytes) * (1 - host.storePressure()));
     }
 
     /** The slice that goes in next may overdraw the credits. */
     private boolean hasCredits(AdmissionQueue queue) {
-        return queue.heldBytes < Math.max(burstBytes(), sizes.connectionFloorBytes())
-                || queue.heldBytes < sizes.connectionFloorBytes() + queue.earnedBytes(targets, nowMicros);
+        return queue.heldBytes < sizes.connectionFloorBytes() + burstBytes() + queue.earnedBytes(targets, nowMicros);
     }
 
     private double burstBytes() {
@@ -173,6 +174,7 @@ final class MemberAdmission {
         long tookMicros = nowMicros - first.atMicros;
         counters.slicesTimed.increment();
         counters.waitMicros.add(tookMicros);
+        isLate = tookMicros > targets.connectionTargetMicros();
         targets.add(tookMicros, heldToMicros(), nowMicros);
         certifiedBytes.add(first.costBytes, nowMicros, targets.memoryMicros());
         first.queue.onCertified(first.costBytes, targets, isCrowded(), nowMicros);

@@ -218,7 +218,7 @@ class AdmissionControllerTest {
 
     @Test
     void aClosedConnectionsSlicesKeepTheirRoomUntilTheyAreCertified() {
-        useUpTheCredits().hangUp();
+        useUpTheCredits().forEach(FakeClient::hangUp);
         List<AuthenticSlice> underWay = List.copyOf(node.submitted);
         node.connect(node.customs).publish(bulk(node.customs, HEALTHY, 0));
         assertThat(node.submitted).hasSize(underWay.size());
@@ -242,7 +242,7 @@ class AdmissionControllerTest {
         node.certify(slice);
         node.runShard();
 
-        assertThat(node.serving.counters().get("admission.held-bytes")).isZero();
+        assertThat(gauge("held-bytes")).isZero();
     }
 
     @Test
@@ -258,7 +258,7 @@ class AdmissionControllerTest {
 
         crowd.forEach(FakeClient::hangUp);
 
-        assertThat(node.serving.counters().get("admission.waiting-bytes")).isZero();
+        assertThat(gauge("waiting-bytes")).isZero();
     }
 
     @Test
@@ -287,12 +287,18 @@ class AdmissionControllerTest {
         assertThat(late.refusals()).containsExactly(Refusal.UNAVAILABLE);
     }
 
-    private FakeClient useUpTheCredits() {
-        FakeClient client = node.connect(node.bank);
-        for (int i = 0; i < AdmissionSizes.DEFAULT.burstBytes() / BULK_BYTES; i++) {
-            client.publish(bulk(node.bank, FROZEN, i));
+    /** Returns the connections that hold them. */
+    private List<FakeClient> useUpTheCredits() {
+        var clients = new ArrayList<FakeClient>();
+        while (gauge("held-bytes") < gauge("credit-bytes")) {
+            clients.add(node.connect(node.bank));
+            clients.getLast().publish(bulk(node.bank, FROZEN, clients.size()));
         }
-        return client;
+        return clients;
+    }
+
+    private long gauge(String name) {
+        return node.serving.counters().getOrDefault("admission." + name, -1L);
     }
 
     private Submission bulk(FakeNode.App app, int partition, long sequence) {
