@@ -63,7 +63,7 @@ public final class CatchUp {
         this.core = core;
         this.peers = peers;
         this.disk = disk;
-        throttle = new CatchUpThrottle(env);
+        throttle = new CatchUpThrottle(env, peers);
         sources = IntStream.range(0, env.seat().size())
                 .mapToObj(_ -> new Source())
                 .toList();

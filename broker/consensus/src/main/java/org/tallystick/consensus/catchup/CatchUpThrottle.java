@@ -3,13 +3,15 @@ package org.tallystick.consensus.catchup;
 import java.util.Arrays;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Environment;
+import org.tallystick.consensus.health.Peer;
+import org.tallystick.consensus.health.Peers;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.rate.TokenBucket;
 
 /**
  * Spreads a returning node's fetching over time while the others are serving clients, because every byte is read, sent and
  * checked at their expense. The allowance follows the live traffic, which it must outrun, and grows for as long as the node
- * is behind. With no live traffic there is no limit: the others may be waiting for this node's vote.
+ * is behind. There is no limit with no live traffic, nor while the others are waiting for this node's vote.
  */
 final class CatchUpThrottle {
     private static final long BASE_BYTES_PER_MICRO = 8;
@@ -22,6 +24,7 @@ final class CatchUpThrottle {
     private static final long MAX_SAVED_BYTES = 8L * Limits.MIB;
 
     private final Environment env;
+    private final Peers peers;
     private long behindSince = Clock.NEVER;
 
     /** By peer, when it last announced new certificates. */
@@ -30,8 +33,9 @@ final class CatchUpThrottle {
     private long liveBytes;
     private final TokenBucket allowanceMicros = TokenBucket.ofTime(MAX_SAVED_BYTES / BASE_BYTES_PER_MICRO);
 
-    CatchUpThrottle(Environment env) {
+    CatchUpThrottle(Environment env, Peers peers) {
         this.env = env;
+        this.peers = peers;
         progressAt = new long[env.seat().size()];
         Arrays.fill(progressAt, Clock.NEVER);
     }
@@ -58,13 +62,18 @@ final class CatchUpThrottle {
         progressAt[member] = env.now();
     }
 
-    /** Liars alone cannot make it seem so. */
+    /**
+     * True while a quorum goes on without this node. Liars alone cannot make it seem so. Certificates alone do not show it, because
+     * peers that need this node still advance in the few partitions in which it has caught up.
+     */
     boolean isLive() {
         int advancing = 0;
-        for (long at : progressAt) {
-            advancing += env.since(at) < LIVE_MICROS ? 1 : 0;
+        int voting = 0;
+        for (Peer peer : peers.others()) {
+            advancing += env.since(progressAt[peer.member]) < LIVE_MICROS ? 1 : 0;
+            voting += peers.isVoting(peer.member) && !peers.isQuiet(peer.member) ? 1 : 0;
         }
-        return advancing > env.seat().maxFaulty();
+        return advancing > env.seat().maxFaulty() && voting >= env.seat().quorum();
     }
 
     boolean allowsQuery() {
