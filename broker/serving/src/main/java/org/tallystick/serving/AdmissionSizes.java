@@ -10,5 +10,6 @@ import org.tallystick.ledger.log.Limits;
  * @param burstBytes what either may have on top while there is no standing queue, so that a job starts at full speed
  */
 public record AdmissionSizes(int connectionFloorBytes, int memberFloorBytes, int burstBytes) {
-    public static final AdmissionSizes DEFAULT = new AdmissionSizes(128 * Limits.KIB, 256 * Limits.KIB, 768 * Limits.KIB);
+    public static final AdmissionSizes DEFAULT =
+            new AdmissionSizes(128 * Limits.KIB, 256 * Limits.KIB, 768 * Limits.KIB);
 }

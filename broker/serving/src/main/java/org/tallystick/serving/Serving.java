@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -129,10 +130,15 @@ public final class Serving {
         }
     }
 
-    /** Runs the task on each shard that acknowledges this slice, which was certified in this turn, once it has. */
+    /**
+     * Runs the task on each shard that acknowledges this slice, which was certified in this turn, once it has.
+     * The last shard runs it in any case, since the slowest slices are those whose clients have left.
+     */
     public void afterAcknowledging(SliceHeader slice, Runnable task) {
+        var shardsLeft = new AtomicInteger(mailboxes.size());
         notice(shard -> {
-            if (!shard.acknowledgements.sessionsOf(slice.publisher()).isEmpty()) {
+            if (shardsLeft.decrementAndGet() == 0
+                    || !shard.acknowledgements.sessionsOf(slice.publisher()).isEmpty()) {
                 task.run();
             }
         });
