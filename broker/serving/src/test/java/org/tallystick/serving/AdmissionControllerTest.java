@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.IntFunction;
@@ -149,6 +150,80 @@ class AdmissionControllerTest {
         runFor(4 * SECONDS);
 
         assertThat(far.unanswered()).isLessThan(16);
+    }
+
+    @Test
+    void aPathThatHasBecomeLongerIsLearnedEvenInAFlood() {
+        new Sender(node.customs, 100, 10 * MILLIS, HEALTHY);
+        runFor(SECONDS);
+        var flood = new Sender(node.bank, BULK_BYTES, 5 * MILLIS, HEALTHY);
+        runFor(SECONDS);
+        distanceMicros = 200 * MILLIS;
+        runFor(20 * SECONDS);
+        int before = flood.acknowledged();
+        runFor(2 * SECONDS);
+
+        assertThat((flood.acknowledged() - before) * BULK_BYTES).isGreaterThan(36_000_000);
+    }
+
+    @Test
+    void ordinaryTrafficThatIsTooMuchWaitsOutsideConsensus() {
+        List<Sender> crowd = IntStream.range(0, 200)
+                .mapToObj(_ -> new Sender(node.bank, 4_000, 200 * MILLIS, HEALTHY))
+                .toList();
+        runFor(2 * SECONDS);
+        bytesPerMicro = 2;
+        runFor(2 * SECONDS);
+        longestQueueMicros = 0;
+        int before = slicesLetIn;
+        runFor(20 * SECONDS);
+
+        assertThat(longestQueueMicros).as("less than a leader is allowed").isLessThan(500 * MILLIS);
+        assertThat(slicesLetIn - before).as("all that the exchange can take").isGreaterThan(9_000);
+        IntSummaryStatistics backlogs =
+                crowd.stream().mapToInt(Sender::unanswered).summaryStatistics();
+        assertThat(backlogs.getMax() - backlogs.getMin()).as("all wait alike").isLessThan(5);
+    }
+
+    @Test
+    void aJobRunsAtFullSpeedFromItsFirstSliceAndSoonAfterAPause() {
+        bytesPerMicro = 100;
+        distanceMicros = 20 * MILLIS;
+        new Sender(node.customs, 100, 10 * MILLIS, HEALTHY);
+        runFor(SECONDS);
+        var job = new Sender(node.bank, 56_000, 2 * MILLIS, HEALTHY);
+        runFor(SECONDS / 2);
+        assertThat(node.serving.counters()).containsEntry("clients.slices-held", 0L);
+
+        busyUntilMicros = node.nowMicros + 100 * MILLIS;
+        runFor(250 * MILLIS);
+
+        assertThat(job.unanswered()).as("what it sends in one delay").isLessThan(14);
+    }
+
+    @Test
+    void aQuietConnectionGoesAheadOfThoseThatHoldTheCredits() {
+        for (FakeClient holder : useUpTheCredits()) {
+            holder.publish(bulk(node.bank, FROZEN, 100));
+        }
+        Submission release = node.slice(node.customs, HEALTHY, 0, "release");
+        node.connect(node.customs).publish(release);
+        Submission first = node.submitted.getFirst().submission();
+        node.submitted.clear();
+
+        node.certify(first);
+        node.runShard();
+
+        assertThat(node.submitted.getFirst().submission().header()).isEqualTo(release.header());
+    }
+
+    @Test
+    void aFrozenLeaderDoesNotUseUpAMembersCredits() {
+        IntStream.range(0, 10).forEach(_ -> new Sender(node.bank, 20_000, 100 * MILLIS, FROZEN));
+        var healthy = new Sender(node.customs, 100, 10 * MILLIS, HEALTHY);
+        runFor(3 * SECONDS);
+
+        assertThat(healthy.unanswered()).isLessThan(3);
     }
 
     @Test
