@@ -54,6 +54,9 @@ final class MemberAdmission {
     /** The share of the recent past in which slices were late while more waited. A pause of the exchange hardly raises it. */
     private double crowding;
 
+    /** Whether the line last waited for the member's credits, and not only for the connections' own. */
+    private boolean isExhausted;
+
     private long nowMicros;
     private long admittedAtMicros;
 
@@ -145,6 +148,7 @@ final class MemberAdmission {
             }
             isProbeDue = false;
         }
+        isExhausted = !line.isEmpty();
         line.addAll(passedOver);
     }
 
@@ -214,12 +218,11 @@ final class MemberAdmission {
         return crowding > 0.5;
     }
 
-    /** Credits come back in bursts, so the member's count as the limit from half of them on. */
     private long heldToMicros() {
         if (!isCrowded()) {
             return 0;
         }
-        return 2 * heldBytes > creditBytes() ? targets.memberTargetMicros() : targets.connectionTargetMicros();
+        return isExhausted ? targets.memberTargetMicros() : targets.connectionTargetMicros();
     }
 
     /** The longest present wait from arrival to certificate. Overtaken slices do not count, since only their leader delays them. */
