@@ -169,7 +169,7 @@ class AdmissionControllerTest {
     @Test
     void ordinaryTrafficThatIsTooMuchWaitsOutsideConsensus() {
         List<Sender> crowd = IntStream.range(0, 200)
-                .mapToObj(_ -> new Sender(node.bank, 4_000, 200 * MILLIS, HEALTHY))
+                .mapToObj(i -> new Sender(node.newApp(0, "desk-" + i), 4_000, 200 * MILLIS, HEALTHY))
                 .toList();
         runFor(2 * SECONDS);
         bytesPerMicro = 2;
@@ -219,7 +219,7 @@ class AdmissionControllerTest {
 
     @Test
     void aFrozenLeaderDoesNotUseUpAMembersCredits() {
-        IntStream.range(0, 10).forEach(_ -> new Sender(node.bank, 20_000, 100 * MILLIS, FROZEN));
+        IntStream.range(0, 10).forEach(i -> new Sender(node.newApp(0, "desk-" + i), 20_000, 100 * MILLIS, FROZEN));
         var healthy = new Sender(node.customs, 100, 10 * MILLIS, HEALTHY);
         runFor(3 * SECONDS);
 
