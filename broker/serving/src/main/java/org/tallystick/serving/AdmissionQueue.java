@@ -1,5 +1,6 @@
 package org.tallystick.serving;
 
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import org.tallystick.consensus.inspect.AuthenticSlice;
@@ -9,14 +10,48 @@ import org.tallystick.ledger.crypto.Digest;
 final class AdmissionQueue {
     record Arrival(AuthenticSlice slice, long atMicros) {}
 
+    /** The credits that one slice has taken. */
+    final class Loan {
+        final int costBytes;
+        final long atMicros;
+        private boolean isRepaid;
+
+        Loan(int costBytes, long atMicros) {
+            this.costBytes = costBytes;
+            this.atMicros = atMicros;
+            loans.add(this);
+            heldBytes += costBytes;
+        }
+
+        /**
+         * A connection gets its credits back in the order in which it took them, so its target holds for the slowest leader. If it
+         * held only on average, a flood's whole queue would gather at that leader, in front of a seventh of everyone's messages.
+         */
+        void repay() {
+            isRepaid = true;
+            while (!loans.isEmpty() && loans.getFirst().isRepaid) {
+                heldBytes -= loans.remove().costBytes;
+            }
+        }
+
+        void onCertified(boolean isCrowded, long nowMicros) {
+            certifiedBytes.add(costBytes, nowMicros, member.targets.memoryMicros());
+            if (!isCrowded) {
+                double kept = FadingSum.remainderAfter(nowMicros - certifiedAtMicros, NodeDurations.USUAL_MICROS);
+                usualBytesPerMicro = kept * usualBytesPerMicro + (double) costBytes / NodeDurations.USUAL_MICROS;
+            }
+            certifiedAtMicros = nowMicros;
+        }
+    }
+
     final MemberAdmission member;
     /** By digest, oldest first. */
     final SequencedMap<Digest, Arrival> waiting = new LinkedHashMap<>(2);
 
     long waitingBytes;
-    /** The cost of its slices that are under way. */
     long heldBytes;
 
+    private final ArrayDeque<Loan> loans = new ArrayDeque<>(2);
     private final FadingSum certifiedBytes = new FadingSum();
     private double usualBytesPerMicro;
     private long certifiedAtMicros;
@@ -30,21 +65,13 @@ final class AdmissionQueue {
     }
 
     /**
-     * What it may hold beyond its floor: as much as it has certified in one target delay. When the exchange slows down, it may still
+     * What it may hold beyond its floor: as much as it has certified in one target delay. However slow the exchange is, it may also
      * keep up its usual rate. That tells a busy publisher from a flood, which has had to wait ever since it sent more.
      */
-    double earnedBytes(DelayTargets targets, long nowMicros) {
+    double earnedBytes(long nowMicros) {
+        DelayTargets targets = member.targets;
         return Math.max(
                 certifiedBytes.perMicro(nowMicros, targets.memoryMicros()) * targets.connectionTargetMicros(),
-                usualBytesPerMicro * targets.delayMicros());
-    }
-
-    void onCertified(int costBytes, DelayTargets targets, boolean isCrowded, long nowMicros) {
-        certifiedBytes.add(costBytes, nowMicros, targets.memoryMicros());
-        if (!isCrowded) {
-            double kept = FadingSum.remainderAfter(nowMicros - certifiedAtMicros, NodeDurations.USUAL_MICROS);
-            usualBytesPerMicro = kept * usualBytesPerMicro + (double) costBytes / NodeDurations.USUAL_MICROS;
-        }
-        certifiedAtMicros = nowMicros;
+                loans.isEmpty() ? 0 : usualBytesPerMicro * (nowMicros - loans.getFirst().atMicros));
     }
 }

@@ -36,7 +36,7 @@ final class DelayTargets {
 
     /** How far back rates and means look. Certificates come in clumps up to a whole delay apart, and one clump is no rate. */
     long memoryMicros() {
-        return Math.max(memberTargetMicros(), delayMicros);
+        return Math.max(memberTargetMicros(), 2 * delayMicros);
     }
 
     /**

@@ -11,6 +11,7 @@ import org.tallystick.ledger.governance.Courier;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.serving.AdmissionQueue.Loan;
 
 /**
  * The credits of one member's apps at this node, and the line in which they wait for more.
@@ -31,8 +32,6 @@ final class MemberAdmission {
         }
     }
 
-    private record Loan(AdmissionQueue queue, int costBytes, long atMicros) {}
-
     private record Place(AdmissionQueue queue, boolean holdsCredits, long sinceMicros) {}
 
     final DelayTargets targets = new DelayTargets();
@@ -49,7 +48,7 @@ final class MemberAdmission {
             new PriorityQueue<>(Comparator.comparing(Place::holdsCredits).thenComparingLong(Place::sinceMicros));
 
     private final FadingSum certifiedBytes = new FadingSum();
-    /** Whether the latest slice took longer than a connection's target. */
+    /** Whether any slice had taken longer than a connection's target, as of the latest certificate. */
     private boolean isLate;
     /** The share of the recent past in which slices were late while more waited. A pause of the exchange hardly raises it. */
     private double crowding;
@@ -80,7 +79,7 @@ final class MemberAdmission {
 
     /** The slice that goes in next may overdraw the credits. */
     private boolean hasCredits(AdmissionQueue queue) {
-        return queue.heldBytes < sizes.connectionFloorBytes() + burstBytes() + queue.earnedBytes(targets, nowMicros);
+        return queue.heldBytes < sizes.connectionFloorBytes() + burstBytes() + queue.earnedBytes(nowMicros);
     }
 
     private double burstBytes() {
@@ -102,10 +101,9 @@ final class MemberAdmission {
         if (!host.submit(slice, nowMicros - arrivedAtMicros)) {
             return false;
         }
-        var loan = new Loan(queue, costOf(slice), nowMicros);
+        var loan = queue.new Loan(costOf(slice), nowMicros);
         underWay.computeIfAbsent(new Position(slice.submission().header()), _ -> new ArrayList<>(1))
                 .add(loan);
-        queue.heldBytes += loan.costBytes;
         heldBytes += loan.costBytes;
         admittedAtMicros = nowMicros;
         counters.slicesTaken.increment();
@@ -178,10 +176,10 @@ final class MemberAdmission {
         long tookMicros = nowMicros - first.atMicros;
         counters.slicesTimed.increment();
         counters.waitMicros.add(tookMicros);
-        isLate = tookMicros > targets.connectionTargetMicros();
+        isLate = Math.max(tookMicros, nowMicros - oldestMicros()) > targets.connectionTargetMicros();
         targets.add(tookMicros, heldToMicros(), nowMicros);
         certifiedBytes.add(first.costBytes, nowMicros, targets.memoryMicros());
-        first.queue.onCertified(first.costBytes, targets, isCrowded(), nowMicros);
+        first.onCertified(isCrowded(), nowMicros);
         loans.forEach(this::repay);
         writeOffOvertakenBy(first);
     }
@@ -196,10 +194,10 @@ final class MemberAdmission {
 
     /**
      * A slice that waits for a frozen leader, or for a sequence number that never comes, says nothing about the queue that all others
-     * share. So its credits come back once a slice that went in a whole delay later has been certified.
+     * share. So its credits come back once a slice that went in a whole target delay later has been certified.
      */
     private void writeOffOvertakenBy(Loan certified) {
-        long beforeMicros = certified.atMicros - Math.max(targets.delayMicros(), targets.connectionTargetMicros());
+        long beforeMicros = certified.atMicros - Math.max(targets.delayMicros(), targets.memberTargetMicros());
         while (oldestMicros() < beforeMicros) {
             underWay.pollFirstEntry().getValue().forEach(this::repay);
         }
@@ -210,7 +208,7 @@ final class MemberAdmission {
     }
 
     private void repay(Loan loan) {
-        loan.queue.heldBytes -= loan.costBytes;
+        loan.repay();
         heldBytes -= loan.costBytes;
     }
 
