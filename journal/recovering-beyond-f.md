@@ -40,7 +40,12 @@ base and voted, and liars could make it the floor, above which an honest holder 
 The reports state those bases unsigned, because the authorities' keys may be retired by then. That is why a dispute can need people.
 
 Clients had the same blind spot: a lost head is a true certificate, and looks like one that the others have yet to get. The governance log lists only the losses that somebody proved, and liars prove none. So members now state the base beside each head, and a client believes f + 1.
-Asking all members before every subscription would close the rest, but would make each start wait for five members, for the sake of a loss that most exchanges never have.
+At first only subscribers from the end asked, to spare the others a wait for five members. A lying home then led those onto the lost branch from all four other starts, and one that had read a lost batch
+was not told until the new log grew past it. Now every start asks. A node names its last recovery in its greeting, so an exchange that never had one pays one ping to each member, and nothing for each partition.
+The price is seven handshakes for a new subscriber where there were three, and up to 2 s if fewer than five answer. We have not timed it. A liar that names a false recovery can keep a subscriber pinging all members every few seconds.
+
+We rejected two cheaper ways. Asking only the f witnesses fails, because the one honest member among them may have missed the recovery. Delivering at once and marking until the answers are in would mark the first messages of every subscriber.
+Members state the whole line of bases, because what an earlier recovery lost lies below the last base.
 
 The test that a node on a lost branch stays silent could not fail. The holder's high claim kept the others catching up, so no quorum ever asked for a view. A quorum now asks, a node on the kept branch must answer, and each of five rules that were switched off in turn fails it.
 

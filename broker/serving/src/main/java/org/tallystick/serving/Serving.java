@@ -96,7 +96,8 @@ public final class Serving {
                     memoryQuotas,
                     threads.size())));
         }
-        recoveryLearned(recovered.recovery().enacted());
+        mailboxes.forEach(
+                mailbox -> mailbox.shard.recovery = recovered.recovery().enacted());
     }
 
     /** The shard that runs on the thread with this index. */
@@ -150,6 +151,7 @@ public final class Serving {
     /** See {@link Effects#recoveryLearned}. */
     public void recoveryLearned(RecoveryBases recovery) {
         mailboxes.forEach(mailbox -> mailbox.shard.recovery = recovery);
+        notice(Shard::onRecovery);
     }
 
     /** See {@link Effects#standingChanged}. */

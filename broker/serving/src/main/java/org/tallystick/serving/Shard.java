@@ -105,7 +105,7 @@ public final class Shard {
             // Before the standing, or the client would settle here first.
             session.send(new ToClient.Leaving());
         }
-        session.send(new ToClient.StandingIs(standing));
+        session.send(new ToClient.StandingIs(standing, recovery.number()));
         settle();
         return session;
     }
@@ -154,13 +154,18 @@ public final class Shard {
     void onStanding(Standing changed) {
         standing = changed;
         standingChanges++;
-        var reply = new Reply(new ToClient.StandingIs(changed));
+        var reply = new Reply(new ToClient.StandingIs(changed, recovery.number()));
         for (Session session : sessions) {
             session.send(reply);
             if (changed != Standing.CURRENT) {
                 session.publishHandler.admissionQueue.refuseWaiting();
             }
         }
+    }
+
+    void onRecovery() {
+        var reply = new Reply(new ToClient.StandingIs(standing, recovery.number()));
+        sessions.forEach(session -> session.send(reply));
     }
 
     void onRightsRevised() {

@@ -9,6 +9,8 @@ import org.tallystick.consensus.message.RecoveryBases;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.evidence.Evidence;
 import org.tallystick.ledger.proof.KeptHead;
+import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.wire.PartitionHeight;
 import org.tallystick.ledger.wire.QueryError;
 import org.tallystick.ledger.wire.Refusal;
@@ -73,11 +75,29 @@ class QueryHandlerTest {
         client.ask(new ToNode.CheckpointQuery(2, 1, 0));
         node.run();
 
-        var kept = new KeptHead(3, 7, hash);
+        var kept = new KeptHead(3, List.of(new Leaf(1, 0, 7, hash)));
         assertThat(client.received())
                 .contains(
                         new ToClient.HeadProof(1, 1, null, kept),
                         new ToClient.LatestCheckpoint(2, 1, null, null, kept));
+    }
+
+    @Test
+    void oldAndNewConnectionsHearOfARecoveryAndOfWhatTheOneBeforeKept() {
+        var hash = new Digest(1, 2, 3, 4);
+        long view = LeaderSchedule.firstViewOf(1, 4);
+        var first = new RecoveryBases(1, List.of(new RecoveryBases.Base(1, 0, 2, hash)));
+        node.serving.recoveryLearned(
+                new RecoveryBases(3, List.of(new RecoveryBases.Base(1, view, 7, hash)), List.of(first)));
+        node.syncAndRun();
+        FakeClient later = node.connect(node.bank);
+        later.ask(new ToNode.HeadProofQuery(1, 1));
+        node.run();
+
+        var news = new ToClient.StandingIs(Standing.CURRENT, 3);
+        var kept = new KeptHead(3, List.of(new Leaf(1, view, 7, hash), new Leaf(1, 0, 2, hash)));
+        assertThat(client.received()).contains(news);
+        assertThat(later.received()).containsExactly(news, new ToClient.HeadProof(1, 1, null, kept));
     }
 
     @Test

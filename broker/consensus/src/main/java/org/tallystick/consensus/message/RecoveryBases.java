@@ -97,8 +97,10 @@ public record RecoveryBases(int number, List<Base> bases, List<RecoveryBases> ea
 
     /** What clients are told. Null if the group has had no recovery. */
     public @Nullable KeptHead keptOf(int partition) {
-        Base base = of(partition);
-        return number == 0 ? null : new KeptHead(number, base.height(), base.batchHash());
+        List<Leaf> line = basesAfter(partition, 0).stream()
+                .map(base -> new Leaf(partition, base.view(), base.height(), base.batchHash()))
+                .toList();
+        return number == 0 ? null : new KeptHead(number, line);
     }
 
     public Base of(int partition) {

@@ -71,9 +71,12 @@ public final class CertifiedLog {
 
     private final Map<Integer, CertifiedCheckpoint> checkpoints = new TreeMap<>();
 
-    private final Map<Integer, KeptHead> kept = new TreeMap<>();
+    /** The bases of each, by partition. */
+    private final List<Map<Integer, Leaf>> recoveries = new ArrayList<>();
 
     private long view;
+
+    Runnable onRecovery = () -> {};
 
     CertifiedLog() {
         var members = new ArrayList<Member>();
@@ -103,29 +106,39 @@ public final class CertifiedLog {
         return WaitReport.sign(roster, 0, member, nodeKeys.get(member).signing(), timeMillis, waitMillis);
     }
 
-    /** A recovery keeps so many of the partition's batches. */
+    /** A recovery keeps so many of the partition's batches, and all of the others'. */
     public void recover(int partition, int keptHeight) {
-        view = LeaderSchedule.firstViewOf((int) LeaderSchedule.recoveryOf(view) + 1, MEMBERS);
         of(partition).subList(keptHeight, of(partition).size()).clear();
-        checkpoints.remove(partition);
-        noteKept(partition);
+        recoverWith(partition, List.of());
     }
 
     /** A further recovery brings back batches that the last one gave up. */
     public void recoverWith(int partition, List<CertifiedRange> found) {
-        recover(partition, of(partition).size());
         of(partition).addAll(found);
-        noteKept(partition);
+        checkpoints.remove(partition);
+        var bases = new TreeMap<Integer, Leaf>();
+        ranges.forEach((id, log) ->
+                log.forEach(range -> bases.put(id, range.certificate().leaf())));
+        recoveries.add(bases);
+        view = LeaderSchedule.firstViewOf(recovery(), MEMBERS);
+        onRecovery.run();
     }
 
-    private void noteKept(int partition) {
-        ChainHead head = headAt(partition, of(partition).size());
-        kept.put(partition, new KeptHead((int) LeaderSchedule.recoveryOf(view), head.height(), head.hash()));
+    int recovery() {
+        return recoveries.size();
     }
 
     @Nullable
     KeptHead keptOf(int partition) {
-        return kept.get(partition);
+        var line = new ArrayList<Leaf>();
+        for (int number = recovery(); number > 0; ) {
+            Leaf base = recoveries
+                    .get(number - 1)
+                    .getOrDefault(partition, new Leaf(partition, 0, 0, Accumulator.EMPTY_ROOT));
+            line.add(base);
+            number = (int) LeaderSchedule.recoveryOf(base.view());
+        }
+        return line.isEmpty() ? null : new KeptHead(recovery(), line);
     }
 
     /** One range for each batch. */

@@ -55,11 +55,16 @@ public final class ScriptedNode {
     ScriptedNode(ScriptedExchange exchange) {
         this.exchange = exchange;
         this.log = exchange.log;
+        Runnable others = log.onRecovery;
+        log.onRecovery = () -> {
+            others.run();
+            becomes(standing);
+        };
     }
 
     public void becomes(Standing next) {
         standing = next;
-        sessions.forEach(session -> session.say(new ToClient.StandingIs(next)));
+        sessions.forEach(session -> session.say(new ToClient.StandingIs(next, log.recovery())));
     }
 
     public void crashes() {
@@ -93,7 +98,7 @@ public final class ScriptedNode {
 
     private void greet(Session session, int hopsLeft) {
         if (hopsLeft == 0) {
-            session.say(new ToClient.StandingIs(standing));
+            session.say(new ToClient.StandingIs(standing, log.recovery()));
         } else {
             exchange.afterOneHop(() -> greet(session, hopsLeft - 1));
         }

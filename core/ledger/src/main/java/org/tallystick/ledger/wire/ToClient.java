@@ -33,11 +33,20 @@ public sealed interface ToClient extends Encodable {
         long id();
     }
 
-    /** The first message on a connection, and sent again at each change. It marks all the answers that follow it. */
-    record StandingIs(Standing standing) implements ToClient {
+    /**
+     * The first message on a connection, and sent again at each change. It marks all the answers that follow it.
+     *
+     * @param recovery the number of the group's last recovery that the node knows of, or 0
+     */
+    record StandingIs(Standing standing, int recovery) implements ToClient {
+        /** From a node that knows of no recovery. */
+        public StandingIs(Standing standing) {
+            this(standing, 0);
+        }
+
         @Override
         public void write(ByteWriter out) {
-            out.u8(1).u8(standing.ordinal());
+            out.u8(1).u8(standing.ordinal()).u32(recovery);
         }
     }
 
@@ -275,7 +284,7 @@ public sealed interface ToClient extends Encodable {
 
     static ToClient read(ByteReader in) {
         return switch (in.u8()) {
-            case 1 -> new StandingIs(in.oneOf(Standing.values()));
+            case 1 -> new StandingIs(in.oneOf(Standing.values()), in.u32());
             case 2 -> new Logged(SliceProof.read(in), in.list(Limits.MAX_SLICE_RECORDS, Digest::read));
             case 3 -> new Refused(PublisherId.read(in), in.u32(), in.u64(), in.oneOf(Refusal.values()));
             case 4 -> new Latest(in.i64(), in.u32(), in.optional(SliceProof::read), in.optional(SequenceProof::read));

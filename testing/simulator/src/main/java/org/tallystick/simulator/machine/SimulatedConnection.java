@@ -189,7 +189,7 @@ public final class SimulatedConnection implements Connection {
                     reply.bytes().length <= Limits.MAX_FRAME_BYTES,
                     () -> machine + " sent a frame that no client takes");
             ToClient honest = ByteReader.decode(reply.bytes(), ToClient::read);
-            standing = honest instanceof ToClient.StandingIs(Standing changed) ? changed : standing;
+            standing = honest instanceof ToClient.StandingIs news ? news.standing() : standing;
             Invariant.P7_CATCH_UP_BEFORE_ANSWERING.require(
                     standing != Standing.CATCHING_UP || !speaksOfTheLog(honest),
                     () -> machine + " sent " + TraceFormat.answer(honest) + " while catching up");

@@ -54,6 +54,7 @@ public final class Link implements Network.Receiver {
     private final ArrayDeque<Question> unasked = new ArrayDeque<>(1);
     private final List<ToNode> unsent = new ArrayList<>();
     private @Nullable Standing standing;
+    private int recovery;
     private long heardAtMicros;
     private long usedAtMicros;
     private long answeredAtMicros;
@@ -74,6 +75,11 @@ public final class Link implements Network.Receiver {
     /** Null until the connection is open. */
     public @Nullable Standing standing() {
         return standing;
+    }
+
+    /** The group's last recovery, on this member's bare word. */
+    public int recovery() {
+        return recovery;
     }
 
     public Message.Source source() {
@@ -149,6 +155,7 @@ public final class Link implements Network.Receiver {
                     changesOfStanding++;
                 }
                 standing = news.standing();
+                recovery = news.recovery();
                 unsent.forEach(this::send);
                 unsent.clear();
                 route.onStanding(this);

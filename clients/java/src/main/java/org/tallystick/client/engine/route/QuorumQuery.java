@@ -1,6 +1,7 @@
 package org.tallystick.client.engine.route;
 
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.Inquiry;
@@ -38,6 +39,16 @@ public final class QuorumQuery {
     /** @param whenDone gets the number of members that answered: {@code enough}, unless the others failed to */
     public static void run(
             Route route, LongFunction<ToNode> question, AnswerCheck check, int enough, IntConsumer whenDone) {
+        runUntil(route, question, check, answers -> answers >= enough, whenDone);
+    }
+
+    /** @param isEnough is asked after each answer, and given the number so far */
+    public static void runUntil(
+            Route route,
+            LongFunction<ToNode> question,
+            AnswerCheck check,
+            IntPredicate isEnough,
+            IntConsumer whenDone) {
         var query = new QuorumQuery(route.scheduler, whenDone);
         if (route.isOffline()) {
             query.finish();
@@ -55,7 +66,7 @@ public final class QuorumQuery {
                         query.timeout.setIn(STRAGGLER_MICROS);
                     }
                 } finally {
-                    if (--query.outstanding == 0 || query.answers >= enough) {
+                    if (isEnough.test(query.answers) || --query.outstanding == 0) {
                         query.finish();
                     }
                 }

@@ -17,6 +17,8 @@ final class Assignment {
     boolean isRetired;
 
     boolean isForbidden;
+    /** Whether it has ended with an error. */
+    boolean isStopped;
 
     /** The subscription that the member's deliveries must belong to, once it has confirmed it. */
     long subscriptionId;

@@ -48,6 +48,7 @@ final class Fetcher implements RouteUser {
     private static final int REFUSALS_TOLERATED = 8;
 
     final Route route;
+    final RecoveryCheck recoveryCheck;
 
     private final Scheduler scheduler;
     private final TrustedRoster trusted;
@@ -81,6 +82,7 @@ final class Fetcher implements RouteUser {
         this.retry = scheduler.alarm(this::retry);
         this.watch = new WithholdingDetector(scheduler, trusted, this);
         this.stripedReader = new StripedReader(scheduler, trusted, this);
+        this.recoveryCheck = new RecoveryCheck(scheduler, trusted, this, subscriber);
         route.add(this);
     }
 

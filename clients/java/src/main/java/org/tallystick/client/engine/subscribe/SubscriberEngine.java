@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -114,7 +115,7 @@ public final class SubscriberEngine {
         withTopic(name, onError, topic -> {
             var starts = new ArrayList<CompletableFuture<Void>>();
             try {
-                indexes.apply(topic).forEach(index -> starts.add(open(topic, index, start)));
+                indexes.apply(topic).forEach(index -> starts.add(open(topic, index, start, RecoveryCheck::start)));
             } catch (ClientException error) {
                 onError.accept(error);
                 return;
@@ -147,25 +148,25 @@ public final class SubscriberEngine {
                 });
     }
 
-    private CompletableFuture<Void> open(Topic topic, int index, Start start) {
+    private CompletableFuture<Void> open(
+            Topic topic, int index, Start start, BiConsumer<RecoveryCheck, Assignment> begin) {
         if (index >= topic.partitionCount()) {
             throw TopicDirectory.noSuchPartition(topic, index);
         }
         var name = new TopicPartition(topic.name(), index);
         int partition = topic.partitionId(index);
         retire(name);
-        var cursor =
-                new Cursor(trusted, name, partition, start, unsure -> askAboutRecovery(topic.groupOf(index), unsure));
         Fetcher fetcher = fetchersByGroup.computeIfAbsent(
                 topic.groupOf(index),
                 group -> new Fetcher(scheduler, trusted, routes.takeForReading(group), forks, this));
+        var cursor = new Cursor(trusted, name, partition, start, fetcher.recoveryCheck.known);
         var assignment = new Assignment(cursor, fetcher, start);
         assignments.put(name, assignment);
         var fixed = new CompletableFuture<Void>();
         if (assignment.cursor.needsLandmark()) {
             findLandmark(assignment, fixed);
         } else {
-            activate(assignment, fixed);
+            activate(assignment, fixed, begin);
         }
         return fixed;
     }
@@ -187,26 +188,17 @@ public final class SubscriberEngine {
                 fixed.complete(null);
             } else if (answers > 0) {
                 assignment.resumeAt = assignment.cursor.startAtLandmark(end, checkpoint);
-                activate(assignment, fixed);
+                activate(assignment, fixed, RecoveryCheck::start);
             } else {
                 scheduler.alarm(() -> findLandmark(assignment, fixed)).setIn(scheduler.jittered(ASK_AGAIN_MICROS));
             }
         });
     }
 
-    private void askAboutRecovery(int group, Cursor cursor) {
-        var latest = new ProvenHead(trusted, cursor.partition);
-        QuorumQuery.run(
-                Objects.requireNonNull(fetchersByGroup.get(group)).route,
-                latest,
-                answers -> cursor.onLaterRecovery(latest));
-    }
-
-    private void activate(Assignment assignment, CompletableFuture<Void> fixed) {
+    private void activate(
+            Assignment assignment, CompletableFuture<Void> fixed, BiConsumer<RecoveryCheck, Assignment> begin) {
         assignment.isPaused = paused.contains(assignment.cursor.name);
-        if (!assignment.isPaused) {
-            assignment.fetcher.add(assignment);
-        }
+        begin.accept(assignment.fetcher.recoveryCheck, assignment);
         fixed.complete(null);
     }
 
@@ -252,7 +244,11 @@ public final class SubscriberEngine {
         if (assignment.cursor.needsLandmark()) {
             assignment.isPaused = false;
         } else {
-            open(Objects.requireNonNull(topics.known(partition.topic())), partition.partition(), assignment.resumeAt);
+            open(
+                    Objects.requireNonNull(topics.known(partition.topic())),
+                    partition.partition(),
+                    assignment.resumeAt,
+                    RecoveryCheck::resume);
         }
     }
 
@@ -294,6 +290,7 @@ public final class SubscriberEngine {
 
     /** Stops a partition. The application hears why after the messages that were verified before. */
     void stop(Assignment assignment, ClientException error) {
+        assignment.isStopped = true;
         assignment.fetcher.remove(assignment);
         backlog.add(new Item(assignment, null, null, error));
         drain.request();

@@ -2,7 +2,6 @@ package org.tallystick.client.engine.verify;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
@@ -34,7 +33,6 @@ import org.tallystick.ledger.wire.ToNode;
  * forgetClaim              located -> unlocated
  * onDelivered, onTrimmed   located or pinned -> pinned further on
  * onFetched                pinned -> pinned further on
- * onLaterRecovery          moves nothing, and only changes which batches count as given up
  * </pre>
  */
 public final class Cursor {
@@ -43,7 +41,7 @@ public final class Cursor {
 
     private final TrustedRoster trusted;
     private final Start start;
-    private final Consumer<Cursor> onLostBatch;
+    private final KnownRecovery known;
     private @Nullable Position origin;
 
     /** The last batch verified. It is null until the first range has shown that it starts in the right place. */
@@ -60,20 +58,13 @@ public final class Cursor {
     /** The number of the group's latest recovery, as far as the certificates that it has verified show. */
     private long lastRecovery;
 
-    /** What a recovery kept of the partition, if f + 1 members have said so. */
-    private @Nullable KeptHead kept;
-
-    /**
-     * @param onLostBatch hears that a member has served what a recovery gave up, and should ask whether there is a later one
-     * @throws ClientException if the start is a position that cannot be in this partition
-     */
-    public Cursor(
-            TrustedRoster trusted, TopicPartition name, int partition, Start start, Consumer<Cursor> onLostBatch) {
+    /** @throws ClientException if the start is a position that cannot be in this partition */
+    public Cursor(TrustedRoster trusted, TopicPartition name, int partition, Start start, KnownRecovery known) {
         this.trusted = trusted;
         this.name = name;
         this.partition = partition;
         this.start = start;
-        this.onLostBatch = onLostBatch;
+        this.known = known;
         if (start instanceof Position position) {
             ChainHead pinned = position.batch();
             if (pinned.height() > 0 ? pinned.partition() != partition : !pinned.equals(trusted.genesis(partition))) {
@@ -143,7 +134,6 @@ public final class Cursor {
         ChainHead proven = isEnd ? end.head() : checkpoint.head();
         pin(proven);
         lastRecovery = isEnd ? end.recovery() : checkpoint.recovery();
-        kept = isEnd ? end.kept() : checkpoint.kept();
         origin = Position.after(name, proven);
         return origin;
     }
@@ -208,23 +198,24 @@ public final class Cursor {
         return advance(range.batches(), source);
     }
 
-    /**
-     * Refuses a batch that a recovery is known to have given up. An honest member may hold one, and a later recovery may have brought
-     * it back. So its server is only taken for stale, and the members are asked again.
-     */
+    /** Refuses a batch that a recovery is known to have given up. An honest member may hold one, so its server is only taken for stale. */
     public void verifyIsKept(Leaf certified) throws InvalidProofException {
-        KeptHead known = kept;
-        if (known != null && known.givesUp(certified)) {
-            onLostBatch.accept(this);
-            throw InvalidProofException.outdated("it serves batches that recovery " + known.recovery() + " gave up");
+        KeptHead kept = known.keptOf(partition);
+        if (kept != null && kept.givesUp(certified)) {
+            throw InvalidProofException.outdated("it serves batches that recovery " + kept.recovery() + " gave up");
         }
     }
 
-    public void onLaterRecovery(ProvenHead asked) {
-        KeptHead later = asked.kept();
-        if (kept != null && later != null && later.recovery() > kept.recovery()) {
-            kept = later;
+    /** @throws ClientException if a recovery has given up the last batch verified. The new log may never grow long enough to show that. */
+    public void checkNothingReadIsLost() {
+        KeptHead kept = known.keptOf(partition);
+        if (kept != null && head != null && height > 0 && kept.givesUp(lastRecovery, height, head.hash())) {
+            throw diverged(Position.after(name, head));
         }
+    }
+
+    private Message.Source marked(Message.Source source) {
+        return known.isSureOf(partition) ? source : new Message.Source(source.member(), true);
     }
 
     private void verifyFirst(CertifiedRange range) throws InvalidProofException {
@@ -242,11 +233,15 @@ public final class Cursor {
      * Moves past a range that was fetched out of turn. It may overlap what has been read.
      *
      * @return its wanted messages, or null if there are none
-     * @throws ClientException if it does not join on, which takes more liars than the exchange tolerates
+     * @throws ClientException if it does not join on, which takes a loss or more liars than the exchange tolerates
      */
     public @Nullable MessageIterator onFetched(VerifiedRange range, Message.Source source) {
         require(head != null);
-        return advance(range.batches(), source);
+        MessageIterator wanted = advance(range.batches(), source);
+        lastRecovery = Math.max(lastRecovery, range.recovery());
+        // A recovery may have become known since the range arrived.
+        checkNothingReadIsLost();
+        return wanted;
     }
 
     private @Nullable MessageIterator advance(List<Batch> batches, Message.Source source) {
@@ -267,7 +262,7 @@ public final class Cursor {
         }
         MessageIterator wanted = next == batches.size()
                 ? null
-                : new MessageIterator(trusted.roster(), name, batches, next, nextOffset, source);
+                : new MessageIterator(trusted.roster(), name, batches, next, nextOffset, marked(source));
         pin(batches.get(batches.size() - 1).head());
         return wanted;
     }
@@ -300,6 +295,7 @@ public final class Cursor {
         boolean missesSome = !wantsNothingUpTo(trim) && !isStartingEarliest;
         long fromOffset = nextOffset;
         pin(trim);
+        lastRecovery = recovery;
         return missesSome ? Optional.of(new Gap(fromOffset, Position.after(name, trim), proof)) : Optional.empty();
     }
 

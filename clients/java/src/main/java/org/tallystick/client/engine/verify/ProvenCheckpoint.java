@@ -13,7 +13,6 @@ import org.tallystick.ledger.crypto.InclusionProof;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.InvalidProofException;
-import org.tallystick.ledger.proof.KeptHead;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
@@ -52,11 +51,6 @@ public final class ProvenCheckpoint implements Inquiry {
     long recovery() {
         CertifiedCheckpoint newest = newest();
         return newest == null ? 0 : newest.batch().recovery();
-    }
-
-    @Nullable
-    KeptHead kept() {
-        return witnesses.agreed();
     }
 
     private @Nullable CertifiedCheckpoint newest() {

@@ -8,6 +8,7 @@ import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.SliceProof;
+import org.tallystick.ledger.roster.LeaderSchedule;
 
 /** Linked batches whose certificate has been checked. */
 public final class VerifiedRange {
@@ -19,6 +20,11 @@ public final class VerifiedRange {
 
     public List<Batch> batches() {
         return range.batches();
+    }
+
+    /** The number of the last recovery before its certificate was made, or 0. */
+    long recovery() {
+        return LeaderSchedule.recoveryOf(range.certificate().leaf().view());
     }
 
     public boolean firstBatchHolds(long offset) {

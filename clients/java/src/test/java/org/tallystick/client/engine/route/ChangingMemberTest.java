@@ -244,7 +244,8 @@ class ChangingMemberTest {
             staysAMinuteBehind.run();
         }
 
-        assertThat(app.reasons()).containsExactly("0 STALE");
+        // The home is left after a minute, and gets another chance 30 s or more later. It must then be left again.
+        assertThat(String.join(", ", app.reasons())).matches("0 STALE(, \\d RETURNING_HOME, 0 STALE)?");
         assertThat(app.messages).hasSize(2 * 170);
     }
 

@@ -15,11 +15,14 @@ import org.tallystick.client.engine.ScriptedNode;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.LogSpan;
+import org.tallystick.client.model.Message;
+import org.tallystick.client.model.Position;
 import org.tallystick.client.model.Start;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.KeptHead;
+import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.wire.ToClient;
 
 /** A recovery gives up all but the first batch. The home member has kept their certificates. */
@@ -133,7 +136,10 @@ class ReadingAfterALossTest {
 
     @Test
     void twoLiarsCannotHideBatchesByInventingARecovery() {
-        var invented = new KeptHead(1, 0, exchange.log.headAt(FIRST_ID, 0).hash());
+        var invented = new KeptHead(
+                1,
+                List.of(new Leaf(
+                        FIRST_ID, 0, 0, exchange.log.headAt(FIRST_ID, 0).hash())));
         for (ScriptedNode liar : exchange.nodes.subList(0, 2)) {
             liar.says = message -> message instanceof ToClient.HeadProof head && head.partition() == FIRST_ID
                     ? new ToClient.HeadProof(head.id(), FIRST_ID, null, invented)
@@ -213,6 +219,159 @@ class ReadingAfterALossTest {
 
         assertThat(app.gaps).isEmpty();
         assertThat(app.texts()).containsExactly("next");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"beginning", "offset", "time", "position"})
+    void aLyingHomeLeadsNoNewSubscriberOntoTheLostBranch(String from) {
+        CertifiedRange lost = loseOneBatch();
+        denyTheRecovery(lost, 0, 1);
+
+        app.subscriber()
+                .seek(
+                        FIRST,
+                        switch (from) {
+                            case "beginning" -> Start.beginning();
+                            case "offset" -> new Start.Offset(1);
+                            case "time" -> new Start.Time(1);
+                            default -> Position.after(FIRST, exchange.log.headAt(FIRST_ID, 1));
+                        });
+        exchange.runFor(5000);
+
+        assertThat(app.texts()).doesNotContain("lost").endsWith("new");
+        assertThat(app.messages).noneMatch(Message::possiblyStale);
+        assertThat(app.errors).isEmpty();
+    }
+
+    /** The five that answer first are the liars, two that missed the recovery, and only one that knows. */
+    @Test
+    void oneMemberThatKnowsOfARecoveryMakesTheSubscriberWaitForMore() {
+        denyTheRecovery(loseOneBatch(), 0, 1, 2, 3);
+        exchange.nodes.subList(5, 7).forEach(node -> node.handshakeHops = 50);
+
+        app.subscriber().seek(FIRST, Start.beginning());
+        exchange.runFor(5000);
+
+        assertThat(app.texts()).startsWith("kept").doesNotContain("lost");
+    }
+
+    @Test
+    void whatAnEarlierRecoveryLostIsRefusedThoughItLiesBelowTheLastBase() {
+        CertifiedRange lost = loseOneBatch();
+        exchange.write(FIRST_ID, "newer");
+        exchange.log.recover(FIRST_ID, 3);
+        denyTheRecovery(lost, 0, 1);
+
+        app.subscriber().seek(FIRST, Start.beginning());
+        exchange.runFor(5000);
+
+        assertThat(app.texts()).containsExactly("kept", "new", "newer");
+    }
+
+    @Test
+    void aPartitionThatIsResumedStillRefusesTheLostBranch() {
+        CertifiedRange lost = loseOneBatch();
+        SubscriberEngine subscriber = app.subscriber();
+        subscriber.pause(FIRST);
+        subscriber.seek(FIRST, Start.beginning());
+        exchange.runFor(100);
+        denyTheRecovery(lost, 0, 1);
+
+        subscriber.resume(FIRST);
+        exchange.runFor(5000);
+
+        assertThat(app.texts()).containsExactly("kept", "new");
+    }
+
+    @Test
+    void withoutAQuorumTheLostBranchIsMarkedAndItsReaderStopsOnceThereIsOne() {
+        denyTheRecovery(loseOneBatch(), 0, 1);
+        exchange.nodes.subList(2, 7).forEach(ScriptedNode::crashes);
+
+        app.subscriber().seek(FIRST, Start.beginning());
+        exchange.runFor(5000);
+        assertThat(app.texts()).containsExactly("kept", "lost");
+        assertThat(app.messages).allMatch(Message::possiblyStale);
+
+        exchange.nodes.forEach(node -> node.isDown = false);
+        exchange.runFor(5000);
+        assertThat(app.errors).extracting(ClientException::failure).containsExactly(Failure.DIVERGED);
+    }
+
+    /** The new log stays shorter than the lost one, so no batch contradicts the subscriber. */
+    @Test
+    void aRunningSubscriberThatHasReadALostBatchStopsThoughItsHomeDeniesTheRecovery() {
+        exchange.write(FIRST_ID, "lost");
+        denyTheRecovery(last(), 0, 1);
+        app.subscriber().seek(FIRST, Start.beginning());
+        exchange.runFor(5000);
+
+        exchange.log.recover(FIRST_ID, 1);
+        exchange.runFor(5000);
+
+        assertThat(app.texts()).containsExactly("kept", "lost");
+        assertThat(app.errors).extracting(ClientException::failure).containsExactly(Failure.DIVERGED);
+    }
+
+    @Test
+    void aRunningSubscriberGoesOnIfItsBatchesAreKept() {
+        app.subscriber().seek(FIRST, Start.beginning());
+        for (int kept = 1; kept <= 2; kept++) {
+            exchange.runFor(5000);
+            exchange.log.recover(FIRST_ID, kept);
+            exchange.runFor(5000);
+            exchange.write(FIRST_ID, "new");
+        }
+        exchange.runFor(100);
+
+        assertThat(app.texts()).containsExactly("kept", "new", "new");
+        assertThat(app.messages).noneMatch(Message::possiblyStale);
+        assertThat(app.errors).isEmpty();
+    }
+
+    @Test
+    void twoLiarsCannotStopOrMarkASubscriberByInventingARecovery() {
+        for (ScriptedNode liar : exchange.nodes.subList(0, 2)) {
+            liar.says = message ->
+                    message instanceof ToClient.StandingIs real ? new ToClient.StandingIs(real.standing(), 1) : message;
+        }
+
+        app.subscriber().seek(FIRST, Start.beginning());
+        exchange.runFor(5000);
+        exchange.write(FIRST_ID, "next");
+        exchange.runFor(100);
+
+        assertThat(app.texts()).containsExactly("kept", "next");
+        assertThat(app.messages).noneMatch(Message::possiblyStale);
+    }
+
+    /** The second batch is lost, and a new one takes its place. */
+    private CertifiedRange loseOneBatch() {
+        exchange.write(FIRST_ID, "lost");
+        CertifiedRange lost = last();
+        exchange.log.recover(FIRST_ID, 1);
+        exchange.write(FIRST_ID, "new");
+        return lost;
+    }
+
+    /** These members know of no recovery, and their log ends in the lost batch. */
+    private void denyTheRecovery(CertifiedRange lost, int... members) {
+        for (int member : members) {
+            exchange.nodes.get(member).says = message -> {
+                if (message instanceof ToClient.StandingIs real) {
+                    return new ToClient.StandingIs(real.standing());
+                }
+                if (message instanceof ToClient.HeadProof head && head.partition() == FIRST_ID) {
+                    return new ToClient.HeadProof(head.id(), FIRST_ID, CertifiedHeader.of(lost, 0));
+                }
+                if (message instanceof ToClient.Deliver deliver
+                        && deliver.range().partition() == FIRST_ID
+                        && deliver.range().first().height() > 1) {
+                    return deliver.range().first().height() == 2 ? new ToClient.Deliver(lost) : null;
+                }
+                return message;
+            };
+        }
     }
 
     private void homeDelivers(CertifiedRange range) {

@@ -45,6 +45,9 @@ class StripedReaderTest {
     void fallBehind() {
         subscriber.seek(FIRST, Start.beginning());
         exchange.runFor(2_000);
+        // Every member is asked at the start. Those links close when idle, and the home and two witnesses remain.
+        exchange.runUntil(() ->
+                exchange.nodes.stream().filter(node -> !node.sessions.isEmpty()).count() <= 3);
         exchange.nodes.stream().skip(1).filter(node -> !node.sessions.isEmpty()).forEach(witnesses::add);
         for (int i = 0; i < BATCHES; i++) {
             exchange.write(FIRST_ID, List.of(new byte[Limits.MIB]));

@@ -1,0 +1,141 @@
+package org.tallystick.client.engine.subscribe;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.tallystick.client.engine.route.QuorumQuery;
+import org.tallystick.client.engine.route.Route;
+import org.tallystick.client.engine.time.Scheduler;
+import org.tallystick.client.engine.verify.KnownRecovery;
+import org.tallystick.client.engine.verify.ProvenHead;
+import org.tallystick.client.engine.verify.TrustedRoster;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.ledger.wire.ToNode;
+
+/**
+ * Asks all members of a group about its last recovery before a partition is read, because a lost batch keeps its certificate.
+ * If too few answer, reading starts anyway, marked as possibly stale (P5). It asks again for as long as that lasts, and
+ * whenever a member that the subscriber is connected to names a later recovery.
+ */
+final class RecoveryCheck {
+    private static final long LOOK_MICROS = 2 * Scheduler.SECONDS;
+
+    final KnownRecovery known;
+
+    private final Scheduler scheduler;
+    private final TrustedRoster trusted;
+    private final Fetcher fetcher;
+    private final Route route;
+    private final SubscriberEngine subscriber;
+    private final Scheduler.DeferredTask ask;
+    private final Scheduler.Alarm look;
+    private final List<Assignment> waiting = new ArrayList<>();
+    private final Set<Assignment> askedAbout = new HashSet<>(2);
+    private boolean isAsking;
+
+    RecoveryCheck(Scheduler scheduler, TrustedRoster trusted, Fetcher fetcher, SubscriberEngine subscriber) {
+        this.known = new KnownRecovery(trusted.members);
+        this.scheduler = scheduler;
+        this.trusted = trusted;
+        this.fetcher = fetcher;
+        this.route = fetcher.route;
+        this.subscriber = subscriber;
+        this.ask = scheduler.deferred(this::ask);
+        this.look = scheduler.alarm(this::look);
+    }
+
+    /** Hands the assignment to the fetcher once the members have answered a question that was put after this call. */
+    void start(Assignment assignment) {
+        waiting.add(assignment);
+        ask.request();
+    }
+
+    /** Applications pause and resume all the time, so the answers from the start will do. */
+    void resume(Assignment assignment) {
+        if (isAsking || !waiting.isEmpty()) {
+            start(assignment);
+        } else {
+            learnKept(assignment);
+        }
+    }
+
+    private void ask() {
+        waiting.removeIf(assignment -> assignment.isRetired);
+        if (isAsking || (waiting.isEmpty() && fetcher.assignments().isEmpty())) {
+            return;
+        }
+        isAsking = true;
+        List<Assignment> starting = List.copyOf(waiting);
+        waiting.clear();
+        var stated = new ArrayList<Integer>();
+        QuorumQuery.runUntil(
+                route,
+                ToNode.Ping::new,
+                (member, answer) -> stated.add(route.linkTo(member).recovery()),
+                answers -> known.isSettledBy(stated),
+                answers -> {
+                    isAsking = false;
+                    known.conclude(stated);
+                    List.copyOf(fetcher.assignments().values()).forEach(this::learnKept);
+                    starting.forEach(this::learnKept);
+                    if (!waiting.isEmpty()) {
+                        ask.request();
+                    }
+                });
+    }
+
+    private void learnKept(Assignment assignment) {
+        int partition = assignment.cursor.partition;
+        if (!known.lacksKept(partition)) {
+            proceed(assignment);
+        } else if (assignment.isActive() && askedAbout.add(assignment)) {
+            var head = new ProvenHead(trusted, partition);
+            QuorumQuery.runUntil(
+                    route,
+                    head::question,
+                    (member, answer) -> {
+                        boolean isAnswer = head.accept(answer);
+                        known.learnKept(partition, head);
+                        return isAnswer;
+                    },
+                    answers -> !known.lacksKept(partition),
+                    answers -> {
+                        askedAbout.remove(assignment);
+                        proceed(assignment);
+                    });
+        }
+    }
+
+    private void proceed(Assignment assignment) {
+        if (!assignment.isActive() || assignment.isStopped) {
+            return;
+        }
+        try {
+            assignment.cursor.checkNothingReadIsLost();
+        } catch (ClientException diverged) {
+            subscriber.stop(assignment, diverged);
+            return;
+        }
+        if (!fetcher.holds(assignment)) {
+            fetcher.add(assignment);
+        }
+        lookLater();
+    }
+
+    private void look() {
+        if (!fetcher.assignments().isEmpty()) {
+            lookLater();
+            if (route.readableLinks().stream().anyMatch(link -> link.recovery() > known.number())
+                    || !fetcher.assignments().keySet().stream().allMatch(known::isSureOf)) {
+                ask.request();
+            }
+        }
+    }
+
+    private void lookLater() {
+        if (!look.isSet()) {
+            look.setIn(scheduler.jittered(LOOK_MICROS));
+        }
+    }
+}
