@@ -107,6 +107,11 @@ final class Fetcher implements RouteUser {
         return assignment.equals(assignmentIndex.get(assignment.cursor.partition));
     }
 
+    /** Other members may then be holding it up, so the one in use does not answer for its delay. */
+    boolean readsInStripes(Assignment assignment) {
+        return stripedReader.reads(assignment);
+    }
+
     boolean isPaused() {
         return subscriber.isPaused();
     }

@@ -118,6 +118,7 @@ final class LagTimeout {
 
     private boolean stands(Deadline due) {
         return fetcher.holds(due.assignment)
+                && !fetcher.readsInStripes(due.assignment)
                 && due.assignment.cursor.height() < due.provenHeight
                 && fetcher.hasBeenFreeSince(due.atMicros);
     }

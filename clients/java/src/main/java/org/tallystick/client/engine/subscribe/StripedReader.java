@@ -108,6 +108,10 @@ final class StripedReader {
         }
     }
 
+    boolean reads(Assignment other) {
+        return other.equals(assignment);
+    }
+
     void proceed() {
         if (assignment != null) {
             step.request();
