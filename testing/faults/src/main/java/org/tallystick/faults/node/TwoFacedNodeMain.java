@@ -2,7 +2,6 @@ package org.tallystick.faults.node;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.BitSet;
 import org.tallystick.faults.control.Fault;
 import org.tallystick.faults.control.FaultSwitches;
@@ -19,6 +18,6 @@ public final class TwoFacedNodeMain {
         alone.set(member);
         new FaultSwitches(FaultyNodeMain.switchesFile(ExchangeFolder.open(Path.of(args[1])), member, 0))
                 .set(Fault.EQUIVOCATE, alone, 0);
-        FaultyNodeMain.main(Arrays.copyOf(args, 2));
+        FaultyNodeMain.main(new String[] {args[0], args[1], Long.toString(1L << member)});
     }
 }
