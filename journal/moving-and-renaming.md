@@ -51,4 +51,4 @@ code's quiet ones. The median p99 was 39 ms against 46, but the worst run is the
 Micrometer's meters, the JDK's collections in the client, and the core's checks.
 
 **What is left.** The heuristics in `consensus.health` and `client.engine` still say "patience" where the documents say "lateness threshold",
-and the command `tally roster seal` keeps a second meaning of that word.
+and the command `tally roster seal` kept a second meaning of that word. (It has since become `tally roster combine`, and likewise `tally group combine`.)

@@ -21,7 +21,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "group",
-        description = "Add a group of nodes to a running exchange: assemble, sign, seal, add.",
+        description = "Add a group of nodes to a running exchange: assemble, sign, combine, add.",
         synopsisSubcommandLabel = "COMMAND")
 final class GroupCommand {
     private static final String ROSTER = "Your own copy of the exchange's roster.";
@@ -75,11 +75,11 @@ final class GroupCommand {
         }
         RosterSignature.sign(roster, draft, member, authority).write(NewFiles.require(out), roster);
         System.out.println(
-                "Signed for group " + draft.number() + ". Send " + out + " to whoever will seal the charter.");
+                "Signed for group " + draft.number() + ". Send " + out + " to whoever will combine the signatures.");
     }
 
     @Command(description = "3. Anyone: join the draft and every member's signature into the charter.")
-    void seal(
+    void combine(
             @Parameters(index = "0", paramLabel = "DRAFT") Path file,
             @Parameters(index = "1..*", arity = "1..*", paramLabel = "SIGNATURE", description = "One for each member.")
                     List<Path> files,

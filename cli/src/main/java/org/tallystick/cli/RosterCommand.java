@@ -19,7 +19,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "roster",
         description =
-                "Found an exchange with other organizations (member, assemble, inspect, sign, seal), and change it later.",
+                "Found an exchange with other organizations (member, assemble, inspect, sign, combine), and change it later.",
         subcommands = {
             RosterChangeCommands.Enact.class,
             RosterChangeCommands.Update.class,
@@ -75,7 +75,7 @@ final class RosterCommand {
 
     @Command(description = "3. Each member: show a roster, who has signed it, and the fingerprint to compare.")
     void inspect(
-            @Parameters(paramLabel = "ROSTER", description = "A draft, or a sealed roster.") Path file,
+            @Parameters(paramLabel = "ROSTER", description = "A draft, or a signed roster.") Path file,
             @Option(names = "--mine", paramLabel = "FILE", description = MINE + " Exits 1 if the roster differs.")
                     @Nullable
                     Path mine) {
@@ -124,27 +124,27 @@ final class RosterCommand {
         RosterSignature.sign(roster, MemberFile.read(mine), readAuthority(authorityFile))
                 .write(NewFiles.require(out), roster);
         System.out.println(
-                "Wrote " + out + ". Send it to whoever will seal the roster. Your nodes' configuration needs:"
+                "Wrote " + out + ". Send it to whoever will combine the signatures. Your nodes' configuration needs:"
                         + "\n  \"exchange\": \"" + roster.exchange() + "\"");
     }
 
     @Command(description = "5. Anyone: join the draft and every member's signature into the roster that nodes accept.")
-    void seal(
+    void combine(
             @Parameters(index = "0", paramLabel = "ROSTER", description = "The draft.") Path file,
             @Parameters(index = "1..*", arity = "1..*", paramLabel = "SIGNATURE", description = "One for each member.")
                     List<Path> signatures,
             @Option(names = "--out", paramLabel = "FILE", required = true, description = OUT) Path out) {
         Roster roster = RosterFile.readDraft(file).roster();
-        var sealed = new RosterFile(
+        var signed = new RosterFile(
                 roster,
                 signatures.stream()
                         .map(signature -> RosterSignature.read(signature, roster))
                         .toList());
-        if (!sealed.yetToSign().isEmpty()) {
+        if (!signed.yetToSign().isEmpty()) {
             throw new CommandException("Nothing was written, because every member must sign. Still missing: "
-                    + String.join(", ", sealed.yetToSign()) + ".");
+                    + String.join(", ", signed.yetToSign()) + ".");
         }
-        sealed.write(NewFiles.require(out));
+        signed.write(NewFiles.require(out));
         System.out.println(
                 "Wrote " + out + ", signed by all. Send it to every member, to inspect and to compare its addresses.");
     }

@@ -47,7 +47,7 @@ public record RosterFile(Roster roster, List<RosterSignature> signatures) {
             throw new ConfigException(
                     "The roster " + file + " has not been signed by "
                             + String.join(", ", read.yetToSign())
-                            + ", and cannot be used until every member has signed. Get the one that `tally roster seal` wrote.");
+                            + ", and cannot be used until every member has signed. Get the one that `tally roster combine` wrote.");
         }
         return read.roster;
     }

@@ -12,7 +12,7 @@ import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Seals one connection's frames into TLS records, and writes them to its socket. Runs on the connection's loop.
+ * Encrypts one connection's frames into TLS records, and writes them to its socket. Runs on the connection's loop.
  *
  * <p>While the socket is full, frames wait as they are. So what waits for several slow peers is held only once.
  */
@@ -64,7 +64,7 @@ final class FrameWriter {
         try {
             SSLEngineResult result;
             do {
-                result = engine.wrap(NOTHING, bench.sealedOut);
+                result = engine.wrap(NOTHING, bench.encryptedOut);
             } while (result.bytesProduced() > 0
                     && result.getHandshakeStatus() == SSLEngineResult.HandshakeStatus.NEED_WRAP);
         } finally {
@@ -111,7 +111,7 @@ final class FrameWriter {
                 }
             }
             encrypt(bench);
-            if (bench.sealedOut.remaining() < SharedBuffers.RECORD_BYTES) {
+            if (bench.encryptedOut.remaining() < SharedBuffers.RECORD_BYTES) {
                 transmit(bench);
             }
         }
@@ -123,8 +123,8 @@ final class FrameWriter {
         takenBytes += record.remaining();
         try {
             while (record.hasRemaining() && !isBroken) {
-                SSLEngineResult result = engine.wrap(record, bench.sealedOut);
-                if (result.getStatus() == SSLEngineResult.Status.BUFFER_OVERFLOW && bench.sealedOut.position() > 0) {
+                SSLEngineResult result = engine.wrap(record, bench.encryptedOut);
+                if (result.getStatus() == SSLEngineResult.Status.BUFFER_OVERFLOW && bench.encryptedOut.position() > 0) {
                     transmit(bench);
                 } else if (result.bytesProduced() == 0) {
                     throw new IOException("the other end has ended TLS");
@@ -138,19 +138,19 @@ final class FrameWriter {
     }
 
     private void transmit(SharedBuffers bench) {
-        ByteBuffer sealed = bench.sealedOut.flip();
+        ByteBuffer encrypted = bench.encryptedOut.flip();
         int frameBytes = takenBytes;
         takenBytes = 0;
         try {
-            if (isBroken || !sealed.hasRemaining()) {
+            if (isBroken || !encrypted.hasRemaining()) {
                 return;
             }
             // Only this thread closes the socket, so its number cannot pass to another between the check and the call.
             if (socket != null && unfinishedWrites == 0 && socket.isOpen()) {
-                sealed.position(socket.send(sealed, 0, sealed.limit()));
+                encrypted.position(socket.send(encrypted, 0, encrypted.limit()));
             }
-            if (sealed.hasRemaining()) {
-                transmitLater(sealed, frameBytes);
+            if (encrypted.hasRemaining()) {
+                transmitLater(encrypted, frameBytes);
             } else {
                 connection.onWritten(frameBytes);
             }
@@ -158,14 +158,14 @@ final class FrameWriter {
             // Whatever it was, such as a lack of direct memory, the loop's other connections must still be written to.
             breakOn(e);
         } finally {
-            sealed.clear();
+            encrypted.clear();
         }
     }
 
-    private void transmitLater(ByteBuffer sealed, int frameBytes) {
+    private void transmitLater(ByteBuffer encrypted, int frameBytes) {
         Channel channel = connection.channel;
         var written = channel.writeAndFlush(
-                channel.alloc().directBuffer(sealed.remaining()).writeBytes(sealed));
+                channel.alloc().directBuffer(encrypted.remaining()).writeBytes(encrypted));
         if (written.isSuccess()) {
             connection.onWritten(frameBytes);
             return;

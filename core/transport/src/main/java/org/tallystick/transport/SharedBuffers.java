@@ -35,7 +35,7 @@ final class SharedBuffers {
         }
     };
 
-    /** Makes Netty read into {@link #sealedIn}, leaving room in front for the start of a record that came earlier. */
+    /** Makes Netty read into {@link #encryptedIn}, leaving room in front for the start of a record that came earlier. */
     static final RecvByteBufAllocator READS = new DefaultMaxMessagesRecvByteBufAllocator(READS_PER_TURN) {
         @Override
         public ExtendedHandle newHandle() {
@@ -56,11 +56,11 @@ final class SharedBuffers {
         }
     };
 
-    final ByteBuffer sealedIn = ByteBuffer.allocateDirect(RECORD_BYTES + CHUNK_BYTES);
+    final ByteBuffer encryptedIn = ByteBuffer.allocateDirect(RECORD_BYTES + CHUNK_BYTES);
     final ByteBuffer recordIn = ByteBuffer.allocateDirect(RECORD_BYTES);
     final ByteBuffer plainIn = ByteBuffer.allocate(RECORD_BYTES + CHUNK_BYTES);
     final ByteBuffer recordOut = ByteBuffer.allocateDirect(16 * Limits.KIB);
-    final ByteBuffer sealedOut = ByteBuffer.allocateDirect(RECORD_BYTES + CHUNK_BYTES);
+    final ByteBuffer encryptedOut = ByteBuffer.allocateDirect(RECORD_BYTES + CHUNK_BYTES);
     /** What this thread's paused connections hold together. */
     long heldBackBytes;
 
@@ -70,7 +70,7 @@ final class SharedBuffers {
     private SharedBuffers() {}
 
     private ByteBuf readTarget(int bytes) {
-        return Unpooled.unreleasableBuffer(Unpooled.wrappedBuffer(sealedIn.slice(0, RECORD_BYTES + bytes)));
+        return Unpooled.unreleasableBuffer(Unpooled.wrappedBuffer(encryptedIn.slice(0, RECORD_BYTES + bytes)));
     }
 
     static SharedBuffers current() {

@@ -41,16 +41,16 @@ final class TlsRecordReader {
      * @return what the whole records among them hold, also on the workbench
      */
     ByteBuffer open(SharedBuffers bench, int count) throws SSLException {
-        ByteBuffer sealed =
-                bench.sealedIn.limit(SharedBuffers.RECORD_BYTES + count).position(SharedBuffers.RECORD_BYTES);
+        ByteBuffer encrypted =
+                bench.encryptedIn.limit(SharedBuffers.RECORD_BYTES + count).position(SharedBuffers.RECORD_BYTES);
         if (unopened != null) {
-            sealed.position(SharedBuffers.RECORD_BYTES - unopened.length);
-            sealed.put(sealed.position(), unopened);
+            encrypted.position(SharedBuffers.RECORD_BYTES - unopened.length);
+            encrypted.put(encrypted.position(), unopened);
             unopened = null;
         }
         ByteBuffer plain = bench.plainIn.clear();
-        while (sealed.hasRemaining() && !hasEnded) {
-            SSLEngineResult result = engine.unwrap(sealed, bench.recordIn.clear());
+        while (encrypted.hasRemaining() && !hasEnded) {
+            SSLEngineResult result = engine.unwrap(encrypted, bench.recordIn.clear());
             plain.put(bench.recordIn.flip());
             isShakingHands &= result.getHandshakeStatus() != HandshakeStatus.FINISHED;
             hasEnded = result.getStatus() == SSLEngineResult.Status.CLOSED;
@@ -58,7 +58,7 @@ final class TlsRecordReader {
                     && !hasEnded
                     && continueHandshake(bench);
             if (result.bytesConsumed() == 0 && !hasSpoken) {
-                keep(sealed);
+                keep(encrypted);
             }
         }
         return plain.flip();
@@ -71,7 +71,7 @@ final class TlsRecordReader {
             throw new SSLException("the handshake is too long");
         }
         unopened = Arrays.copyOf(earlier, earlier.length + count);
-        bench.sealedIn.clear().get(SharedBuffers.RECORD_BYTES, unopened, earlier.length, count);
+        bench.encryptedIn.clear().get(SharedBuffers.RECORD_BYTES, unopened, earlier.length, count);
     }
 
     private void keep(ByteBuffer rest) throws SSLException {

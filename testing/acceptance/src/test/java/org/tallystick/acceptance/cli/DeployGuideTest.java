@@ -187,7 +187,7 @@ class DeployGuideTest {
     }
 
     @Test
-    void aSealerWhoReroutesOneMembersLinkToAnotherShowsInTheAddresses() throws IOException {
+    void aCombinerWhoReroutesOneMembersLinkToAnotherShowsInTheAddresses() throws IOException {
         String port = variablesOf("line").get("PEER_PORT");
         run("bank", "office", "sed s/127.0.0.1:" + port + "/proxy:1/ roster.json > rerouted.json")
                 .succeeded();
@@ -207,8 +207,8 @@ class DeployGuideTest {
     }
 
     @Test
-    void aRosterCannotBeSealedOrRunWithoutEverySignature() throws IOException {
-        run(VOLUNTEER, "office", "tally roster seal draft.json {customs,bank,port,port}.signature --out short.json")
+    void aRosterCannotBeCombinedOrRunWithoutEverySignature() throws IOException {
+        run(VOLUNTEER, "office", "tally roster combine draft.json {customs,bank,port,port}.signature --out short.json")
                 .failedSaying("Still missing: line.");
 
         Result node = run(

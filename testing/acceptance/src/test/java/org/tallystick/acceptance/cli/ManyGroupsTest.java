@@ -151,10 +151,10 @@ class ManyGroupsTest {
         sign("swapped.json", 1).failedSaying("nothing was signed");
         tally("group assemble 2 0.pub 1.pub 2.pub 3.pub --out draft.json").succeeded();
         IntStream.range(0, MEMBERS).forEach(member -> sign("draft.json", member).succeeded());
-        String seal = "group seal --roster exchange/roster.json --charters charters draft.json 0.sig 1.sig 2.sig";
-        tally(seal).failedSaying("Still missing: shipping-line");
+        String combine = "group combine --roster exchange/roster.json --charters charters draft.json 0.sig 1.sig 2.sig";
+        tally(combine).failedSaying("Still missing: shipping-line");
         tally("group add draft.json").failedSaying("Not every member has signed");
-        tally(seal + " 3.sig").succeeded();
+        tally(combine + " 3.sig").succeeded();
 
         for (int member = 0; member < MEMBERS; member++) {
             Files.writeString(folder.resolve(member + ".json"), """

@@ -193,7 +193,7 @@ public final class RosterStorm {
                         .vote(files.authority(voter), proposal().motion().digest(), true)));
     }
 
-    /** Slow syncs stretch the change, so that the cut falls before its certificate, amid its spreading or amid the seals. */
+    /** Slow syncs stretch the change, so that the cut falls before its certificate, amid its spreading or amid the rekey checkpoints. */
     private void enactAmidAPowerCut() {
         Enactment enactment = Enactment.of(proposal(), clerk.roster());
         CompletableFuture<Roster> enacted;
