@@ -94,12 +94,7 @@ final class CredentialCommand {
         Credential credential = PublicFiles.readCredential(credentialFile, roster, keys.publicKeys());
         AppId app = credential.app();
         Path file = NewFiles.require(out == null ? Path.of(app.name() + ".profile") : out);
-        var profile = new ClientProfile(roster, keys, credential, app.member());
-        if (passphrase == null) {
-            profile.write(file, rosterFile);
-        } else {
-            profile.write(file, rosterFile, passphrase);
-        }
+        new ClientProfile(roster, keys, credential, app.member()).write(file, rosterFile, passphrase);
         System.out.println("Wrote " + file + " for " + roster.memberName(app.member()) + "/" + app.name()
                 + ", in the exchange with fingerprint " + roster.exchange() + ".");
     }

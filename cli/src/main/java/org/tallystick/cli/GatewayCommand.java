@@ -65,7 +65,6 @@ final class GatewayCommand implements Callable<Integer> {
     @Option(
             names = "--producer-idle",
             paramLabel = "SECONDS",
-            converter = SecondsConverter.class,
             description =
                     "Recognise an idempotent producer's retries for this long, up to 1500. Keep it above any delivery.timeout.ms. Default: 900.")
     private Duration producerIdle = GatewayOptions.DEFAULT_PRODUCER_IDLE;

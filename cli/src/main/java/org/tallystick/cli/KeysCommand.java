@@ -29,12 +29,8 @@ final class KeysCommand {
     void authority(
             @Option(names = "--out", paramLabel = "FILE", defaultValue = "authority.key", description = OUT) Path out,
             @Option(names = "--encrypt", description = ENCRYPT) boolean encrypts) {
-        NewFiles.require(out);
-        if (encrypts) {
-            KeyFile.writeAuthority(out, SigningKey.generate(random), Passphrase.toProtect(out));
-        } else {
-            KeyFile.writeAuthority(out, SigningKey.generate(random));
-        }
+        KeyFile.writeAuthority(
+                NewFiles.require(out), SigningKey.generate(random), encrypts ? Passphrase.toProtect(out) : null);
         System.out.println("Wrote " + out + ". Keep it secret, and back it up. No node needs it.");
     }
 
@@ -87,11 +83,7 @@ final class KeysCommand {
     /** Returns where the public half goes. */
     private static Path writeSecret(Path file, PrivateKeys keys, boolean encrypts) {
         Path publicFile = NewFiles.require(publicFileOf(NewFiles.require(file)));
-        if (encrypts) {
-            KeyFile.write(file, keys, Passphrase.toProtect(file));
-        } else {
-            KeyFile.write(file, keys);
-        }
+        KeyFile.write(file, keys, encrypts ? Passphrase.toProtect(file) : null);
         return publicFile;
     }
 

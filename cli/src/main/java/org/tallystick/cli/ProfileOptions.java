@@ -7,7 +7,6 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.config.ClientProfile;
-import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.Roster;
 import picocli.CommandLine.Option;
 
@@ -29,7 +28,6 @@ final class ProfileOptions {
     @Option(
             names = "--timeout",
             paramLabel = "SECONDS",
-            converter = SecondsConverter.class,
             description = "How long to wait for an answer or an acknowledgement. Default: 30.")
     private Duration timeout = Duration.ofSeconds(30);
 
@@ -71,7 +69,7 @@ final class ProfileOptions {
     }
 
     static int memberNamed(Roster roster, String name) {
-        List<String> names = roster.members().stream().map(Member::name).toList();
+        List<String> names = roster.memberNames();
         if (!names.contains(name)) {
             throw new CommandException("The exchange " + roster.name() + " has no member " + name + ". Its members are "
                     + String.join(", ", names) + ".");

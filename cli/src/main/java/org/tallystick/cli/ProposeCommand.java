@@ -55,16 +55,10 @@ final class ProposeCommand {
             @Option(
                             names = "--publishers",
                             paramLabel = "LIST",
-                            converter = AudienceConverter.class,
                             description = "The whole new list." + AudienceConverter.HELP)
                     @Nullable
                     AppSet publishers,
-            @Option(
-                            names = "--readers",
-                            paramLabel = "LIST",
-                            converter = AudienceConverter.class,
-                            description = "The whole new list.")
-                    @Nullable
+            @Option(names = "--readers", paramLabel = "LIST", description = "The whole new list.") @Nullable
                     AppSet readers,
             @Mixin ProposalOptions proposal) {
         var changes = new ArrayList<Change>();
@@ -218,7 +212,6 @@ final class ProposeCommand {
     void creators(
             @Parameters(
                             paramLabel = "LIST",
-                            converter = AudienceConverter.class,
                             description =
                                     "Such as customs/ops,customs/ci. Your member's name is all its apps, and '' none.")
                     AppSet apps,

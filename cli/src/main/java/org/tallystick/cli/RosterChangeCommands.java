@@ -144,11 +144,7 @@ final class RosterChangeCommands {
             name = "status",
             description = "Show how far each node has come with the roster's last change. Exits 0 if it is complete.")
     static final class Status implements Callable<Integer> {
-        @Option(
-                names = "--wait",
-                paramLabel = "SECONDS",
-                converter = SecondsConverter.class,
-                description = "Wait so long for it to be.")
+        @Option(names = "--wait", paramLabel = "SECONDS", description = "Wait so long for it to be.")
         private Duration patience = Duration.ZERO;
 
         @Mixin

@@ -59,7 +59,6 @@ final class SubscribeCommand implements Callable<Integer> {
     @Option(
             names = "--idle",
             paramLabel = "SECONDS",
-            converter = SecondsConverter.class,
             description = "Exit once no message has come for this long. It is a failure if --max was not reached.")
     private @Nullable Duration idle;
 

@@ -3,11 +3,13 @@ package org.tallystick.cli;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.concurrent.CompletionException;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.config.ConfigException;
 import org.tallystick.gateway.wire.ServedElsewhereException;
 import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.governance.AppSet;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -75,6 +77,8 @@ public final class Tally {
         System.exit(new CommandLine(new Tally())
                 // A key or a file name may start with @.
                 .setExpandAtFiles(false)
+                .registerConverter(Duration.class, new SecondsConverter())
+                .registerConverter(AppSet.class, new AudienceConverter())
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setUsageHelpWidth(100)
                 .setExecutionExceptionHandler((failure, command, _) -> report(failure, command.getErr()))

@@ -45,7 +45,6 @@ final class TopicOptions {
     @Option(
             names = "--publishers",
             paramLabel = "LIST",
-            converter = AudienceConverter.class,
             description =
                     "Who may publish. Default: that member's apps if the name begins with MEMBER., and otherwise everyone."
                             + AudienceConverter.HELP)
@@ -54,7 +53,6 @@ final class TopicOptions {
     @Option(
             names = "--readers",
             paramLabel = "LIST",
-            converter = AudienceConverter.class,
             description = "Who may read. Default: everyone. Every member's node holds the messages all the same.")
     private AppSet readers = AppSet.EVERYONE;
 

@@ -29,7 +29,6 @@ import org.tallystick.node.monitor.Metrics;
 import org.tallystick.node.monitor.Monitoring;
 import org.tallystick.node.peers.ChildLinks;
 import org.tallystick.node.peers.InboundPeers;
-import org.tallystick.node.upkeep.PublisherIdGauges;
 import org.tallystick.node.upkeep.RebuildProgress;
 import org.tallystick.node.upkeep.ShareGauges;
 import org.tallystick.node.work.ReplicaThread;
@@ -125,7 +124,6 @@ public final class Node implements AutoCloseable {
         var clients = new ClientPort(seat, maxClients, platform.clientLoops, serving, interceptors, meters);
 
         Worker watch = platform.worker(Platform.Job.MONITORING);
-        new PublisherIdGauges(seat, platform.newInbox(), meters).start(watch);
         new RebuildProgress(platform.newInbox(), meters).start(watch);
         new ShareGauges(seat, platform.newInbox(), meters).start(watch);
         rosterStore.report(watch, platform.newInbox(), meters);

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.roster.AppId;
@@ -36,18 +37,14 @@ public record ClientProfile(Roster roster, PrivateKeys keys, Credential credenti
 
     /** The file holds the app's secret keys, so only its owner can read it. It refers to {@code rosterFile}. */
     public void write(Path file, Path rosterFile) {
-        write(file, rosterFile, KeyFile.toJson(keys));
+        write(file, rosterFile, null);
     }
 
-    public void write(Path file, Path rosterFile, char[] passphrase) {
-        write(file, rosterFile, KeyFile.toJson(keys, passphrase));
-    }
-
-    private void write(Path file, Path rosterFile, ObjectNode secrets) {
+    public void write(Path file, Path rosterFile, char @Nullable [] passphrase) {
         ObjectNode json = PublicFiles.toJson(roster, credential)
                 .put("roster", JsonFile.relative(file, rosterFile))
                 .put("home", roster.memberName(home));
-        json.set("keys", secrets);
+        json.set("keys", KeyFile.toJson(keys, passphrase));
         JsonFile.writeSecret(file, json);
     }
 
@@ -56,7 +53,6 @@ public record ClientProfile(Roster roster, PrivateKeys keys, Credential credenti
         return new ClientProfile(other, keys, credential, home);
     }
 
-    /** A new object each time, which makes its certificate when first used: keep it. */
     private static ClientProfile parse(JsonSection in) {
         Roster roster = RosterFile.read(in.path("roster"));
         PrivateKeys keys = in.section("keys", KeyFile::parse);

@@ -12,7 +12,6 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.roster.Address;
-import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.Roster;
 
 /** One JSON object of a file being read. Errors name the file and the setting, and a setting that nobody reads is one. */
@@ -119,7 +118,7 @@ public final class JsonSection {
 
     /** The number of the member whom the setting names. */
     public int member(String name, Roster roster) {
-        List<String> members = roster.members().stream().map(Member::name).toList();
+        List<String> members = roster.memberNames();
         int member = members.indexOf(text(name));
         if (member < 0) {
             throw wrong(name, "must be one of the roster's members: " + String.join(", ", members));

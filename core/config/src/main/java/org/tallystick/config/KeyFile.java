@@ -9,6 +9,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HexFormat;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.crypto.AgreementKey;
@@ -20,6 +21,7 @@ import org.tallystick.ledger.crypto.SigningKey;
 public final class KeyFile {
     private static final Set<PosixFilePermission> OWNER_ONLY = PosixFilePermissions.fromString("rwx------");
 
+    private static final HexFormat HEX = HexFormat.of();
     private static final String ENCRYPTED_KEYS = "encryptedKeys";
     private static final String ENCRYPTED_AUTHORITY = "encryptedAuthority";
 
@@ -30,7 +32,7 @@ public final class KeyFile {
     }
 
     public static void write(Path file, PrivateKeys keys) {
-        JsonFile.writeSecret(file, toJson(keys));
+        write(file, keys, null);
     }
 
     public static SigningKey readAuthority(Path file) {
@@ -56,12 +58,17 @@ public final class KeyFile {
         return JsonFile.read(file, "authority key file", in -> parseAuthority(in, () -> passphrase));
     }
 
-    public static void write(Path file, PrivateKeys keys, char[] passphrase) {
+    /** Without a passphrase the keys are written in the clear, here and below. */
+    public static void write(Path file, PrivateKeys keys, char @Nullable [] passphrase) {
         JsonFile.writeSecret(file, toJson(keys, passphrase));
     }
 
-    public static void writeAuthority(Path file, SigningKey key, char[] passphrase) {
-        JsonFile.writeSecret(file, KeyEncryption.encrypt(key.seed(), ENCRYPTED_AUTHORITY, passphrase));
+    public static void writeAuthority(Path file, SigningKey key, char @Nullable [] passphrase) {
+        JsonFile.writeSecret(
+                file,
+                passphrase == null
+                        ? JsonFile.newObject().put("authoritySecret", HEX.formatHex(key.seed()))
+                        : KeyEncryption.encrypt(key.seed(), ENCRYPTED_AUTHORITY, passphrase));
     }
 
     /** Writes a key file of either kind, or a profile, again under a new passphrase. It is asked for once the old has worked. */
@@ -78,8 +85,7 @@ public final class KeyFile {
     }
 
     public static void writeAuthority(Path file, SigningKey key) {
-        JsonFile.writeSecret(
-                file, JsonFile.newObject().put("authoritySecret", HexFormat.of().formatHex(key.seed())));
+        writeAuthority(file, key, null);
     }
 
     /** @throws ConfigException if anyone but its owner may use the file */
@@ -124,19 +130,16 @@ public final class KeyFile {
                 new AgreementSecret(in.hex("agreementSecret", AgreementKey.BYTES)));
     }
 
-    static ObjectNode toJson(PrivateKeys keys, char[] passphrase) {
+    static ObjectNode toJson(PrivateKeys keys, char @Nullable [] passphrase) {
+        if (passphrase == null) {
+            return JsonFile.newObject()
+                    .put("signingSecret", HEX.formatHex(keys.signing().seed()))
+                    .put("agreementSecret", HEX.formatHex(keys.agreement().seed()));
+        }
         byte[] seeds = new ByteWriter()
                 .raw(keys.signing().seed())
                 .raw(keys.agreement().seed())
                 .toArray();
         return KeyEncryption.encrypt(seeds, ENCRYPTED_KEYS, passphrase);
-    }
-
-    static ObjectNode toJson(PrivateKeys keys) {
-        return JsonFile.newObject()
-                .put("signingSecret", HexFormat.of().formatHex(keys.signing().seed()))
-                .put(
-                        "agreementSecret",
-                        HexFormat.of().formatHex(keys.agreement().seed()));
     }
 }

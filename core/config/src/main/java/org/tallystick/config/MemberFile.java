@@ -66,7 +66,7 @@ public record MemberFile(Member member, List<NodeEntry> nodes) {
      * @throws ConfigException unless the roster says of this member exactly what this file does
      */
     public int placeIn(Roster roster) {
-        int place = roster.members().stream().map(Member::name).toList().indexOf(member.name());
+        int place = roster.memberNames().indexOf(member.name());
         if (place < 0) {
             throw misstated("it is not listed");
         }

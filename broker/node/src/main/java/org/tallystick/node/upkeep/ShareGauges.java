@@ -5,46 +5,80 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.tallystick.consensus.PublisherIdsInUse;
 import org.tallystick.consensus.SharesInUse;
+import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.node.work.Meters;
 import org.tallystick.node.work.ReplicaInbox;
 import org.tallystick.node.work.Worker;
 
-/** Shows in the node's meters how much each member has used of its shares. */
+/** Shows how much each member has used of its shares, and warns if the budgets of publisher IDs would not fit the heap. */
 public final class ShareGauges {
+    private static final Logger LOG = LoggerFactory.getLogger(ShareGauges.class);
+
+    /** The replica's row and the store's, and their copies in the newest blocks and in the state file that is being written. */
+    private static final int HEAP_BYTES_PER_ROW = 250;
+
+    private final Seat seat;
     private final ReplicaInbox inbox;
     private final MeterRegistry meters;
-    private volatile List<SharesInUse> latest = List.of();
+    private volatile List<SharesInUse> shares = List.of();
+    private volatile List<PublisherIdsInUse> ids = List.of();
+    private boolean hasWarned;
 
     public ShareGauges(Seat seat, ReplicaInbox inbox, MeterRegistry meters) {
+        this.seat = seat;
         this.inbox = inbox;
         this.meters = meters;
-        for (int member = 0; member < seat.size(); member++) {
-            show(seat, "disk", member, SharesInUse::disk);
-            show(seat, "governance-apps", member, SharesInUse::governanceByApps);
-            show(seat, "governance-authority", member, SharesInUse::governanceByAuthority);
+        showBytes("disk", SharesInUse::disk);
+        showBytes("governance-apps", SharesInUse::governanceByApps);
+        showBytes("governance-authority", SharesInUse::governanceByAuthority);
+        show("publisher-ids.used", () -> ids, PublisherIdsInUse::rows);
+        show("publisher-ids.limit", () -> ids, PublisherIdsInUse::budget);
+        show("publisher-ids.fullest-percent", () -> ids, PublisherIdsInUse::fullestPercent);
+    }
+
+    private void showBytes(String name, Function<SharesInUse, SharesInUse.Share> share) {
+        show(name + ".used-bytes", () -> shares, all -> share.apply(all).usedBytes());
+        show(name + ".limit-bytes", () -> shares, all -> share.apply(all).limitBytes());
+    }
+
+    /** @param byMember empty until the replica has first been asked */
+    private <T> void show(String name, Supplier<List<T>> byMember, ToLongFunction<T> value) {
+        for (int i = 0; i < seat.size(); i++) {
+            int member = i;
+            Supplier<Number> reading = () -> byMember.get().isEmpty()
+                    ? 0
+                    : value.applyAsLong(byMember.get().get(member));
+            Gauge.builder("shares." + name, reading)
+                    .tags(Meters.about(seat, member))
+                    .register(meters);
         }
     }
 
-    private void show(Seat seat, String name, int member, Function<SharesInUse, SharesInUse.Share> share) {
-        Gauge.builder(
-                        "shares." + name + ".used-bytes",
-                        () -> latest.isEmpty()
-                                ? 0
-                                : share.apply(latest.get(member)).usedBytes())
-                .tags(Meters.about(seat, member))
-                .register(meters);
-        Gauge.builder(
-                        "shares." + name + ".limit-bytes",
-                        () -> latest.isEmpty()
-                                ? 0
-                                : share.apply(latest.get(member)).limitBytes())
-                .tags(Meters.about(seat, member))
-                .register(meters);
+    public void start(Worker timer) {
+        inbox.poll(timer, Duration.ofSeconds(1), replica -> shares = replica.sharesInUse());
+        inbox.poll(timer, Duration.ofSeconds(5), replica -> {
+            ids = replica.publisherIdsInUse();
+            warnIfTooLarge();
+        });
     }
 
-    public void start(Worker timer) {
-        inbox.poll(timer, Duration.ofSeconds(1), replica -> latest = replica.sharesInUse());
+    private void warnIfTooLarge() {
+        long bytes = ids.stream().mapToLong(PublisherIdsInUse::budget).sum() * HEAP_BYTES_PER_ROW;
+        long heapBytes = Runtime.getRuntime().maxMemory();
+        if (bytes > heapBytes / 2 && !hasWarned) {
+            hasWarned = true;
+            LOG.warn(
+                    "If all members used up their budgets of publisher IDs in this node's partitions, that would take {} MiB,"
+                            + " which is over half of its heap of {} MiB. Give it more, with -Xmx in TALLY_JAVA_OPTS.",
+                    bytes / Limits.MIB,
+                    heapBytes / Limits.MIB);
+        }
     }
 }

@@ -61,17 +61,7 @@ public final class ByteReader {
     }
 
     public static <T> T decode(ByteBuffer buffer, Function<ByteReader, T> read) {
-        if (buffer.hasArray()) {
-            return new ByteReader(buffer).whole(read);
-        }
-        ScratchBuffer scratchBuffer = ScratchBuffer.ofThisThread();
-        byte[] copy = scratchBuffer.borrow(buffer.remaining());
-        try {
-            buffer.get(buffer.position(), copy, 0, buffer.remaining());
-            return new ByteReader(copy, 0, buffer.remaining()).whole(read);
-        } finally {
-            scratchBuffer.giveBack(copy);
-        }
+        return new ByteReader(buffer).whole(read);
     }
 
     private <T> T whole(Function<ByteReader, T> read) {

@@ -19,7 +19,6 @@ import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.roster.AppId;
-import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.Roster;
 
 /**
@@ -288,7 +287,7 @@ public final class Catalog {
     }
 
     private int seatOf(String member) {
-        return roster.members().stream().map(Member::name).toList().indexOf(member);
+        return roster.memberNames().indexOf(member);
     }
 
     void revise() {

@@ -6,7 +6,6 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.roster.AppId;
-import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.Roster;
 
 /** Who may create which topic. */
@@ -15,8 +14,7 @@ public final class TopicCreationRules {
 
     /** The member in whose namespace a name lies: the one with the longest name that is followed there by a dot. */
     public static Optional<String> namespaceOf(String topic, Roster roster) {
-        return roster.members().stream()
-                .map(Member::name)
+        return roster.memberNames().stream()
                 .filter(member -> topic.startsWith(member + "."))
                 .max(Comparator.comparingInt(String::length));
     }

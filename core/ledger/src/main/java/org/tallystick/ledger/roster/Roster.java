@@ -224,6 +224,11 @@ public final class Roster {
         return members.get(member).name();
     }
 
+    /** The present holders, by seat. */
+    public List<String> memberNames() {
+        return members.stream().map(Member::name).toList();
+    }
+
     /** Who held the seat when a batch with this governance height was logged. A successor answers for none of it. */
     public String memberNameAt(long governanceHeight, int member) {
         return seatHistory
