@@ -7,10 +7,13 @@ import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.inspect.AuthenticSlice;
 import org.tallystick.ledger.proof.WaitReport;
 
-/** What serving needs from its node. Every method is called from the shards' threads, and none may block. */
+/** What serving needs from its node. Every method may be called from any of its threads, and none may block. */
 public interface ServingHost {
+    /** A clock that never goes back, and starts at 0 or above. */
+    long nowMicros();
+
     /**
-     * Queues a slice for {@link Replica#onSubmission}. False if the queue is full: the client is told to try again.
+     * Queues a slice for {@link Replica#onSubmission}. False if the queue is full.
      *
      * @param waitedMicros how long it has waited for admission
      */

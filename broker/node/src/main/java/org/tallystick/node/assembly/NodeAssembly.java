@@ -319,6 +319,11 @@ public final class NodeAssembly {
     /** Gives serving a way to the replica's thread, and threads that may wait for the disk. */
     private final class ServingSupport implements ServingHost {
         @Override
+        public long nowMicros() {
+            return platform.nowMicros();
+        }
+
+        @Override
         public boolean submit(AuthenticSlice slice, long waitedMicros) {
             return submissions.offer(slice, tracer.onAdmitted(slice.submission().header(), waitedMicros));
         }
