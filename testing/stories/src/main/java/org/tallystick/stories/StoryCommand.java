@@ -115,9 +115,7 @@ public final class StoryCommand implements Callable<Integer> {
                 story.hardware(),
                 (System.nanoTime() - startNanos) / 1e9);
         System.out.print(StoryTable.of(playback, windowSeconds, showsWork));
-        if (showsWork) {
-            System.out.println(StoryTable.threads(playback));
-        }
+
         for (int from = 0; slowest > 0 && from < playback.seconds().size(); from += windowSeconds) {
             playback.liveTrips(from, from + windowSeconds)
                     .sorted(Comparator.comparingDouble(Playback.Trip::millis).reversed())

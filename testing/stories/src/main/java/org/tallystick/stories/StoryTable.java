@@ -1,10 +1,11 @@
 package org.tallystick.stories;
 
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.tallystick.bench.workload.Workload;
 import org.tallystick.ledger.log.Limits;
@@ -35,6 +36,9 @@ final class StoryTable {
                         .forEach(second ->
                                 second.messages.forEach((kind, count) -> sent.merge(kind, count, Integer::sum)));
                 text.append("        ").append(sent).append('\n');
+                text.append("        ")
+                        .append(threads(playback.seconds().subList(from, to)))
+                        .append('\n');
                 playback.seconds().subList(from, to).stream()
                         .flatMap(second -> Stream.ofNullable(second.slowestSlice))
                         .min(StageTimes.TracedSlice.SLOWEST_FIRST)
@@ -76,13 +80,28 @@ final class StoryTable {
                 .replace("Infinity", "   never");
     }
 
-    static String threads(Playback playback) {
-        return playback.microsByThread().entrySet().stream()
-                .map(thread -> String.format(
+    /** For each thread that matters, the cores that it uses on the mean node, and on the node where it uses most. */
+    private static String threads(List<Playback.Second> seconds) {
+        var cores = new TreeMap<String, double[]>();
+        for (Playback.Second second : seconds) {
+            second.coresByThread.forEach((name, used) -> {
+                double[] mean = cores.computeIfAbsent(name, _ -> new double[used.length]);
+                Arrays.setAll(mean, member -> mean[member] + used[member] / seconds.size());
+            });
+        }
+        var text = new StringBuilder();
+        cores.forEach((name, used) -> {
+            int busiest = Collections.max(Workload.ALL_MEMBERS, Comparator.comparingDouble(member -> used[member]));
+            if (used[busiest] >= 0.05) {
+                text.append(String.format(
                         Locale.ROOT,
-                        "%s %.2f",
-                        thread.getKey(),
-                        thread.getValue() / 1e6 / playback.seconds().size()))
-                .collect(Collectors.joining(", ", "Cores of a node, by thread: ", ""));
+                        "%s %.2f (%.2f at %d)  ",
+                        name,
+                        Arrays.stream(used).average().orElseThrow(),
+                        used[busiest],
+                        busiest));
+            }
+        });
+        return text.toString();
     }
 }

@@ -81,6 +81,8 @@ public final class Playback {
         /** By member. */
         public final double[] cores = new double[Workload.MEMBERS];
 
+        public final Map<String, double[]> coresByThread = new TreeMap<>();
+
         /** How many of each kind were sent to nodes. */
         public final Map<String, Integer> messages = new TreeMap<>();
 
@@ -107,7 +109,7 @@ public final class Playback {
     private final List<Trip> trips = new ArrayList<>();
     private final List<Second> seconds = new ArrayList<>();
     private final Map<Long, Integer> acknowledgedBySecond = new HashMap<>();
-    private final Map<String, Double> microsByThread = new TreeMap<>();
+
     private final List<String> errors = new ArrayList<>();
     private final Set<Trouble> felt = new HashSet<>();
 
@@ -161,10 +163,6 @@ public final class Playback {
         seconds.add(second);
     }
 
-    void addThread(String name, double micros) {
-        microsByThread.merge(name, micros, Double::sum);
-    }
-
     boolean isDrained() {
         return tripsOver == trips.size();
     }
@@ -189,11 +187,6 @@ public final class Playback {
 
     public List<Second> seconds() {
         return seconds;
-    }
-
-    /** The mean over the nodes, since their last start. */
-    public Map<String, Double> microsByThread() {
-        return microsByThread;
     }
 
     public Stream<Trip> trips() {

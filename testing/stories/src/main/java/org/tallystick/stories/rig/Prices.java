@@ -39,7 +39,9 @@ final class Prices {
     private static final double SLICE_SUBMITTED = 6;
     private static final double BATCH_CERTIFIED = 7;
     private static final double BATCH_JOURNALED = 7;
-    private static final double RANGE_INSPECTED = 60;
+    /** Not thickened, because more traffic makes the ranges of history longer, and hardly more numerous. */
+    private static final double RANGE_INSPECTED = 150;
+
     private static final double CLIENT_FRAME = 18;
     private static final double DISK_READ = 30;
     private static final double RECORD = 0.5;
@@ -68,7 +70,7 @@ final class Prices {
                 + switch (message) {
                     case Envelope envelope -> envelope.statements().size() * STATEMENT;
                     case NewViews views -> views.views().size() * NEW_VIEW;
-                    case HistoryReply reply -> thinning * reply.ranges().size() * RANGE_INSPECTED;
+                    case HistoryReply reply -> reply.ranges().size() * RANGE_INSPECTED;
                     default -> 0;
                 }
                 + thinning * slicesIn(message) * SLICE_INSPECTED;

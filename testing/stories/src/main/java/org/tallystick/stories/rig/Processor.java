@@ -197,8 +197,11 @@ final class Processor {
             return tasks.size() + (isAwake ? 1 : 0);
         }
 
-        double totalMicros() {
-            return totalMicros;
+        /** What its tasks have cost since the last call. */
+        double takeUsedMicros() {
+            double micros = totalMicros / coreSpeed;
+            totalMicros = 0;
+            return micros;
         }
 
         private long nowNanos() {

@@ -91,10 +91,6 @@ public final class Rig {
             sample();
             playback.add(second);
         }
-        machines.stream()
-                .flatMap(machine -> machine.node().stream())
-                .flatMap(node -> node.processor.threads().stream())
-                .forEach(thread -> playback.addThread(thread.name, thread.totalMicros() / machines.size()));
     }
 
     private void change(Trouble trouble, String verb, BiConsumer<TimedMachine, Trouble> change) {
@@ -114,6 +110,11 @@ public final class Rig {
         for (TimedMachine machine : machines) {
             second.cores[machine.member] = machine.sampleCores();
             machine.node().ifPresent(node -> {
+                for (Processor.TimedThread thread : node.processor.threads()) {
+                    second.coresByThread
+                                    .computeIfAbsent(thread.name, _ -> new double[machines.size()])[machine.member] +=
+                            thread.takeUsedMicros() / World.SECOND;
+                }
                 Replica replica = node.assembly().replica();
                 replica.views().forEach((partition, view) -> latest[partition] = Math.max(latest[partition], view));
                 for (StageTimes.Second traced : node.assembly().stageTimes().since(world.trueDateMillis() - 2_000)) {
