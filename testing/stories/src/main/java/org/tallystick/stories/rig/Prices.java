@@ -42,7 +42,12 @@ final class Prices {
     /** Not thickened, because more traffic makes the ranges of history longer, and hardly more numerous. */
     private static final double RANGE_INSPECTED = 150;
 
-    private static final double CLIENT_FRAME = 18;
+    private static final double CLIENT_FRAME = 9;
+
+    /** A system call and a TLS record, which the frames that a connection carries in one beat share. */
+    private static final double CLIENT_CALL = 22;
+
+    private static final long BEAT_MICROS = 5_000;
     private static final double DISK_READ = 30;
     private static final double RECORD = 0.5;
     private static final double BYTE_HASHED = 0.003;
@@ -134,7 +139,7 @@ final class Prices {
         return (thinning - 1) * DISK_READ;
     }
 
-    double toTake(ToNode request, int bytes) {
+    double toTake(ToNode request, int bytes, long microsSinceLast) {
         if (!(request instanceof ToNode.Publish publish)) {
             return FRAME;
         }
@@ -142,15 +147,20 @@ final class Prices {
         for (Submission submission : publish.submissions()) {
             micros += SLICE_INSPECTED + submission.header().count() * RECORD;
         }
-        return thinning * micros + bytes * BYTE_HASHED;
+        return thinning * micros + toCall(microsSinceLast) + bytes * BYTE_HASHED;
     }
 
-    double toAnswer(ToClient answer, int bytes) {
+    double toAnswer(ToClient answer, int bytes, long microsSinceLast) {
         boolean isTraffic = answer instanceof ToClient.Deliver
                 || answer instanceof ToClient.Logged
                 || answer instanceof ToClient.Fetched
                 || answer instanceof ToClient.Refused;
-        return (isTraffic ? thinning : 1) * CLIENT_FRAME + bytes * BYTE_COPIED;
+        return (isTraffic ? thinning * CLIENT_FRAME + toCall(microsSinceLast) : FRAME) + bytes * BYTE_COPIED;
+    }
+
+    /** The frames that a thinned one stands for would have been spread over the time since the last. */
+    private double toCall(long microsSinceLast) {
+        return CLIENT_CALL * Math.min(thinning, (double) microsSinceLast / BEAT_MICROS);
     }
 
     /** In a client. Stories are about nodes, so each client has a core of its own, and its costs are not thickened. */

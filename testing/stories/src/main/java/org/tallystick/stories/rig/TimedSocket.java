@@ -90,6 +90,8 @@ final class TimedSocket implements Network.Connection {
         private @Nullable Session session;
         private @Nullable Behaviour lies;
         private long queuedBytes;
+        private long lastTakenMicros;
+        private long lastWrittenMicros;
         private boolean isPaused;
         private boolean hasWithheld;
 
@@ -121,7 +123,8 @@ final class TimedSocket implements Network.Connection {
         }
 
         void take(ToNode request, int bytes) {
-            node.processor.charge(rig.prices.toTake(request, bytes));
+            node.processor.charge(rig.prices.toTake(request, bytes, rig.world.nowMicros() - lastTakenMicros));
+            lastTakenMicros = request instanceof ToNode.Publish ? rig.world.nowMicros() : lastTakenMicros;
             if (hasWithheld && !machine.liar.isLying()) {
                 // The honest node inside knows nothing of the hole that the lies have left, so it starts afresh.
                 close("it has stopped lying");
@@ -140,7 +143,8 @@ final class TimedSocket implements Network.Connection {
         }
 
         private void write(ToClient answer, int bytes) {
-            node.processor.charge(rig.prices.toAnswer(answer, bytes));
+            node.processor.charge(rig.prices.toAnswer(answer, bytes, rig.world.nowMicros() - lastWrittenMicros));
+            lastWrittenMicros = rig.world.nowMicros();
             queuedBytes += bytes;
             node.processor.handOff(() -> down.send(machine.transmit(bytes), 0, () -> read(answer, bytes)));
         }
