@@ -286,6 +286,11 @@ public final class Replica {
         }
     }
 
+    /** The member's next proposal has waited so long for this replica's thread. */
+    public void onProposalWaited(int member, long micros) {
+        catchUp.onProposalWaited(member, micros);
+    }
+
     /** Evidence that a client has brought, or that this node kept before its start. */
     public void onEvidence(ProvenOffence proven) {
         evidence.keep(proven);

@@ -38,6 +38,9 @@ public final class CatchUp {
         long queryId;
         List<Partition> asked = List.of();
         long busyUntil = Clock.NEVER;
+
+        /** When this replica last found that the peer's proposals are waiting for it. */
+        long proposalsWaitedAt = Clock.NEVER;
     }
 
     /** Who is fetching one partition, and who has tried. */
@@ -72,6 +75,12 @@ public final class CatchUp {
     public void onProposal(Proposal proposal) {
         for (int i = 0; throttle.isBehind() && i < proposal.entries().size(); i++) {
             throttle.onProposal(proposal.entries().get(i).batch().sizeBytes());
+        }
+    }
+
+    public void onProposalWaited(int member, long micros) {
+        if (2 * micros >= Lag.GRACE_MICROS) {
+            sources.get(member).proposalsWaitedAt = env.now();
         }
     }
 
@@ -154,7 +163,7 @@ public final class CatchUp {
         }
         for (Map.Entry<Integer, Peer.Claim> entry : peer.claims.entrySet()) {
             Partition partition = core.partitions().get(entry.getKey());
-            if (partition != null && isDue(partition, entry.getValue()) && tryReserve(partition, peer)) {
+            if (partition != null && isDue(partition, entry.getValue()) && !isInInbox(partition, entry.getValue()) && tryReserve(partition, peer)) {
                 asked.add(partition);
                 if (asked.size() == HistoryQuery.MAX_PARTITIONS) {
                     break;
@@ -179,6 +188,17 @@ public final class CatchUp {
                 && partition.slots().getFirst().leaf.height() <= partition.certifiedHeight() + 1;
         return claim.height() > partition.certifiedHeight()
                 && env.since(claim.since()) >= (hasNextBatch ? GRACE_IN_ROUND_MICROS : Lag.GRACE_MICROS);
+    }
+
+    /**
+     * Heartbeats overtake the proposals that wait for a busy replica. Fetching those batches would make it pay twice when it can
+     * least afford to. A gap shows that they are not on their way, and the wait has an end because a liar can flood its own lane.
+     */
+    private boolean isInInbox(Partition partition, Peer.Claim claim) {
+        return env.since(sources.get(partition.leader()).proposalsWaitedAt) < Lag.GRACE_MICROS
+                && env.since(claim.since()) < REPLY_TIMEOUT_MICROS
+                && (partition.slots().isEmpty()
+                        || partition.slots().getFirst().leaf.height() <= partition.certifiedHeight() + 1);
     }
 
     /**

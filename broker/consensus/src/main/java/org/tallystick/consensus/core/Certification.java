@@ -127,11 +127,13 @@ final class Certification {
 
     /** Liars can keep a certificate from this replica, but not an honest leader's proposal. So what it prepared counts as live. */
     private void noteLiveBatches(Partition partition, List<Batch> path) {
-        for (Batch batch : partition.slots.isEmpty() ? List.<Batch>of() : path) {
-            partition.slots.stream()
-                    .filter(slot -> slot.isPrepared && slot.batch.isSameAs(batch))
-                    .findFirst()
-                    .ifPresent(slot -> listener.onLiveBatch(slot.proposer(), batch));
+        long noted = -1;
+        for (Slot slot : partition.slots) {
+            long index = slot.leaf.height() - path.getFirst().height();
+            if (slot.isPrepared && index > noted && index < path.size() && slot.batch.isSameAs(path.get((int) index))) {
+                listener.onLiveBatch(slot.proposer(), slot.batch);
+                noted = index;
+            }
         }
     }
 }

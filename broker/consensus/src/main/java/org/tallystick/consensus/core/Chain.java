@@ -360,9 +360,9 @@ public final class Chain {
     private void onHeadMoved() {
         certifiedHeight = certified.height();
         updateCheckpointDue();
-        if (unbacked != null) {
+        if (unbacked != null && !unbacked.isEmpty()) {
             unbacked.keepDescendantsOf(certified, batch -> heldParentOf(batch) != null);
-            unbacked = unbacked.isEmpty() ? null : unbacked;
         }
+        unbacked = unbacked == null || unbacked.isEmpty() ? null : unbacked;
     }
 }

@@ -121,7 +121,7 @@ final class Ordering {
 
     /** Gives the partition's waiting leaves another try. A leaf that cannot be voted on yet holds up no other. */
     void retry(Partition partition) {
-        if (!partition.hasStuckSlots && !partition.hasFinishedSlots) {
+        if (!partition.hasFinishedSlots && (!partition.hasStuckSlots || waitsBehindAGap(partition))) {
             return;
         }
         partition.hasFinishedSlots = false;
@@ -133,6 +133,13 @@ final class Ordering {
                 && (partition.hasStuckSlots || slots.getFirst().leaf.height() <= partition.certifiedHeight())) {
             retryEach(partition);
         }
+    }
+
+    /** A replica that is catching up gets many leaves that cannot move, and must not go through them all for each one more. */
+    private static boolean waitsBehindAGap(Partition partition) {
+        return !partition.slots.isEmpty()
+                && partition.slots.getFirst().leaf.view() == partition.view()
+                && partition.slots.getFirst().leaf.height() > partition.chain.tipHeight() + 1;
     }
 
     private void retryEach(Partition partition) {
@@ -230,10 +237,17 @@ final class Ordering {
             rounds.close(slot);
             return;
         }
-        if (!slot.isPrepared && !slot.isRejected && partition.mayPrepare(slot.leaf.view(), slot.leaf.height())) {
+        // Once a quorum has attested, every honest replica can attest too, so nobody needs an earlier vote. A replica that is behind
+        // thus does less for each batch than one that keeps up. It still attests, as liars may have shown their votes only to it.
+        boolean needsVotes = slot.votes(Phase.ATTEST) < quorum;
+        if (needsVotes
+                && !slot.isPrepared
+                && !slot.isRejected
+                && partition.mayPrepare(slot.leaf.view(), slot.leaf.height())) {
             prepare(partition, slot);
         }
-        if (slot.isPrepared
+        if (needsVotes
+                && slot.isPrepared
                 && !slot.isLocked
                 && slot.votes(Phase.PREPARE) >= quorum
                 && partition.mayVoteIn(slot.leaf.view())) {

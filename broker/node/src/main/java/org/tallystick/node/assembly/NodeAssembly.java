@@ -157,13 +157,15 @@ public final class NodeAssembly {
             scrubber.onReply(inspected.sender(), reply);
             return;
         }
-        long queuedAt = peerMessages.picks() ? platform.nowMicros() : -1;
+        long queuedAt = platform.nowMicros();
+        boolean isSample = peerMessages.picks();
         sendersInbox.add(replica -> {
-            if (queuedAt >= 0) {
+            if (isSample) {
                 stageTimes.record(Stage.PEER_INBOX, platform.nowMicros() - queuedAt);
             }
             if (inspected.message() instanceof Proposal proposal) {
                 tracer.onProposal(proposal);
+                replica.onProposalWaited(inspected.sender(), platform.nowMicros() - queuedAt);
             }
             replica.onPeerMessage(inspected);
         });

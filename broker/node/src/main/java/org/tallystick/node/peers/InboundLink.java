@@ -2,6 +2,7 @@ package org.tallystick.node.peers;
 
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.message.Lane;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.node.work.ReplicaInbox;
 import org.tallystick.node.work.ReplicaThread;
@@ -27,9 +28,9 @@ final class InboundLink {
     private boolean isPenalized;
     private int asideTasks;
 
-    InboundLink(Loop loop, ReplicaThread replica) {
+    InboundLink(Lane lane, Loop loop, ReplicaThread replica) {
         this.loop = loop;
-        inbox = replica.newInbox(this::onInboxEmpty);
+        inbox = replica.newInbox(lane, this::onInboxEmpty);
     }
 
     /** A peer has one connection for each lane. The newer wins, because the older may be dead without our knowing. */

@@ -21,9 +21,11 @@ public final class ReplicaInbox implements ReplicaQueue {
     private final Runnable wakeReplica;
     private final Runnable whenEmpty;
     private final LongSupplier nanos;
+    private final long shareNanos;
     private long creditNanos;
 
-    ReplicaInbox(Runnable wakeReplica, Runnable whenEmpty, LongSupplier nanos) {
+    ReplicaInbox(int shares, Runnable wakeReplica, Runnable whenEmpty, LongSupplier nanos) {
+        shareNanos = shares * SHARE_NANOS;
         this.nanos = nanos;
         this.wakeReplica = wakeReplica;
         this.whenEmpty = whenEmpty;
@@ -41,7 +43,7 @@ public final class ReplicaInbox implements ReplicaQueue {
 
     /** Deficit round robin by time, so that a source gains nothing by sending costlier messages. Returns true if its share did not suffice. */
     boolean takeShare(Replica replica) {
-        creditNanos = Math.min(SHARE_NANOS, creditNanos + SHARE_NANOS);
+        creditNanos = Math.min(shareNanos, creditNanos + shareNanos);
         if (inputs.isEmpty()) {
             return false;
         }

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.Replica;
+import org.tallystick.consensus.message.Lane;
 import org.tallystick.ledger.rate.TokenBucket;
 
 /**
@@ -22,6 +23,12 @@ public final class ReplicaThread implements AutoCloseable {
 
     /** So many turns in a row may begin at once, which is about what a lone message takes from publish to delivery. */
     private static final int BURST_TURNS = 24;
+
+    /**
+     * Votes cause three times as much work as proposals. With a larger share it is the proposals that wait when this thread is behind.
+     * Each then finds its certificate complete, and its batches are handled once instead of four times.
+     */
+    private static final int SHARES_FOR_VOTES = 6;
 
     /** See {@code NodeAssembly.turn}. */
     public interface Turn {
@@ -50,12 +57,16 @@ public final class ReplicaThread implements AutoCloseable {
 
     /** Only before {@link #start}. Inboxes are served in the order of their making. */
     public ReplicaInbox newInbox() {
-        return newInbox(() -> {});
+        return newInbox(1, () -> {});
     }
 
     /** @param whenEmpty runs on the replica's thread each time that it has emptied the inbox */
-    public ReplicaInbox newInbox(Runnable whenEmpty) {
-        var inbox = new ReplicaInbox(this::wake, whenEmpty, nanos);
+    public ReplicaInbox newInbox(Lane lane, Runnable whenEmpty) {
+        return newInbox(lane == Lane.VOTES ? SHARES_FOR_VOTES : 1, whenEmpty);
+    }
+
+    private ReplicaInbox newInbox(int shares, Runnable whenEmpty) {
+        var inbox = new ReplicaInbox(shares, this::wake, whenEmpty, nanos);
         inboxes.add(inbox);
         return inbox;
     }

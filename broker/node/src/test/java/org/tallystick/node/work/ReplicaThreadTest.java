@@ -7,7 +7,9 @@ import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import org.tallystick.consensus.message.Lane;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,6 +50,25 @@ class ReplicaThreadTest {
             assertThat(costlyDoneMeanwhile.get(1, TimeUnit.MINUTES)).isLessThan(100);
         }
         assertThat(failure.get()).isNull();
+    }
+
+    @Test
+    void whenItIsBehindTheProposalsWaitAndNotTheVotes(@TempDir Path folder) throws Exception {
+        var nanos = new AtomicLong();
+        var thread = new ReplicaThread(new SimpleMeterRegistry(), (_, _) -> {}, nanos::get);
+        ReplicaInbox proposals = thread.newInbox(Lane.PROPOSALS, () -> {});
+        ReplicaInbox votes = thread.newInbox(Lane.VOTES, () -> {});
+        for (int round = 0; round < 1000; round++) {
+            proposals.add(_ -> nanos.addAndGet(50_000));
+            votes.add(_ -> nanos.addAndGet(150_000));
+        }
+
+        Replica replica = idleReplica(Founding.onLoopback(folder, 4).roster());
+        while (!votes.isEmpty()) {
+            thread.takeShares(replica);
+        }
+
+        assertThat(proposals.isEmpty()).isFalse();
     }
 
     private static Replica idleReplica(Roster roster) {

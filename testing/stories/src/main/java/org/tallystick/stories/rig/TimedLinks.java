@@ -157,7 +157,7 @@ final class TimedLinks implements PeerSender {
         Inbound(int sender, Lane lane) {
             this.sender = sender;
             reader = Objects.requireNonNull(readers.get(lane));
-            inbox = node.newInbox(this::onInboxEmpty);
+            inbox = node.newInbox(lane, this::onInboxEmpty);
             pipe = new Pipe(rig.world, processor, reader);
         }
 

@@ -22,6 +22,7 @@ import org.tallystick.consensus.env.DiskSpace;
 import org.tallystick.consensus.env.Tuning;
 import org.tallystick.consensus.inspect.Inspector;
 import org.tallystick.consensus.message.Height;
+import org.tallystick.consensus.message.Lane;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
@@ -205,8 +206,11 @@ final class TimedNode implements Platform, NodeObserver {
         }
     }
 
-    ReplicaQueue newInbox(Runnable whenEmpty) {
-        ReplicaInbox inbox = inboxes.newInbox(whenEmpty);
+    ReplicaQueue newInbox(Lane lane, Runnable whenEmpty) {
+        return handingOffTo(inboxes.newInbox(lane, whenEmpty));
+    }
+
+    private ReplicaQueue handingOffTo(ReplicaInbox inbox) {
         return input -> processor.handOff(() -> {
             inbox.add(input);
             wake();
@@ -241,7 +245,7 @@ final class TimedNode implements Platform, NodeObserver {
 
     @Override
     public ReplicaQueue newInbox() {
-        ReplicaQueue inbox = newInbox(() -> {});
+        ReplicaQueue inbox = handingOffTo(inboxes.newInbox());
         return input -> {
             double price = processor.isRunning(clients) ? rig.prices.toSubmit() : Prices.INPUT;
             inbox.add(taker -> {
