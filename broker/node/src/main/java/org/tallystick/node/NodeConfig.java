@@ -30,7 +30,6 @@ import org.tallystick.storage.archive.KeepPolicy;
  *
  * @param peerListen where to listen, if that differs from where the roster tells others to connect
  * @param httpListen where metrics and health are served, or null for nowhere
- * @param catchUpMibPerSecond what returning subscribers may read while the node is busy, besides twice the live rate
  * @param diskMibPerSecond what the disk can keep up for this node. Sorting history waits while it would take more
  * @param handOverLimit how long after SIGTERM it may stay up for its peers' and clients' sake
  * @param maxClients lowered at start if the limit on open files demands it
@@ -44,7 +43,6 @@ public record NodeConfig(
         @Nullable Address httpListen,
         ConsoleAccess console,
         int maxClients,
-        int catchUpMibPerSecond,
         int diskMibPerSecond,
         Duration handOverLimit,
         Threads threads,
@@ -118,7 +116,6 @@ public record NodeConfig(
                 httpListen,
                 parseConsole(in),
                 in.integer("maxClients", 1, 1_000_000, 50_000),
-                in.integer("catchUpMibPerSecond", 1, 100_000, 32),
                 in.integer("diskMibPerSecond", 1, 100_000, KeepPolicy.DEFAULT_DISK_MIB_PER_SECOND),
                 Duration.ofSeconds(in.integer("handOverSeconds", 0, 600, 15)),
                 in.has("threads") ? in.section("threads", threads::overriddenBy) : threads,

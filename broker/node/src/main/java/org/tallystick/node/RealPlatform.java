@@ -20,12 +20,10 @@ import org.tallystick.node.evidence.EvidenceStore;
 import org.tallystick.node.peers.OutboundPeers;
 import org.tallystick.node.peers.ParentLinks;
 import org.tallystick.node.peers.PeerLoops;
-import org.tallystick.node.work.BacklogReads;
 import org.tallystick.node.work.ReplicaInbox;
 import org.tallystick.node.work.ReplicaThread;
 import org.tallystick.node.work.TaskScheduler;
 import org.tallystick.node.work.Worker;
-import org.tallystick.serving.DiskTask;
 import org.tallystick.serving.ShardThread;
 import org.tallystick.storage.DataFolder;
 import org.tallystick.storage.Store;
@@ -52,7 +50,6 @@ final class RealPlatform implements Platform {
     private final Store store;
     private final PeerSender peers;
     private final ParentLinks parents;
-    private final BacklogReads backlogReads;
     private final Map<Job, Worker> workers = new EnumMap<>(Job.class);
 
     /** Opens the data folder. Whatever must be closed again goes to {@code parts}. */
@@ -85,14 +82,14 @@ final class RealPlatform implements Platform {
             TaskScheduler worker = switch (job) {
                 case FLUSHES -> new TaskScheduler("disk", 1, onFailure);
                 case CLIENT_READS -> TaskScheduler.forReads("client-reads", threads.readers(), "a client");
+                // Nothing else paces subscribers that are far behind: they get one thread for each that serves clients.
+                case BACKLOG_READS -> TaskScheduler.forReads("backlog-reads", threads.clients(), "a client");
                 case PEER_READS -> TaskScheduler.forReads("peer-reads", PEER_READ_THREADS, "a peer");
                 case MONITORING -> new TaskScheduler("watch", 1, onFailure);
                 case SCRUBBING -> new TaskScheduler("scrub", 1, onFailure);
             };
             workers.put(job, parts.add(worker, TaskScheduler::close));
         }
-        backlogReads =
-                parts.add(new BacklogReads(threads.readers(), config.catchUpMibPerSecond()), BacklogReads::close);
         evidence = new EvidenceStore(config.seat(), config.dataFolder(), rosters, worker(Job.MONITORING), meters);
     }
 
@@ -119,16 +116,6 @@ final class RealPlatform implements Platform {
     @Override
     public Worker worker(Job job) {
         return Objects.requireNonNull(workers.get(job));
-    }
-
-    @Override
-    public void readBacklog(DiskTask task) {
-        backlogReads.read(task);
-    }
-
-    @Override
-    public void onLiveTraffic(int slices, long bytes) {
-        backlogReads.onLiveTraffic(slices, bytes);
     }
 
     @Override

@@ -29,13 +29,13 @@ final class DiskReads {
             int retries) {}
 
     private final Shard shard;
-    private final Consumer<DiskTask> readers;
+    private final Consumer<Runnable> readers;
     private final int maxRunning;
     private final ArrayDeque<Queue> turns = new ArrayDeque<>();
     private int running;
     private int unfinished;
 
-    DiskReads(Shard shard, Consumer<DiskTask> readers, int maxRunning) {
+    DiskReads(Shard shard, Consumer<Runnable> readers, int maxRunning) {
         this.shard = shard;
         this.readers = readers;
         this.maxRunning = maxRunning;
@@ -133,7 +133,7 @@ final class DiskReads {
         }
     }
 
-    private int runOnReader(Queue queue, Read read) {
+    private void runOnReader(Queue queue, Read read) {
         var log = new LogReader(shard.history, shard.inspector::roster);
         Runnable outcome = () -> read.onFailure().accept(QueryError.UNAVAILABLE);
         try {
@@ -154,7 +154,6 @@ final class DiskReads {
             Runnable decided = outcome;
             shard.thread.execute(() -> finish(queue, decided));
         }
-        return log.rangeBytes();
     }
 
     private void finish(Queue queue, Runnable outcome) {

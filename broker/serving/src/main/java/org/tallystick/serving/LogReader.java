@@ -35,16 +35,10 @@ import org.tallystick.ledger.wire.ToNode;
 final class LogReader {
     private final History history;
     private final Anchors anchors;
-    private int rangeBytes;
 
     LogReader(History history, Supplier<Roster> rosters) {
         this.anchors = new Anchors(history, rosters);
         this.history = history;
-    }
-
-    /** The size of the ranges that it has found for subscribers. */
-    int rangeBytes() {
-        return rangeBytes;
     }
 
     long height(int partition) {
@@ -69,7 +63,6 @@ final class LogReader {
         if (range == null) {
             return new ReadResult.Gone(trimCovering(partition, height + 1));
         }
-        rangeBytes += range.bytes().length;
         var delivery = new Delivery(new Reply(range), range.lastHeight(), range.sizeBytes());
         return new ReadResult.Range(delivery, range.lastHeight() < storedHeight);
     }

@@ -45,7 +45,6 @@ public final class Serving {
     }
 
     private final int groupId;
-    private final ServingHost host;
     private final Catalog catalog;
     private final Permissions permissions;
     private final PartitionHeights heights = new PartitionHeights();
@@ -66,7 +65,6 @@ public final class Serving {
             ServingHost host,
             List<? extends ShardThread> threads) {
         groupId = seat.groupId();
-        this.host = host;
         waitReports = new WaitReports(seat, host);
         catalog = new Catalog(seat.roster());
         permissions = new Permissions(catalog, inspector::roster);
@@ -208,7 +206,6 @@ public final class Serving {
             }
         }
         if (hasNews) {
-            host.onLiveTraffic(turn.slices, turn.sliceBytes);
             if (turn.records > 0) {
                 certifiedRecords += turn.records;
                 latestBatchMillis =

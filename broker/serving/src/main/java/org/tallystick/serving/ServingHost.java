@@ -33,16 +33,10 @@ public interface ServingHost {
     void read(Runnable task);
 
     /**
-     * The same for reads of old history, which may take long and are never urgent. A host that runs them on threads of
-     * their own keeps them from delaying the others. It may also pace them. A shard has at
-     * most 4 unfinished.
+     * The same for reads of old history, which may take long and are never urgent. They need threads of their own, and
+     * few, since that is all that keeps them from taking the machine. A shard has at most 4 unfinished.
      */
-    default void readBacklog(DiskTask task) {
-        read(task::run);
-    }
-
-    /** What one turn certified, checkpoints aside, for a host that paces catch-up by it. Unlike the rest, called on the replica's thread. */
-    default void onLiveTraffic(int slices, long bytes) {}
+    void readBacklog(Runnable task);
 
     /** Runs a short task on the replica's thread. A connection has only a few unfinished. Drops none. */
     void withReplica(Consumer<Replica> task);

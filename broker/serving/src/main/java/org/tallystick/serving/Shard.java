@@ -92,7 +92,7 @@ public final class Shard {
         this.writeCoalescer = new WriteCoalescer(this, own.baselineLatency);
         this.overloadNotice = new OverloadNotice(this, own, waitReports, sessions);
         this.history = history;
-        this.promptReads = new DiskReads(this, task -> host.read(task::run), MAX_PROMPT_READS);
+        this.promptReads = new DiskReads(this, host::read, MAX_PROMPT_READS);
         this.backlogReads = new DiskReads(this, host::readBacklog, MAX_BACKLOG_READS);
     }
 

@@ -391,8 +391,8 @@ final class FakeNode implements ServingHost, ShardThread {
     }
 
     @Override
-    public void readBacklog(DiskTask task) {
-        backlogReads.add(task::run);
+    public void readBacklog(Runnable task) {
+        backlogReads.add(task);
     }
 
     @Override

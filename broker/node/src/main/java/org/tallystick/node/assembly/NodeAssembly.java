@@ -44,7 +44,6 @@ import org.tallystick.node.stages.StageTimes;
 import org.tallystick.node.work.Meters;
 import org.tallystick.node.work.ReplicaQueue;
 import org.tallystick.serving.AdmissionSizes;
-import org.tallystick.serving.DiskTask;
 import org.tallystick.serving.Serving;
 import org.tallystick.serving.ServingHost;
 import org.tallystick.serving.ShutdownSequence;
@@ -346,13 +345,8 @@ public final class NodeAssembly {
         }
 
         @Override
-        public void readBacklog(DiskTask task) {
-            platform.readBacklog(task);
-        }
-
-        @Override
-        public void onLiveTraffic(int slices, long bytes) {
-            platform.onLiveTraffic(slices, bytes);
+        public void readBacklog(Runnable task) {
+            platform.worker(Platform.Job.BACKLOG_READS).execute(task);
         }
 
         @Override

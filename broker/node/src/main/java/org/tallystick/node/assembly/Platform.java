@@ -9,16 +9,16 @@ import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.trust.LatestRoster;
 import org.tallystick.node.work.ReplicaQueue;
 import org.tallystick.node.work.Worker;
-import org.tallystick.serving.DiskTask;
 import org.tallystick.serving.ShardThread;
 import org.tallystick.storage.Store;
 
 /** The time, threads, disk and network that a {@link NodeAssembly} runs on. This is all that the simulator replaces. */
 public interface Platform {
-    /** The kinds of work that have threads of their own. Those of the two kinds of reads may run side by side. */
+    /** The kinds of work that have threads of their own. Reads of one kind may run side by side. */
     enum Job {
         FLUSHES,
         CLIENT_READS,
+        BACKLOG_READS,
         PEER_READS,
         MONITORING,
         SCRUBBING
@@ -45,12 +45,6 @@ public interface Platform {
     List<ShardThread> shardThreads();
 
     Worker worker(Job job);
-
-    /** See {@link ServingHost#readBacklog}. */
-    void readBacklog(DiskTask task);
-
-    /** See {@link ServingHost#onLiveTraffic}. */
-    default void onLiveTraffic(int slices, long bytes) {}
 
     // Disk
 

@@ -37,10 +37,6 @@ public final class TaskScheduler implements Worker, AutoCloseable {
         threads.schedule(() -> run(task), delayMicros, TimeUnit.MICROSECONDS);
     }
 
-    public boolean isClosed() {
-        return threads.isShutdown();
-    }
-
     /** Waits for the tasks that are due, and drops the rest. */
     @Override
     public void close() {

@@ -34,7 +34,6 @@ import org.tallystick.node.stages.StageTimes;
 import org.tallystick.node.work.ReplicaQueue;
 import org.tallystick.node.work.Worker;
 import org.tallystick.serving.ClientLink;
-import org.tallystick.serving.DiskTask;
 import org.tallystick.serving.Serving;
 import org.tallystick.serving.Session;
 import org.tallystick.serving.ShardThread;
@@ -339,15 +338,10 @@ final class SimulatedNode implements Platform, PeerSender {
     @Override
     public Worker worker(Job job) {
         return switch (job) {
-            case FLUSHES, CLIENT_READS, PEER_READS ->
+            case FLUSHES, CLIENT_READS, BACKLOG_READS, PEER_READS ->
                 (delayMicros, task) -> after(delayMicros + machine.storage().drawSyncMicros(), task);
             case MONITORING, SCRUBBING -> this::after;
         };
-    }
-
-    @Override
-    public void readBacklog(DiskTask task) {
-        worker(Job.CLIENT_READS).execute(task::run);
     }
 
     @Override

@@ -2,7 +2,6 @@ package org.tallystick.stories.rig;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -11,7 +10,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,13 +32,11 @@ import org.tallystick.node.assembly.NodeObserver;
 import org.tallystick.node.assembly.PeerSender;
 import org.tallystick.node.assembly.Platform;
 import org.tallystick.node.assembly.Scrubber;
-import org.tallystick.node.work.BacklogThrottle;
 import org.tallystick.node.work.ReplicaInbox;
 import org.tallystick.node.work.ReplicaQueue;
 import org.tallystick.node.work.ReplicaThread;
 import org.tallystick.node.work.Worker;
 import org.tallystick.serving.AdmissionSizes;
-import org.tallystick.serving.DiskTask;
 import org.tallystick.serving.ShardThread;
 import org.tallystick.simulator.world.World;
 import org.tallystick.storage.Store;
@@ -52,8 +48,6 @@ final class TimedNode implements Platform, NodeObserver {
     private static final long WORK_BETWEEN_COLLECTIONS_MICROS = 7 * World.SECOND;
     private static final long COLLECTION_MICROS = 25_000;
     private static final int READERS = 2;
-    private static final int CATCH_UP_MIB_PER_SECOND = 32;
-    private static final long BACKLOG_POLL_MICROS = 1_000;
 
     final Processor processor;
     final TimedLinks links;
@@ -66,10 +60,7 @@ final class TimedNode implements Platform, NodeObserver {
     private final LatestRoster rosters;
     private final ReplicaThread inboxes;
     private final Processor.TimedThread replica;
-    private final Processor.TimedThread backlogReader;
     private final Map<Job, List<Processor.TimedThread>> workers = new EnumMap<>(Job.class);
-    private final BacklogThrottle throttle;
-    private final Queue<DiskTask> backlog = new ArrayDeque<>();
     private final List<TimedSocket> sockets = new ArrayList<>();
     private @Nullable Store store;
     private @Nullable NodeAssembly assembly;
@@ -89,12 +80,10 @@ final class TimedNode implements Platform, NodeObserver {
         startMicros = rig.world.nowMicros();
         rosters = new LatestRoster(machine.seat.roster());
         inboxes = new ReplicaThread(meters, (_, _) -> {}, processor::nowNanos);
-        throttle = new BacklogThrottle(CATCH_UP_MIB_PER_SECOND, processor.nowNanos());
         replica = processor.newThread("replica");
         clients = processor.newThread("clients");
         handshakes = processor.newThread("handshakes");
         links = new TimedLinks(this, machine);
-        backlogReader = processor.newThread("backlog-reads");
         for (Job job : Job.values()) {
             int threads = job == Job.CLIENT_READS || job == Job.PEER_READS ? READERS : 1;
             String name = job.name().toLowerCase(Locale.ROOT).replace('_', '-');
@@ -279,30 +268,6 @@ final class TimedNode implements Platform, NodeObserver {
                 delayMicros,
                 () -> Collections.min(threads, Comparator.comparingInt(Processor.TimedThread::waitingTasks))
                         .add(task)));
-    }
-
-    @Override
-    public void readBacklog(DiskTask task) {
-        backlog.add(task);
-        if (backlog.size() == 1) {
-            backlogReader.after(0, this::readNext);
-        }
-    }
-
-    private void readNext() {
-        boolean mayRead = throttle.mayRead(processor.nowNanos());
-        if (mayRead) {
-            throttle.onRead(backlog.element().run());
-            backlog.remove();
-        }
-        if (!backlog.isEmpty()) {
-            backlogReader.after(mayRead ? 0 : BACKLOG_POLL_MICROS, this::readNext);
-        }
-    }
-
-    @Override
-    public void onLiveTraffic(int slices, long bytes) {
-        throttle.onLive(rig.prices.thickened(slices), bytes);
     }
 
     @Override
