@@ -7,13 +7,10 @@ import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.wire.QueryError;
 
 /**
- * One connection's two ways to the disk. Live traffic waits on questions and on the last few batches, so those are read
+ * One connection's two ways to the disk. Live traffic waits on questions and on the last few seconds' batches, so those are read
  * promptly. Old history has its own queue and readers, and can never get in front of them.
  */
 final class SessionReads {
-    /** A reader further behind than this is catching up. One that has only changed member is not. */
-    static final int NEAR_HEAD_BATCHES = 32;
-
     private static final int MAX_PROMPT_BYTES = 128 * Limits.KIB;
     private static final int MAX_BACKLOG_BYTES = 512 * Limits.KIB;
 
@@ -66,9 +63,10 @@ final class SessionReads {
             BiFunction<LogReader, Integer, ReadResult> work,
             Consumer<ReadResult> onResult,
             Consumer<QueryError> onFailure) {
+        shard.readClock();
         // A client can do nothing until it has the governance log.
-        boolean isPrompt = shard.heights.of(partition) - afterHeight <= NEAR_HEAD_BATCHES
-                || partition == Catalog.GOVERNANCE_PARTITION;
+        boolean isPrompt =
+                shard.recentHeights.isRecentAfter(partition, afterHeight) || partition == Catalog.GOVERNANCE_PARTITION;
         int limitBytes = Math.min(wantedBytes, isPrompt ? MAX_PROMPT_BYTES : MAX_BACKLOG_BYTES);
         (isPrompt ? prompt : backlog)
                 .add(partition, afterHeight + 1, log -> work.apply(log, limitBytes), onResult, onFailure);

@@ -45,6 +45,7 @@ public final class Shard {
     final TrafficMix mix = new TrafficMix();
     final WriteCoalescer writeCoalescer;
     final OverloadNotice overloadNotice;
+    final RecentHeights recentHeights;
     PartitionHeights heights;
     /** As of the last {@link #readClock}. */
     long nowMicros;
@@ -81,6 +82,7 @@ public final class Shard {
         this.thread = thread;
         this.servingCounters = servingCounters;
         this.heights = heights;
+        this.recentHeights = new RecentHeights(heights);
         this.subscriptionIndex = new SubscriptionIndex(RECENT_BYTES_PER_NODE / shardCount);
         this.unread = new UnreadBytes(shardCount);
         this.acknowledgements = new Acknowledgements(servingCounters);
@@ -137,6 +139,7 @@ public final class Shard {
 
     void readClock() {
         nowMicros = thread.nowMicros();
+        recentHeights.age(heights, nowMicros);
     }
 
     void onPassed(SliceHeader slice) {

@@ -24,7 +24,7 @@ final class SubscriptionIndex {
      * Announcements are kept only for a subscriber within this many batches. One that is further behind will find them
      * on the disk.
      */
-    private static final int CROSSING_BATCHES = 2 * SessionReads.NEAR_HEAD_BATCHES;
+    private static final int CROSSING_BATCHES = 64;
 
     private static final class Subscribers {
         final List<Subscription> subscriptions = new ArrayList<>(1);

@@ -359,6 +359,12 @@ final class FakeNode implements ServingHost, ShardThread {
         }
     }
 
+    /** What has been certified so far becomes old history. */
+    void age() {
+        syncAndRun();
+        nowMicros += 2 * RecentHeights.PERIOD_MICROS;
+    }
+
     void syncAndRun() {
         sync();
         run();

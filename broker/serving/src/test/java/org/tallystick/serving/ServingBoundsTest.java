@@ -148,10 +148,28 @@ class ServingBoundsTest {
     }
 
     @Test
+    void aReaderIsFarBehindByTheAgeOfWhatItLacksAndNotByTheAmount() {
+        node.certifyEach(2, 1);
+        node.age();
+        node.certifyRange(1, 200, 10);
+        node.syncAndRun();
+        node.nowMicros += RecentHeights.PERIOD_MICROS;
+
+        modest.withCredit().subscribe(1, 0);
+        assertThat(node.reads).hasSize(1);
+        assertThat(node.backlogReads).isEmpty();
+
+        modest.subscribe(2, 0);
+        assertThat(node.reads).hasSize(1);
+        assertThat(node.backlogReads).hasSize(1);
+    }
+
+    @Test
     void returningSubscribersTakeTurnsAndLiveOnesNeverWaitForThem() {
         for (int i = 0; i < 12; i++) {
             node.certifyRange(1, 200, 10);
         }
+        node.age();
         node.certifyEach(2, 2);
         node.syncAndRun();
         List<FakeClient> returning = IntStream.range(0, 20)

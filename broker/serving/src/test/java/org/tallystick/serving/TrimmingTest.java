@@ -79,7 +79,7 @@ class TrimmingTest {
     void trimmingThatOvertakesAReaderIsAProvenGapAndNotDamage() {
         node.certifyRange(1, 200, 10);
         node.certifyRange(1, 200, 10);
-        node.syncAndRun();
+        node.age();
         client.subscribe(1, 0);
         node.backlogReads.remove().run();
         node.checkpoint(1, 300);
