@@ -3,6 +3,7 @@ package org.tallystick.serving;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.ledger.wire.QueryError;
 
@@ -31,11 +32,14 @@ final class DiskReads {
     private final Shard shard;
     private final Consumer<Runnable> readers;
     private final int maxRunning;
+    private final IntConsumer gauge;
     private final ArrayDeque<Queue> turns = new ArrayDeque<>();
     private int running;
     private int unfinished;
 
-    DiskReads(Shard shard, Consumer<Runnable> readers, int maxRunning) {
+    /** @param gauge is told of each change in the number of unfinished reads */
+    DiskReads(Shard shard, Consumer<Runnable> readers, int maxRunning, IntConsumer gauge) {
+        this.gauge = gauge;
         this.shard = shard;
         this.readers = readers;
         this.maxRunning = maxRunning;
@@ -116,6 +120,7 @@ final class DiskReads {
         private void count(int reads) {
             ownUnfinished += reads;
             unfinished += reads;
+            gauge.accept(reads);
         }
     }
 

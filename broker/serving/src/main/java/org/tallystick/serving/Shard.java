@@ -94,8 +94,9 @@ public final class Shard {
         this.writeCoalescer = new WriteCoalescer(this, own.baselineLatency);
         this.overloadNotice = new OverloadNotice(this, own, waitReports, sessions);
         this.history = history;
-        this.promptReads = new DiskReads(this, host::read, MAX_PROMPT_READS);
-        this.backlogReads = new DiskReads(this, host::readBacklog, MAX_BACKLOG_READS);
+        this.promptReads = new DiskReads(this, host::read, MAX_PROMPT_READS, _ -> {});
+        this.backlogReads =
+                new DiskReads(this, host::readBacklog, MAX_BACKLOG_READS, servingCounters.backlogReads::add);
     }
 
     /** Starts serving a connection on which {@code app} has proven its key and credential. */

@@ -177,6 +177,7 @@ class ServingBoundsTest {
                 .toList();
         returning.forEach(client -> client.subscribe(1, 0));
         assertThat(node.backlogReads).hasSize(Shard.MAX_BACKLOG_READS);
+        assertThat(node.serving.counters()).containsEntry("clients.backlog-reads", 20L);
 
         modest.withCredit().subscribe(2, 0);
         node.reads.remove().run();

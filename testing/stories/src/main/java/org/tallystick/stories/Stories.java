@@ -24,6 +24,7 @@ import static org.tallystick.stories.rig.Trouble.Kind.SPAM;
 import static org.tallystick.stories.rig.Trouble.Kind.STALE;
 import static org.tallystick.stories.rig.Trouble.Kind.STARVE;
 import static org.tallystick.stories.rig.Trouble.Kind.TAMPER;
+import static org.tallystick.stories.rig.Trouble.Kind.WIPE;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -194,17 +195,22 @@ final class Stories {
                         new Hardware(CORES, 1),
                         List.of(othersWithin(2, CALM, 5, 8), jobWithin(2, 5, 8))),
                 // They are away for a sixth of the workload's time, and have a sixth of its time to come back.
-                new Story(
-                        "mass-return",
-                        workload(
-                                40,
-                                TRADE.formatted(
-                                        "[[0, 2500], [1, 25000]]",
-                                        0.005,
-                                        "[{copies: 1, split: 40}, {copies: 4, split: 40, offline: [[5, 25]]}]")),
-                        List.of(),
-                        SMALL,
-                        List.of(allWithin(2, CALM, 25, 40), allAreBack(10_000, 25))));
+                massReturn("mass-return"),
+                massReturn("hard-return", Trouble.of(20, 2, WIPE, 3), Trouble.of(22, 18, TAMPER, 6)));
+    }
+
+    private static Story massReturn(String name, Trouble... troubles) {
+        return new Story(
+                name,
+                workload(
+                        40,
+                        TRADE.formatted(
+                                "[[0, 2500], [1, 25000]]",
+                                0.005,
+                                "[{copies: 1, split: 40}, {copies: 4, split: 40, offline: [[5, 25]]}]")),
+                List.of(troubles),
+                SMALL,
+                List.of(allWithin(2, CALM, 25, 40), allAreBack(10_000, 25)));
     }
 
     private static Story storm(String name, int cores, int seconds) {

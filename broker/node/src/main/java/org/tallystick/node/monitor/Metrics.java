@@ -103,7 +103,8 @@ public final class Metrics {
         for (String name : counters.get().keySet()) {
             DoubleSupplier reading = () -> counters.get().getOrDefault(name, 0L);
             switch (name) {
-                case "clients.connections", "clients.subscriptions" -> level(name, help, reading);
+                case "clients.connections", "clients.subscriptions", "clients.backlog-reads" ->
+                    level(name, help, reading);
                 case "clients.wait-micros" ->
                     total("clients.wait.seconds", help, Tags.empty(), () -> reading.getAsDouble() / 1e6);
                 default -> total(name, help, Tags.empty(), reading);
