@@ -20,16 +20,21 @@ import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.Quorum;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Statement;
+import org.tallystick.ledger.crypto.Accumulator;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.log.Authorship;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Records;
+import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.log.Snapshot;
 import org.tallystick.ledger.proof.Bundle;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LeafSet;
@@ -97,8 +102,7 @@ final class BacklogWriter {
         try (Store store = DataFolder.open(
                 exchange.dataFolder(0), new Seat(exchange.roster(), 0, 0), options, disk -> disk, notes)) {
             var writer = new BacklogWriter(exchange, store, partitions);
-            byte[] command = new CreateTopic(TOPIC, partitions).encode();
-            writer.certify(List.of(List.of(writer.batch(Catalog.GOVERNANCE_PARTITION, 0, command))));
+            writer.createTopic(partitions);
             int threads = Math.min(THREADS, partitions);
             IntStream.range(0, threads)
                     .mapToObj(thread -> CompletableFuture.runAsync(
@@ -111,6 +115,24 @@ final class BacklogWriter {
                     .toList()
                     .forEach(CompletableFuture::join);
         }
+    }
+
+    /** Nobody uses a topic until a checkpoint has placed it, and a lone member cannot make one. */
+    private void createTopic(int partitions) {
+        Snapshot start = Snapshot.empty(heads[Catalog.GOVERNANCE_PARTITION]);
+        Batch creation = batch(Catalog.GOVERNANCE_PARTITION, 0, new CreateTopic(TOPIC, partitions).encode());
+        certify(List.of(List.of(creation)));
+
+        var catalog = new Catalog(roster);
+        catalog.apply(creation);
+        var history = new Accumulator();
+        history.append(creation.hash());
+        var rows = new SequenceTable(List.of());
+        rows.add(creation);
+        var here = new Snapshot(creation.head(), creation.sizeBytes(), history.root(), rows.size(), rows.root());
+        Checkpoint placing = catalog.placements().stateIn(new Checkpoint(here, start, Retention.FOREVER), 1);
+        certify(List.of(List.of(
+                Batch.checkpointAfter(creation.head(), 0, roster.epoch(), System.currentTimeMillis(), 1, placing))));
     }
 
     /** No other thread writes these partitions. */
@@ -145,7 +167,7 @@ final class BacklogWriter {
                 0,
                 roster.epoch(),
                 System.currentTimeMillis(),
-                partition == Catalog.GOVERNANCE_PARTITION ? 0 : 1,
+                partition == Catalog.GOVERNANCE_PARTITION ? 0 : 2,
                 List.of(new Slice(header, fillers.get(publisher), records)));
         heads[partition] = batch.head();
         return batch;

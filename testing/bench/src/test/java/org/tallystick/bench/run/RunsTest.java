@@ -65,6 +65,15 @@ class RunsTest {
     }
 
     @Test
+    void oneSubscriberReadsABacklogThatWasWrittenForALoneMember() throws IOException {
+        assertThat(BenchCommand.execute("backlog", "--gb", "0.02", "--partitions", "20", "--out", out.toString()))
+                .isZero();
+
+        assertThat(Files.readString(out.resolve("backlog.json"))).contains("mb_per_second");
+        assertNothingIsLeft();
+    }
+
+    @Test
     void aRunThatIsKilledLeavesNothingBehindEvenWithAFrozenMember() throws IOException, InterruptedException {
         Path workload = out.resolve("frozen.yaml");
         Files.writeString(
