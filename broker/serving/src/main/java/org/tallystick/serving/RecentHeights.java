@@ -5,9 +5,6 @@ package org.tallystick.serving;
  * a busy partition gains more batches in a blink than a quiet one does in an hour.
  */
 final class RecentHeights {
-    /** A batch stays recent for between once and twice this. It outlasts any change of member. */
-    static final long PERIOD_MICROS = 2_000_000;
-
     private PartitionHeights older;
     private PartitionHeights newer;
     private long takenAtMicros;
@@ -19,9 +16,9 @@ final class RecentHeights {
 
     /** Call it before the heights rise, and before {@link #isRecentAfter}. */
     void age(PartitionHeights present, long nowMicros) {
-        if (nowMicros - takenAtMicros >= PERIOD_MICROS) {
+        if (nowMicros - takenAtMicros >= NodeDurations.RECENT_MICROS) {
             PartitionHeights taken = present.copy();
-            older = nowMicros - takenAtMicros >= 2 * PERIOD_MICROS ? taken : newer;
+            older = nowMicros - takenAtMicros >= 2 * NodeDurations.RECENT_MICROS ? taken : newer;
             newer = taken;
             takenAtMicros = nowMicros;
         }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.log.SliceHeader;
 
 /**
  * What one turn of the replica has for clients. The replica's thread fills it, and then every shard reads it.
@@ -21,15 +22,16 @@ final class TurnOutput {
 
     final List<Announcement> announcements = new ArrayList<>(32);
     final List<Consumer<Shard>> notices = new ArrayList<>(0);
+    /** Local clients' slices that the replica will not get logged. */
+    final List<SliceHeader> declined = new ArrayList<>(0);
+
     int[] partitions = new int[32];
     long[] lastHeights = new long[32];
     int[] publisherHashes = new int[32];
     /** What it keeps alive. */
     long sizeBytes;
-    /** What it certifies, without checkpoints. */
-    int slices;
 
-    long sliceBytes;
+    /** How many messages it certifies. */
     long records;
 
     void add(Announcement announcement) {
@@ -48,9 +50,7 @@ final class TurnOutput {
                 : SEVERAL_PUBLISHERS;
         sizeBytes += announcement.sizeBytes;
         for (Batch batch : announcement.batches) {
-            slices += batch.slices().size();
             records += batch.header().recordCount();
-            sliceBytes += batch.slices().isEmpty() ? 0 : batch.sizeBytes();
         }
     }
 
