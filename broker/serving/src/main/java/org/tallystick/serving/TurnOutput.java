@@ -30,10 +30,8 @@ final class TurnOutput {
     int[] publisherHashes = new int[32];
     /** What it keeps alive. */
     long sizeBytes;
-    /** What it certifies, without checkpoints. */
-    int slices;
 
-    long sliceBytes;
+    /** How many messages it certifies. */
     long records;
 
     void add(Announcement announcement) {
@@ -52,9 +50,7 @@ final class TurnOutput {
                 : SEVERAL_PUBLISHERS;
         sizeBytes += announcement.sizeBytes;
         for (Batch batch : announcement.batches) {
-            slices += batch.slices().size();
             records += batch.header().recordCount();
-            sliceBytes += batch.slices().isEmpty() ? 0 : batch.sizeBytes();
         }
     }
 

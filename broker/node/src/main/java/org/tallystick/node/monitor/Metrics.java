@@ -105,6 +105,7 @@ public final class Metrics {
             switch (name) {
                 case "clients.connections",
                         "clients.subscriptions",
+                        "clients.backlog-reads",
                         "admission.credit-bytes",
                         "admission.held-bytes",
                         "admission.waiting-bytes" -> level(name, help, reading);
