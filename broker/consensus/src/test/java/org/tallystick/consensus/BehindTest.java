@@ -12,8 +12,8 @@ import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Statement;
-import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.roster.LeaderSchedule;
 
 /** A replica whose proposals wait in its inbox does less for each batch than one that keeps up, and gets none twice. */
 class BehindTest {
@@ -36,7 +36,8 @@ class BehindTest {
     void holdProposalsBack() {
         group.createPartitions(PARTITION);
         group.runFor(500 * MILLISECOND);
-        leader.reaches = (to, message) -> !(to == BEHIND && message instanceof Proposal proposal && inbox.add(proposal));
+        leader.reaches =
+                (to, message) -> !(to == BEHIND && message instanceof Proposal proposal && inbox.add(proposal));
         behind.sends = sent::add;
     }
 
@@ -105,6 +106,7 @@ class BehindTest {
 
     private void runWhileProposalsWait(long micros) {
         for (long waited = 0; waited < micros; waited += 10 * MILLISECOND) {
+            behind.replica.setTime(group.now, group.wallMillis());
             behind.replica.onProposalWaited(LEADER, 500 * MILLISECOND);
             group.runFor(10 * MILLISECOND);
         }

@@ -163,7 +163,10 @@ public final class CatchUp {
         }
         for (Map.Entry<Integer, Peer.Claim> entry : peer.claims.entrySet()) {
             Partition partition = core.partitions().get(entry.getKey());
-            if (partition != null && isDue(partition, entry.getValue()) && !isInInbox(partition, entry.getValue()) && tryReserve(partition, peer)) {
+            if (partition != null
+                    && isDue(partition, entry.getValue())
+                    && !isInInbox(partition, entry.getValue())
+                    && tryReserve(partition, peer)) {
                 asked.add(partition);
                 if (asked.size() == HistoryQuery.MAX_PARTITIONS) {
                     break;

@@ -27,6 +27,7 @@ public final class Rounds {
 
     /** Several seconds of a busy group's votes. A replica that is behind needs the oldest next, and would have to fetch its batches again. */
     private static final int MAX_EARLY_VOTES_PER_PEER = 16_384;
+
     private static final int REMEMBERED_ROUNDS = 1 << 14;
     public static final long LIFETIME_MICROS = 30_000_000;
     private static final long LIFETIME_FAR_BEHIND_MICROS = 1_000_000;
