@@ -250,6 +250,11 @@ final class MemoryGroup {
         return new PublisherId(credential.app(), instance);
     }
 
+    /** For another app, which has the same keys. */
+    Credential issue(int member, String name) {
+        return Credential.issue(roster.exchange(), authorities.get(member), new AppId(member, name, appKeys.publicKeys()));
+    }
+
     /** The credential of a {@link #publisher}, with a false signature of the app. */
     Authorship unsigned() {
         return new Authorship(
@@ -258,7 +263,7 @@ final class MemoryGroup {
 
     /** For a slice of a {@link #publisher}. */
     Submission tagged(Slice slice) {
-        return new Submission(slice, Authenticator.of(tagKeysOf(credential.app()), slice));
+        return new Submission(slice, Authenticator.of(tagKeysOf(slice.header().publisher().app()), slice));
     }
 
     Inspector inspectorOf(int member) {

@@ -1,4 +1,8 @@
 package org.tallystick.consensus;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.crypto.Signature;
+import org.tallystick.ledger.crypto.MerkleTree;
+import org.tallystick.ledger.roster.Credential;
 
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -52,7 +56,9 @@ final class ReplicaBenchmark {
     private final IntSupplier partitions = zipf(PARTITIONS, 0.5);
     private final long[] sequences = new long[TOPICS * PUBLISHERS * PARTITIONS];
     private final Records records = Records.of(List.of(new byte[1000]));
-    private final Authorship unchecked = group.unsigned();
+    private final List<Credential> apps = IntStream.range(0, TOPICS * PUBLISHERS)
+            .mapToObj(publisher -> group.issue(publisher % 7, "publisher-" + publisher))
+            .toList();
     private long now;
     private long busyNanos;
     private long batches;
@@ -87,8 +93,10 @@ final class ReplicaBenchmark {
         int topic = topics.getAsInt();
         int publisher = topic * PUBLISHERS + publishers.getAsInt();
         int partition = partitions.getAsInt();
+        Credential app = apps.get(publisher);
+        var unchecked = new Authorship(MerkleTree.lonePath(), new Signature(new byte[Signature.BYTES]), app.issuerSignature());
         var header = new SliceHeader(
-                group.publisher(publisher),
+                new PublisherId(app.app(), 0),
                 1 + topic * PARTITIONS + partition,
                 0,
                 sequences[publisher * PARTITIONS + partition]++,
