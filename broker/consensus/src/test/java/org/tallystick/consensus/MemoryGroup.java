@@ -252,7 +252,8 @@ final class MemoryGroup {
 
     /** For another app, which has the same keys. */
     Credential issue(int member, String name) {
-        return Credential.issue(roster.exchange(), authorities.get(member), new AppId(member, name, appKeys.publicKeys()));
+        return Credential.issue(
+                roster.exchange(), authorities.get(member), new AppId(member, name, appKeys.publicKeys()));
     }
 
     /** The credential of a {@link #publisher}, with a false signature of the app. */
@@ -263,7 +264,8 @@ final class MemoryGroup {
 
     /** For a slice of a {@link #publisher}. */
     Submission tagged(Slice slice) {
-        return new Submission(slice, Authenticator.of(tagKeysOf(slice.header().publisher().app()), slice));
+        return new Submission(
+                slice, Authenticator.of(tagKeysOf(slice.header().publisher().app()), slice));
     }
 
     Inspector inspectorOf(int member) {

@@ -1,8 +1,4 @@
 package org.tallystick.consensus;
-import org.tallystick.ledger.log.PublisherId;
-import org.tallystick.ledger.crypto.Signature;
-import org.tallystick.ledger.crypto.MerkleTree;
-import org.tallystick.ledger.roster.Credential;
 
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -24,15 +20,19 @@ import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.crypto.MerkleTree;
+import org.tallystick.ledger.crypto.Signature;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.log.Authorship;
 import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.roster.Credential;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.ledger.wire.Refusal;
 
@@ -94,7 +94,8 @@ final class ReplicaBenchmark {
         int publisher = topic * PUBLISHERS + publishers.getAsInt();
         int partition = partitions.getAsInt();
         Credential app = apps.get(publisher);
-        var unchecked = new Authorship(MerkleTree.lonePath(), new Signature(new byte[Signature.BYTES]), app.issuerSignature());
+        var unchecked =
+                new Authorship(MerkleTree.lonePath(), new Signature(new byte[Signature.BYTES]), app.issuerSignature());
         var header = new SliceHeader(
                 new PublisherId(app.app(), 0),
                 1 + topic * PARTITIONS + partition,

@@ -126,12 +126,12 @@ public final class Node implements AutoCloseable {
 
         Worker watch = platform.worker(Platform.Job.MONITORING);
         new PublisherIdGauges(seat, platform.newInbox(), meters).start(watch);
-        new RebuildProgress(platform.newInbox(), meters).start(watch);
         new ShareGauges(seat, platform.newInbox(), meters).start(watch);
         rosterStore.report(watch, platform.newInbox(), meters);
         var healthSampler =
                 new HealthSampler(seat, platform.newInbox(), node.flusher()::waitingMicros, () -> isLeaving, meters);
         healthSampler.start(watch);
+        new RebuildProgress(platform.newInbox(), meters).start(watch, healthSampler::status);
         var trafficHistory = new TrafficHistory(serving, healthSampler);
         trafficHistory.start(watch, meters);
         var consoleSources = new Console.Sources(

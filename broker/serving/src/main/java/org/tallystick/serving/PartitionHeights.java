@@ -2,14 +2,14 @@ package org.tallystick.serving;
 
 import java.util.stream.IntStream;
 import org.agrona.collections.IntHashSet;
-import org.agrona.collections.Long2LongHashMap;
+import org.tallystick.consensus.env.LongsByPartition;
 import org.tallystick.ledger.governance.Topic;
 
 /** The partitions that this node hosts, and how far each has been announced as certified. */
 final class PartitionHeights {
     private static final long NOT_HOSTED = -1;
 
-    private final Long2LongHashMap byPartition = new Long2LongHashMap(NOT_HOSTED);
+    private final LongsByPartition byPartition = new LongsByPartition(NOT_HOSTED);
     private final IntHashSet checkingSignatures = new IntHashSet();
 
     boolean isHosted(int partition) {
@@ -38,7 +38,7 @@ final class PartitionHeights {
 
     PartitionHeights copy() {
         var copy = new PartitionHeights();
-        copy.byPartition.putAll(byPartition);
+        byPartition.partitions().forEach(partition -> copy.raise(partition, of(partition)));
         copy.checkingSignatures.addAll(checkingSignatures);
         return copy;
     }

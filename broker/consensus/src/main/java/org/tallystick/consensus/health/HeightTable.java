@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.agrona.collections.IntHashSet;
-import org.agrona.collections.Long2LongHashMap;
+import org.tallystick.consensus.env.LongsByPartition;
 import org.tallystick.consensus.message.Height;
 
 /**
@@ -13,15 +13,14 @@ import org.tallystick.consensus.message.Height;
  */
 public final class HeightTable {
     private final IntHashSet unannounced = new IntHashSet();
-    private final Long2LongHashMap byPartition = new Long2LongHashMap(0);
+    private final LongsByPartition byPartition = new LongsByPartition(0);
 
     /** Only for partitions that this node hosts, so that no peer can make the table grow. */
     void set(int partition, long height) {
+        byPartition.put(partition, height);
         if (height > 0) {
-            byPartition.put(partition, height);
             unannounced.add(partition);
         } else {
-            byPartition.remove(partition);
             unannounced.remove(partition);
         }
     }
@@ -44,7 +43,7 @@ public final class HeightTable {
     }
 
     List<Height> all() {
-        return heightsOf(byPartition.keySet().stream().mapToInt(Long::intValue).toArray());
+        return heightsOf(byPartition.partitions().toArray());
     }
 
     /** By rising partition. */

@@ -113,9 +113,11 @@ public record RecoveryBases(int number, List<Base> bases, List<RecoveryBases> ea
      * ranks below all that was certified since.
      */
     public boolean givesUp(Leaf leaf) {
-        return basesAfter(leaf.partition(), leaf.view()).stream()
-                .anyMatch(base ->
-                        leaf.outranks(base.view(), base.height()) || base.leavesOut(leaf.height(), leaf.batchHash()));
+        // It is asked twice for every batch, so the usual answer must cost no stream.
+        return number > LeaderSchedule.recoveryOf(leaf.view())
+                && basesAfter(leaf.partition(), leaf.view()).stream()
+                        .anyMatch(base -> leaf.outranks(base.view(), base.height())
+                                || base.leavesOut(leaf.height(), leaf.batchHash()));
     }
 
     /**

@@ -3,11 +3,11 @@ package org.tallystick.node.stages;
 import java.util.function.LongSupplier;
 
 /**
- * Picks every nth event, with n set so that about 500 are picked a second. It counts events rather than picking one every so often,
+ * Picks every nth event, with n set so that about 100 are picked a second. It counts events rather than picking one every so often,
  * because that would pass over the crowd that arrives after a stall. It reads the clock only when it picks. Thread-safe.
  */
 public final class Sampler {
-    private static final long MICROS_PER_PICK = 2_000;
+    private static final long MICROS_PER_PICK = 10_000;
     private static final long WINDOW_MICROS = 100_000;
 
     private final LongSupplier clock;

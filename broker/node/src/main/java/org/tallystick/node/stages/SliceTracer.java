@@ -30,7 +30,7 @@ import org.tallystick.serving.Serving;
  * later stages are missing, and the one in which this node was left behind is long.
  */
 public final class SliceTracer {
-    /** About eight seconds' worth. Beyond it the oldest is recorded as it stands, which bounds the memory. */
+    /** About forty seconds' worth. Beyond it the oldest is recorded as it stands, which bounds the memory. */
     private static final int MAX_TRACES = 4096;
 
     private final int members;

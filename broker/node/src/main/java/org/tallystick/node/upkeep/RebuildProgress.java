@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tallystick.consensus.ReplicaStatus;
@@ -31,11 +32,12 @@ public final class RebuildProgress {
                 .register(meters);
     }
 
-    public void start(Worker timer) {
+    /** @param status one that is at hand, because making one takes the replica's thread through every partition */
+    public void start(Worker timer, Supplier<ReplicaStatus> status) {
         inbox.poll(timer, Duration.ofSeconds(1), replica -> {
             batchesBehind = replica.batchesBehind();
             bytesFetched = replica.bytesFetched();
-            look(replica.status());
+            look(status.get());
         });
     }
 

@@ -90,14 +90,15 @@ class StageTimesTest {
     }
 
     @Test
-    void theSampleIsEverythingWhenThereIsLittleAndAbout500ASecondWhenThereIsMuch() {
+    void theSampleIsEverythingWhenThereIsLittleAndAbout100ASecondWhenThereIsMuch() {
         var sampler = new Sampler(() -> nowMicros);
 
-        assertThat(picksInASecond(sampler, 100)).isEqualTo(100);
+        assertThat(picksInASecond(sampler, 50)).isEqualTo(50);
         picksInASecond(sampler, 100_000);
-        assertThat(picksInASecond(sampler, 100_000)).isBetween(450, 550);
-        picksInASecond(sampler, 250);
-        assertThat(picksInASecond(sampler, 100)).isEqualTo(100);
+        assertThat(picksInASecond(sampler, 100_000)).isBetween(90, 110);
+        picksInASecond(sampler, 2_000);
+        picksInASecond(sampler, 50);
+        assertThat(picksInASecond(sampler, 50)).isEqualTo(50);
     }
 
     private int picksInASecond(Sampler sampler, int events) {

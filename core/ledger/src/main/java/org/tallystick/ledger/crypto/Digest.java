@@ -47,7 +47,8 @@ public record Digest(long a, long b, long c, long d) implements Encodable {
     // Written out, because a record's own are slow until the last compiler has reached every caller.
     @Override
     public boolean equals(@Nullable Object other) {
-        return other instanceof Digest that && a == that.a && b == that.b && c == that.c && d == that.d;
+        return this == other
+                || (other instanceof Digest that && a == that.a && b == that.b && c == that.c && d == that.d);
     }
 
     @Override

@@ -3,6 +3,7 @@ package org.tallystick.ledger.crypto;
 import java.util.Arrays;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
@@ -14,6 +15,10 @@ public abstract class FixedBytes implements Encodable {
     FixedBytes(byte[] bytes, int length) {
         MalformedException.require(bytes.length == length, "a key or signature has the wrong length");
         this.bytes = bytes.clone();
+    }
+
+    FixedBytes(ByteReader in, int length) {
+        bytes = in.raw(length);
     }
 
     @Override

@@ -10,7 +10,11 @@ public final class Signature extends FixedBytes {
         super(bytes, BYTES);
     }
 
+    private Signature(ByteReader in) {
+        super(in, BYTES);
+    }
+
     public static Signature read(ByteReader in) {
-        return new Signature(in.raw(BYTES));
+        return new Signature(in);
     }
 }

@@ -102,7 +102,7 @@ public final class PublisherId implements Encodable {
     }
 
     public boolean hasAppOf(PublisherId other) {
-        return Arrays.equals(encoded, 0, appBytes(), other.encoded, 0, other.appBytes());
+        return this == other || Arrays.equals(encoded, 0, appBytes(), other.encoded, 0, other.appBytes());
     }
 
     /** Writes the first part of its byte form. */
