@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.IntFunction;
@@ -152,6 +153,80 @@ class AdmissionControllerTest {
     }
 
     @Test
+    void aPathThatHasBecomeLongerIsLearnedEvenInAFlood() {
+        new Sender(node.customs, 100, 10 * MILLIS, HEALTHY);
+        runFor(SECONDS);
+        var flood = new Sender(node.bank, BULK_BYTES, 5 * MILLIS, HEALTHY);
+        runFor(SECONDS);
+        distanceMicros = 200 * MILLIS;
+        runFor(20 * SECONDS);
+        int before = flood.acknowledged();
+        runFor(2 * SECONDS);
+
+        assertThat((flood.acknowledged() - before) * BULK_BYTES).isGreaterThan(36_000_000);
+    }
+
+    @Test
+    void ordinaryTrafficThatIsTooMuchWaitsOutsideConsensus() {
+        List<Sender> crowd = IntStream.range(0, 200)
+                .mapToObj(i -> new Sender(node.newApp(0, "desk-" + i), 4_000, 200 * MILLIS, HEALTHY))
+                .toList();
+        runFor(2 * SECONDS);
+        bytesPerMicro = 2;
+        runFor(2 * SECONDS);
+        longestQueueMicros = 0;
+        int before = slicesLetIn;
+        runFor(20 * SECONDS);
+
+        assertThat(longestQueueMicros).as("less than a leader is allowed").isLessThan(500 * MILLIS);
+        assertThat(slicesLetIn - before).as("all that the exchange can take").isGreaterThan(9_000);
+        IntSummaryStatistics backlogs =
+                crowd.stream().mapToInt(Sender::unanswered).summaryStatistics();
+        assertThat(backlogs.getMax() - backlogs.getMin()).as("all wait alike").isLessThan(5);
+    }
+
+    @Test
+    void aJobRunsAtFullSpeedFromItsFirstSliceAndSoonAfterAPause() {
+        bytesPerMicro = 100;
+        distanceMicros = 20 * MILLIS;
+        new Sender(node.customs, 100, 10 * MILLIS, HEALTHY);
+        runFor(SECONDS);
+        var job = new Sender(node.bank, 56_000, 2 * MILLIS, HEALTHY);
+        runFor(SECONDS / 2);
+        assertThat(node.serving.counters()).containsEntry("clients.slices-held", 0L);
+
+        busyUntilMicros = node.nowMicros + 100 * MILLIS;
+        runFor(250 * MILLIS);
+
+        assertThat(job.unanswered()).as("what it sends in one delay").isLessThan(14);
+    }
+
+    @Test
+    void aQuietConnectionGoesAheadOfThoseThatHoldTheCredits() {
+        for (FakeClient holder : useUpTheCredits()) {
+            holder.publish(bulk(node.bank, FROZEN, 100));
+        }
+        Submission release = node.slice(node.customs, HEALTHY, 0, "release");
+        node.connect(node.customs).publish(release);
+        Submission first = node.submitted.getFirst().submission();
+        node.submitted.clear();
+
+        node.certify(first);
+        node.runShard();
+
+        assertThat(node.submitted.getFirst().submission().header()).isEqualTo(release.header());
+    }
+
+    @Test
+    void aFrozenLeaderDoesNotUseUpAMembersCredits() {
+        IntStream.range(0, 10).forEach(i -> new Sender(node.newApp(0, "desk-" + i), 20_000, 100 * MILLIS, FROZEN));
+        var healthy = new Sender(node.customs, 100, 10 * MILLIS, HEALTHY);
+        runFor(3 * SECONDS);
+
+        assertThat(healthy.unanswered()).isLessThan(3);
+    }
+
+    @Test
     void aFrozenLeaderDoesNotHoldBackOtherPartitions() {
         new Sender(node.bank, BULK_BYTES, 25 * MILLIS, FROZEN);
         var healthy = new Sender(node.customs, BULK_BYTES, 10 * MILLIS, HEALTHY);
@@ -166,12 +241,12 @@ class AdmissionControllerTest {
 
     @Test
     void aWindowFullOfStuckSlicesOpensAgainByItself() {
-        fillBulkWindow();
+        useUpTheCredits();
         int stuck = node.submitted.size();
         node.connect(node.customs).publish(bulk(node.customs, HEALTHY, 0));
         assertThat(node.submitted).hasSize(stuck);
 
-        node.runFor(2 * AdmissionWindow.WRITE_OFF_MICROS);
+        node.runFor(2 * NodeDurations.PROBE_MICROS);
 
         assertThat(node.submitted).hasSize(stuck + 1);
     }
@@ -206,7 +281,7 @@ class AdmissionControllerTest {
 
     @Test
     void slicesThatTheReplicaDeclinesFreeTheirRoomAtOnce() {
-        fillBulkWindow();
+        useUpTheCredits();
         List<AuthenticSlice> stuck = List.copyOf(node.submitted);
         node.connect(node.customs).publish(bulk(node.customs, HEALTHY, 0));
 
@@ -218,7 +293,7 @@ class AdmissionControllerTest {
 
     @Test
     void aClosedConnectionsSlicesKeepTheirRoomUntilTheyAreCertified() {
-        fillBulkWindow().hangUp();
+        useUpTheCredits().forEach(FakeClient::hangUp);
         List<AuthenticSlice> underWay = List.copyOf(node.submitted);
         node.connect(node.customs).publish(bulk(node.customs, HEALTHY, 0));
         assertThat(node.submitted).hasSize(underWay.size());
@@ -242,12 +317,12 @@ class AdmissionControllerTest {
         node.certify(slice);
         node.runShard();
 
-        assertThat(node.serving.shard(0).controllers[0].isIdle()).isTrue();
+        assertThat(gauge("held-bytes")).isZero();
     }
 
     @Test
     void whatWaitsIsBoundedAndIsForgottenWithItsConnection() {
-        fillBulkWindow();
+        useUpTheCredits();
         Submission slice = node.slice(node.bank, node.bank.keys().signing(), 1, 0, List.of(new byte[Limits.MIB]));
         List<FakeClient> crowd =
                 IntStream.range(0, 140).mapToObj(_ -> node.connect(node.bank)).toList();
@@ -258,26 +333,26 @@ class AdmissionControllerTest {
 
         crowd.forEach(FakeClient::hangUp);
 
-        assertThat(node.serving.shard(0).controllers[0].waitingBytes).isZero();
+        assertThat(gauge("waiting-bytes")).isZero();
     }
 
     @Test
     void aSliceSentAgainWhileItWaitsGoesInOnce() {
-        fillBulkWindow();
+        useUpTheCredits();
         node.submitted.clear();
         FakeClient impatient = node.connect(node.customs);
         Submission slice = bulk(node.customs, HEALTHY, 0);
         impatient.publish(slice);
         impatient.publish(slice);
 
-        node.runFor(4 * AdmissionWindow.WRITE_OFF_MICROS);
+        node.runFor(4 * NodeDurations.PROBE_MICROS);
 
         assertThat(node.submitted).hasSize(1);
     }
 
     @Test
     void whatWaitsIsRefusedOnceTheNodeIsCutOff() {
-        fillBulkWindow();
+        useUpTheCredits();
         FakeClient late = node.connect(node.customs);
         late.publish(bulk(node.customs, HEALTHY, 0));
 
@@ -287,14 +362,18 @@ class AdmissionControllerTest {
         assertThat(late.refusals()).containsExactly(Refusal.UNAVAILABLE);
     }
 
-    private FakeClient fillBulkWindow() {
-        node.certifyRange(HEALTHY, 1, Limits.MIB);
-        node.runShard();
-        FakeClient client = node.connect(node.bank);
-        for (int i = 0; i < AdmissionSizes.DEFAULT.bulkFloorBytes() / BULK_BYTES; i++) {
-            client.publish(bulk(node.bank, FROZEN, i));
+    /** Returns the connections that hold them. */
+    private List<FakeClient> useUpTheCredits() {
+        var clients = new ArrayList<FakeClient>();
+        while (gauge("held-bytes") < gauge("credit-bytes")) {
+            clients.add(node.connect(node.bank));
+            clients.getLast().publish(bulk(node.bank, FROZEN, clients.size()));
         }
-        return client;
+        return clients;
+    }
+
+    private long gauge(String name) {
+        return node.serving.counters().getOrDefault("admission." + name, -1L);
     }
 
     private Submission bulk(FakeNode.App app, int partition, long sequence) {

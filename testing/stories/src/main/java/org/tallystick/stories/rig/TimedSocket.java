@@ -1,6 +1,7 @@
 package org.tallystick.stories.rig;
 
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.route.Network;
 import org.tallystick.faults.lies.Behaviour;
@@ -11,6 +12,7 @@ import org.tallystick.ledger.wire.ToNode;
 import org.tallystick.serving.ClientLink;
 import org.tallystick.serving.Reply;
 import org.tallystick.serving.Session;
+import org.tallystick.simulator.world.TraceFormat;
 
 /** An app's connection to one run of one node. Both ends read it on their own threads, and a full one holds the node back. */
 final class TimedSocket implements Network.Connection {
@@ -51,6 +53,7 @@ final class TimedSocket implements Network.Connection {
             byte[] bytes = message.encode();
             ToNode request = ByteReader.decode(bytes, ToNode::read);
             rig.onSent(request);
+            follow(() -> "=> " + machine + " " + TraceFormat.request(request));
             client.processor.charge(Prices.FRAME + (request instanceof ToNode.Publish ? Prices.SIGN : 0));
             client.processor.handOff(
                     () -> nodeEnd.up.send(rig.drawOneWayMicros(), 0, () -> nodeEnd.take(request, bytes.length)));
@@ -63,6 +66,12 @@ final class TimedSocket implements Network.Connection {
             client.processor.handOff(() -> nodeEnd.up.send(rig.drawOneWayMicros(), 0, nodeEnd::onClosed));
         }
         isClosed = true;
+    }
+
+    private void follow(Supplier<String> what) {
+        if (client.app.name().equals(rig.watcher.followed())) {
+            rig.note(client.app.name(), what.get());
+        }
     }
 
     /** The node's end has closed, and the app is told after what is on its way. */
@@ -81,6 +90,8 @@ final class TimedSocket implements Network.Connection {
         private @Nullable Session session;
         private @Nullable Behaviour lies;
         private long queuedBytes;
+        private long lastTakenMicros;
+        private long lastWrittenMicros;
         private boolean isPaused;
         private boolean hasWithheld;
 
@@ -112,7 +123,8 @@ final class TimedSocket implements Network.Connection {
         }
 
         void take(ToNode request, int bytes) {
-            node.processor.charge(rig.prices.toTake(request, bytes));
+            node.processor.charge(rig.prices.toTake(request, bytes, rig.world.nowMicros() - lastTakenMicros));
+            lastTakenMicros = request instanceof ToNode.Publish ? rig.world.nowMicros() : lastTakenMicros;
             if (hasWithheld && !machine.liar.isLying()) {
                 // The honest node inside knows nothing of the hole that the lies have left, so it starts afresh.
                 close("it has stopped lying");
@@ -124,14 +136,15 @@ final class TimedSocket implements Network.Connection {
 
         @Override
         public void send(Reply reply) {
-            ToClient honest = ByteReader.decode(reply.bytes(), ToClient::read);
+            ToClient honest = reply.message();
             List<ToClient> told = lies().tell(honest);
             hasWithheld |= honest instanceof ToClient.Deliver && !told.contains(honest);
             told.forEach(answer -> write(answer, reply.bytes().length));
         }
 
         private void write(ToClient answer, int bytes) {
-            node.processor.charge(rig.prices.toAnswer(answer, bytes));
+            node.processor.charge(rig.prices.toAnswer(answer, bytes, rig.world.nowMicros() - lastWrittenMicros));
+            lastWrittenMicros = rig.world.nowMicros();
             queuedBytes += bytes;
             node.processor.handOff(() -> down.send(machine.transmit(bytes), 0, () -> read(answer, bytes)));
         }
@@ -144,6 +157,7 @@ final class TimedSocket implements Network.Connection {
                 rig.world.after(rig.drawOneWayMicros(), () -> node.clients.add(this::onWritable));
             }
             if (!isClosed) {
+                follow(() -> "<= " + machine + " " + TraceFormat.answer(answer));
                 client.processor.charge(rig.prices.toVerify(bytes));
                 client.give(() -> receiver.onMessage(answer));
             }
