@@ -97,6 +97,7 @@ final class AdmissionController {
         long nowMicros = host.nowMicros();
         for (MemberAdmission member : members) {
             member.advanceTo(nowMicros);
+            member.onGroupCertified(turn.slices, turn.sliceBytes);
         }
         for (Announcement announcement : turn.announcements) {
             for (Batch batch : announcement.batches) {

@@ -48,9 +48,10 @@ final class MemberAdmission {
             new PriorityQueue<>(Comparator.comparing(Place::holdsCredits).thenComparingLong(Place::sinceMicros));
 
     private final FadingSum certifiedBytes = new FadingSum();
+    private final FadingSum groupBytes = new FadingSum();
     /** Whether any slice had taken longer than a connection's target, as of the latest certificate. */
     private boolean isLate;
-    /** The share of the recent past in which slices were late while more waited. A pause of the exchange hardly raises it. */
+    /** From 0 to 1. It rises while slices are late and more wait, which a mere pause of the exchange hardly causes. */
     private double crowding;
 
     /** Whether the line last waited for the member's credits, and not only for the connections' own. */
@@ -65,10 +66,25 @@ final class MemberAdmission {
         this.sizes = sizes;
     }
 
+    /**
+     * Crowding rises the sooner, the less of the group's traffic is these apps'. So a lone job keeps its burst through a bad moment,
+     * while floods at all seven nodes, whose bursts add up, lose theirs at once.
+     */
     void advanceTo(long micros) {
-        double kept = FadingSum.remainderAfter(micros - nowMicros, targets.memoryMicros());
-        crowding = kept * crowding + (isLate && !line.isEmpty() ? 1 - kept : 0);
+        long elapsedMicros = micros - nowMicros;
+        long memoryMicros = targets.memoryMicros();
         nowMicros = micros;
+        if (isLate && !line.isEmpty()) {
+            double share = (1 + certifiedBytes.get(micros, memoryMicros)) / (1 + groupBytes.get(micros, memoryMicros));
+            crowding = 1 - (1 - crowding) * FadingSum.remainderAfter(elapsedMicros, memoryMicros * share);
+        } else if (crowding > 0) {
+            crowding *= FadingSum.remainderAfter(elapsedMicros, memoryMicros);
+        }
+    }
+
+    /** What one turn has certified, whoever admitted it. */
+    void onGroupCertified(int slices, long bytes) {
+        groupBytes.add((double) bytes + slices * SLICE_OVERHEAD_BYTES, nowMicros, targets.memoryMicros());
     }
 
     /** They shrink, and at last are none, while the store is behind. */

@@ -8,6 +8,7 @@ import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -26,6 +27,11 @@ class AdmissionControllerTest {
     private static final int BULK_BYTES = 128 * Limits.KIB;
     private static final int HEALTHY = 1;
     private static final int FROZEN = 2;
+    private static final int ELSEWHERE = 3;
+    /** Its leader has a queue of its own. */
+    private static final int SLOW = 4;
+
+    private static final int SLOW_BYTES_PER_MICRO = 5;
 
     private record Due(long atMicros, Submission slice) {}
 
@@ -35,6 +41,7 @@ class AdmissionControllerTest {
     private int bytesPerMicro = 20;
     private long distanceMicros = 5 * MILLIS;
     private long busyUntilMicros;
+    private long slowUntilMicros;
     private long longestQueueMicros;
     private int slicesLetIn;
 
@@ -56,6 +63,21 @@ class AdmissionControllerTest {
     }
 
     @Test
+    void aFloodThatComesThroughEveryNodeLosesItsBurstAtOnce() {
+        new Sender(node.customs, 100, 10 * MILLIS, HEALTHY);
+        runFor(SECONDS);
+        new Sender(node.bank, BULK_BYTES, MILLIS, HEALTHY);
+        for (int millis = 0; millis < 150; millis++) {
+            longestQueueMicros = millis < 80 ? 0 : longestQueueMicros;
+            // The other six nodes' floods, each as fast as this one's.
+            node.certifyRange(ELSEWHERE, 1, 6 * bytesPerMicro * MILLIS);
+            runFor(MILLIS);
+        }
+
+        assertThat(longestQueueMicros).isLessThan(25 * MILLIS);
+    }
+
+    @Test
     void aFloodsQueueDoesNotGrowHoweverLongItLasts() {
         bytesPerMicro = 1;
         new Sender(node.customs, 100, 100 * MILLIS, HEALTHY);
@@ -66,6 +88,19 @@ class AdmissionControllerTest {
         runFor(300 * SECONDS);
 
         assertThat(longestQueueMicros).isLessThan(2 * SECONDS).isLessThan(soonMicros * 2);
+    }
+
+    @Test
+    void aFloodsQueueDoesNotGatherAtTheSlowestLeader() {
+        bytesPerMicro = 100;
+        new Sender(node.customs, 100, 10 * MILLIS, HEALTHY);
+        runFor(SECONDS);
+        new Sender(node.bank, BULK_BYTES / 2, MILLIS / 2, sequence -> sequence % 7 == 0 ? SLOW : HEALTHY);
+        runFor(SECONDS);
+        longestQueueMicros = 0;
+        runFor(2 * SECONDS);
+
+        assertThat(longestQueueMicros).isLessThan(40 * MILLIS);
     }
 
     @Test
@@ -394,7 +429,11 @@ class AdmissionControllerTest {
 
     private void order(Submission slice) {
         slicesLetIn++;
-        if (slice.header().partition() != FROZEN) {
+        if (slice.header().partition() == SLOW) {
+            slowUntilMicros = Math.max(slowUntilMicros, node.nowMicros) + slice.sizeBytes() / SLOW_BYTES_PER_MICRO;
+            longestQueueMicros = Math.max(longestQueueMicros, slowUntilMicros - node.nowMicros);
+            underWay.add(new Due(slowUntilMicros + distanceMicros, slice));
+        } else if (slice.header().partition() != FROZEN) {
             busyUntilMicros = Math.max(busyUntilMicros, node.nowMicros) + slice.sizeBytes() / bytesPerMicro;
             longestQueueMicros = Math.max(longestQueueMicros, busyUntilMicros - node.nowMicros);
             underWay.add(new Due(busyUntilMicros + distanceMicros, slice));
@@ -410,10 +449,15 @@ class AdmissionControllerTest {
         private int offered;
 
         Sender(FakeNode.App app, int bytes, long gapMicros, int partition) {
+            this(app, bytes, gapMicros, _ -> partition);
+        }
+
+        Sender(FakeNode.App app, int bytes, long gapMicros, IntUnaryOperator partitions) {
             client = node.connect(app);
             var records = Records.of(List.of(new byte[bytes]));
             UnaryOperator<Submission> tagger = node.tagger(app);
-            slices = sequence -> tagger.apply(node.slice(app, app.keys().signing(), partition, sequence, records));
+            slices = sequence -> tagger.apply(
+                    node.slice(app, app.keys().signing(), partitions.applyAsInt(sequence), sequence, records));
             this.gapMicros = gapMicros;
             senders.add(this);
         }
