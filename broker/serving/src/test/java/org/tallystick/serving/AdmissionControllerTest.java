@@ -95,7 +95,7 @@ class AdmissionControllerTest {
         bytesPerMicro = 100;
         new Sender(node.customs, 100, 10 * MILLIS, HEALTHY);
         runFor(SECONDS);
-        new Sender(node.bank, BULK_BYTES / 2, MILLIS / 2, sequence -> sequence % 7 == 0 ? SLOW : HEALTHY);
+        new Sender(node.bank, BULK_BYTES / 2, MILLIS / 2, sent -> sent % 7 == 0 ? SLOW : HEALTHY);
         runFor(SECONDS);
         longestQueueMicros = 0;
         runFor(2 * SECONDS);
@@ -447,6 +447,7 @@ class AdmissionControllerTest {
         private long gapMicros;
         private long dueMicros = node.nowMicros;
         private int offered;
+        private int sent;
 
         Sender(FakeNode.App app, int bytes, long gapMicros, int partition) {
             this(app, bytes, gapMicros, _ -> partition);
@@ -457,7 +458,7 @@ class AdmissionControllerTest {
             var records = Records.of(List.of(new byte[bytes]));
             UnaryOperator<Submission> tagger = node.tagger(app);
             slices = sequence -> tagger.apply(
-                    node.slice(app, app.keys().signing(), partitions.applyAsInt(sequence), sequence, records));
+                    node.slice(app, app.keys().signing(), partitions.applyAsInt(sent++), sequence, records));
             this.gapMicros = gapMicros;
             senders.add(this);
         }
