@@ -14,6 +14,9 @@ public final class NodeDurations {
     /** What is usual is judged over this long, so the least delay of a path that has changed is forgotten within twice that. */
     static final long USUAL_MICROS = 5_000_000;
 
+    /** A batch counts as live traffic for between once and twice this, and then as history. It outlasts any change of member. */
+    static final long RECENT_MICROS = 2_000_000;
+
     /** While all of a member's credits are stuck, one more slice goes in this often, to show whether the exchange has stalled. */
     static final long PROBE_MICROS = 1_000_000;
 

@@ -39,6 +39,7 @@ public final class Shard {
     final Acknowledgements acknowledgements;
     final WriteCoalescer writeCoalescer;
     final OverloadNotice overloadNotice;
+    final RecentHeights recentHeights;
     PartitionHeights heights;
     /** As of the last {@link #readClock}. */
     long nowMicros;
@@ -75,6 +76,7 @@ public final class Shard {
         this.thread = thread;
         this.servingCounters = servingCounters;
         this.heights = heights;
+        this.recentHeights = new RecentHeights(heights);
         this.subscriptionIndex = new SubscriptionIndex(RECENT_BYTES_PER_NODE / shardCount);
         this.unread = new UnreadBytes(shardCount);
         this.acknowledgements = new Acknowledgements(servingCounters);
@@ -82,8 +84,9 @@ public final class Shard {
         this.writeCoalescer = new WriteCoalescer(this);
         this.overloadNotice = new OverloadNotice(this, waitReports, sessions);
         this.history = history;
-        this.promptReads = new DiskReads(this, task -> host.read(task::run), MAX_PROMPT_READS);
-        this.backlogReads = new DiskReads(this, host::readBacklog, MAX_BACKLOG_READS);
+        this.promptReads = new DiskReads(this, host::read, MAX_PROMPT_READS, _ -> {});
+        this.backlogReads =
+                new DiskReads(this, host::readBacklog, MAX_BACKLOG_READS, servingCounters.backlogReads::add);
     }
 
     /** Starts serving a connection on which {@code app} has proven its key and credential. */
@@ -123,6 +126,7 @@ public final class Shard {
 
     void readClock() {
         nowMicros = thread.nowMicros();
+        recentHeights.age(heights, nowMicros);
     }
 
     void onPassed(SliceHeader slice) {

@@ -359,6 +359,12 @@ final class FakeNode implements ServingHost, ShardThread {
         }
     }
 
+    /** What has been certified so far becomes old history. */
+    void age() {
+        syncAndRun();
+        nowMicros += 2 * NodeDurations.RECENT_MICROS;
+    }
+
     void syncAndRun() {
         sync();
         run();
@@ -391,8 +397,8 @@ final class FakeNode implements ServingHost, ShardThread {
     }
 
     @Override
-    public void readBacklog(DiskTask task) {
-        backlogReads.add(task::run);
+    public void readBacklog(Runnable task) {
+        backlogReads.add(task);
     }
 
     @Override
