@@ -23,16 +23,17 @@ import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.DiskSpace;
 import org.tallystick.consensus.env.Effects;
 import org.tallystick.consensus.env.Environment;
+import org.tallystick.consensus.env.Timings;
 import org.tallystick.consensus.env.Tuning;
 import org.tallystick.consensus.evidence.EvidenceFinder;
-import org.tallystick.consensus.health.Accusations;
-import org.tallystick.consensus.health.CheckpointTimers;
+import org.tallystick.consensus.health.CheckpointSchedule;
 import org.tallystick.consensus.health.ControlledShutdown;
 import org.tallystick.consensus.health.DiskState;
 import org.tallystick.consensus.health.FlushTimer;
 import org.tallystick.consensus.health.Heartbeats;
 import org.tallystick.consensus.health.HeightTable;
 import org.tallystick.consensus.health.Lag;
+import org.tallystick.consensus.health.Lateness;
 import org.tallystick.consensus.health.LeaderTimeout;
 import org.tallystick.consensus.health.MemberConduct;
 import org.tallystick.consensus.health.Pacemaker;
@@ -42,7 +43,10 @@ import org.tallystick.consensus.health.PerPartition;
 import org.tallystick.consensus.health.PreferredLeaders;
 import org.tallystick.consensus.health.Rejoins;
 import org.tallystick.consensus.health.SendInterval;
+import org.tallystick.consensus.health.Shortage;
 import org.tallystick.consensus.health.ShutdownProgress;
+import org.tallystick.consensus.health.Strain;
+import org.tallystick.consensus.health.UsualDelay;
 import org.tallystick.consensus.inspect.AuthenticSlice;
 import org.tallystick.consensus.inspect.InspectedMessage;
 import org.tallystick.consensus.intake.Backlog;
@@ -91,8 +95,6 @@ import org.tallystick.ledger.wire.Standing;
  * Pacemaker} asks for another view, and the core changes to that.
  */
 public final class Replica {
-    private static final long TICK_MICROS = 20_000;
-
     private final TurnClock clock = new TurnClock();
     private final Environment env;
     private final Core core;
@@ -103,13 +105,14 @@ public final class Replica {
     private final SendInterval sendInterval;
     private final DiskState disk;
     private final FlushTimer flushes;
-    private final Accusations accusations;
+    private final Strain strain;
+    private final Lateness lateness;
     private final LeaderTimeout timeout;
     private final Peers peers;
     private final Heartbeats heartbeats;
     private final Lag lag;
     private final Pacemaker pacemaker;
-    private final CheckpointTimers checkpointTimers;
+    private final CheckpointSchedule checkpointSchedule;
     private final PreferredLeaders preferredLeaders;
     private final ControlledShutdown shutdown;
     private final Rejoins rejoins;
@@ -154,13 +157,16 @@ public final class Replica {
 
         sendInterval = new SendInterval(tuning.paceMicros());
         disk = new DiskState(seat.size(), core.groupCommit());
-        flushes = new FlushTimer(clock, core, disk, sendInterval);
-        accusations = new Accusations(env, core.epochs());
-        timeout = new LeaderTimeout(env, accusations, flushes, recovered.counter() > 0);
-        peers = new Peers(env, timeout, accusations);
+        strain = new Strain(clock, disk);
+        flushes = new FlushTimer(clock, core, disk, strain, sendInterval);
+        var usual = new UsualDelay(env, strain);
+        timeout = new LeaderTimeout(env, usual);
+        lateness = new Lateness(env, core.epochs(), usual);
+        var shortage = new Shortage(env, strain, disk, usual);
+        peers = new Peers(env, timeout, usual, lateness, shortage);
         var heights = new HeightTable();
-        heartbeats = new Heartbeats(env, core, heights, peers, flushes);
-        lag = new Lag(env, heights, peers, disk, sendInterval);
+        heartbeats = new Heartbeats(env, core, heights, peers, strain);
+        lag = new Lag(env, heights, peers, shortage);
 
         var backlogs = new PerPartition<>(Backlog::new);
         diskShares = new DiskShares(core.holdings(), seat.size());
@@ -168,14 +174,14 @@ public final class Replica {
         relays = new RelaySender(env, sendInterval);
         requests = new Requests(env, partitions, core.epochs(), backlogs, timeout, disk, diskShares, quotas, relays);
 
-        pacemaker = new Pacemaker(env, core, peers, timeout, requests::hasBlamedSlices, evidence::onBlamingLeader);
-        checkpointTimers = new CheckpointTimers(env, partitions, core.checkpoints(), peers, timeout, pacemaker);
-        preferredLeaders = new PreferredLeaders(env, partitions, peers, pacemaker);
+        pacemaker = new Pacemaker(env, core, peers, timeout, requests::oldestLoggableSince, evidence::onBlamingLeader);
+        checkpointSchedule = new CheckpointSchedule(env, partitions, core.checkpoints(), peers, timeout);
+        preferredLeaders = new PreferredLeaders(env, partitions, peers, timeout, pacemaker);
         shutdown = new ControlledShutdown(env, partitions, peers, pacemaker);
         rejoins = new Rejoins(env, core, peers, pacemaker);
 
-        requestTimers = new RequestTimers(env, backlogs, peers, timeout, lag, disk, diskShares, requests, pacemaker);
-        proposer = new Proposer(env, core, backlogs, requests, checkpointTimers, pacemaker, disk, sendInterval);
+        requestTimers = new RequestTimers(env, backlogs, peers, timeout, lateness, lag, checkpointSchedule, requests, pacemaker);
+        proposer = new Proposer(env, core, backlogs, requests, checkpointSchedule, pacemaker, disk, sendInterval);
         deferred = new DeferredProposals(seat.size(), core, disk);
         badSignatures = new BadSignatures(env, core, requests, proposer);
 
@@ -200,6 +206,7 @@ public final class Replica {
         clock.now = monotonicMicros;
         clock.wallMillis = wallMillis;
         sendInterval.onTurnBegun(monotonicMicros);
+        strain.onTurnBegun();
     }
 
     /** While it is, the replica proposes and takes no batches, but goes on voting for those that it has. */
@@ -308,6 +315,7 @@ public final class Replica {
 
     /** The flush last asked for is on the disk, and these came of it. */
     public void onFlushed(List<Envelope> envelopes) {
+        strain.onSynced();
         proposer.onFlushed();
         core.onFlushed(envelopes);
     }
@@ -329,11 +337,12 @@ public final class Replica {
         next = Math.min(next, relays.sendIfDue());
         next = Math.min(next, flushes.flushIfDue());
         sendInterval.onTurnEnded(next);
+        strain.onTurnEnded(next);
         return next;
     }
 
     private long nextTickAt() {
-        return requestTimers.isIdle() ? nextHeartbeatAt : tickedAt + TICK_MICROS;
+        return requestTimers.isIdle() ? nextHeartbeatAt : tickedAt + Timings.TICK_MICROS;
     }
 
     private void tick() {
@@ -344,6 +353,7 @@ public final class Replica {
             catchUp.step();
         }
         boolean wasCutOff = peers.standing() == Standing.CUT_OFF;
+        requestTimers.measureLeaders();
         peers.update(core.amnesia().remembersItsVotes());
         if (wasCutOff && peers.standing() != Standing.CUT_OFF) {
             // What it proposed while cut off never reached a quorum. Renewing is quicker than being timed out.
@@ -353,10 +363,12 @@ public final class Replica {
         requestTimers.tick();
         locks.tick();
         uncertifiedBytes.tick(clock.now);
+        if (isHeartbeatDue || heartbeats.hasNews()) {
+            heartbeats.send();
+        }
         if (isHeartbeatDue) {
             nextHeartbeatAt = clock.now + env.tuning().heartbeatMicros();
-            heartbeats.send();
-            checkpointTimers.tick();
+            checkpointSchedule.tick();
             core.onHeartbeatDue(catchUp.isChasing());
             abandoned.tick();
             locks.askForMissedStarts();
@@ -530,7 +542,7 @@ public final class Replica {
     private final class HeardStatus implements PeerStatus {
         @Override
         public boolean isCurrent() {
-            return peers.standing() == Standing.CURRENT;
+            return peers.isCaughtUp();
         }
 
         @Override
@@ -575,7 +587,7 @@ public final class Replica {
 
         @Override
         public void onProof(Partition partition, QuorumProof proof, List<Batch> batches) {
-            accusations.onProof(partition, proof.leaf());
+            lateness.onProof(partition, proof.leaf());
             evidence.onProof(partition, proof, batches);
         }
 

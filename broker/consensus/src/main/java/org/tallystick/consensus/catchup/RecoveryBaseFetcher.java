@@ -9,7 +9,6 @@ import org.tallystick.consensus.health.Peer;
 import org.tallystick.consensus.health.Peers;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.LockQuery;
-import org.tallystick.ledger.wire.Standing;
 
 /** Asks the peers in turn for their locks, because a recovery's base may lie above the certified batches that catching up brings. */
 public final class RecoveryBaseFetcher {
@@ -35,7 +34,7 @@ public final class RecoveryBaseFetcher {
     }
 
     public void step() {
-        int due = peers.standing() == Standing.CURRENT ? Math.min(lacking.size(), QUERIES_PER_STEP) : 0;
+        int due = peers.isCaughtUp() ? Math.min(lacking.size(), QUERIES_PER_STEP) : 0;
         for (int i = 0; i < due; i++) {
             Map.Entry<Partition, Integer> next = Objects.requireNonNull(lacking.pollFirstEntry());
             Partition partition = next.getKey();

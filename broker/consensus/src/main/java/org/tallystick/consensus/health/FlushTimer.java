@@ -15,24 +15,21 @@ public final class FlushTimer {
     private final Clock clock;
     private final Core core;
     private final DiskState disk;
+    private final Strain strain;
     private final TokenBucket bucket;
-    private long startedAt;
     private long lingerUntil = Long.MAX_VALUE;
 
-    public FlushTimer(Clock clock, Core core, DiskState disk, SendInterval sendInterval) {
+    public FlushTimer(Clock clock, Core core, DiskState disk, Strain strain, SendInterval sendInterval) {
         this.clock = clock;
         this.core = core;
         this.disk = disk;
+        this.strain = strain;
         bucket = new TokenBucket(sendInterval::micros, BURST);
     }
 
     /** What has been recorded does not linger, as something waits for it. */
     public void hurry() {
         lingerUntil = Clock.NEVER;
-    }
-
-    long flushingForMicros() {
-        return core.groupCommit().isFlushing() ? clock.since(startedAt) : 0;
     }
 
     /** Starts a flush if one is due. Returns when to call again. */
@@ -50,7 +47,7 @@ public final class FlushTimer {
         if (next.hasStatements() && !bucket.trySpend(clock.now())) {
             return bucket.nextAt();
         }
-        startedAt = clock.now();
+        strain.onSyncBegun();
         lingerUntil = Long.MAX_VALUE;
         core.flush();
         return Long.MAX_VALUE;

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.tallystick.consensus.core.Core;
 import org.tallystick.consensus.core.Partition;
-import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Environment;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.Height;
@@ -13,30 +12,22 @@ import org.tallystick.ledger.governance.Catalog;
 
 /** Tells each peer that this node is alive and which partitions have moved, so that any gap is soon noticed. */
 public final class Heartbeats {
-    /** No heartbeat is skipped for this long after one with new heights, so that a freeze under load shows soon. */
-    static final long BRISK_MICROS = 1_000_000;
-
-    private static final int QUIET_BEATS_PER_SILENCE = 5;
-
     private final Environment env;
     private final Core core;
     private final HeightTable certified;
     private final Peers peers;
-    private final FlushTimer flushes;
+    private final Strain strain;
 
     private long number;
-    private long sentAt = Clock.NEVER;
-    private long announcedAt = Clock.NEVER;
     private boolean saidFit;
     private long saidAccused;
-    private boolean saidStopping;
 
-    public Heartbeats(Environment env, Core core, HeightTable certified, Peers peers, FlushTimer flushes) {
+    public Heartbeats(Environment env, Core core, HeightTable certified, Peers peers, Strain strain) {
         this.env = env;
         this.core = core;
         this.certified = certified;
         this.peers = peers;
-        this.flushes = flushes;
+        this.strain = strain;
     }
 
     public void announce(Partition partition) {
@@ -47,26 +38,19 @@ public final class Heartbeats {
         certified.set(Catalog.GOVERNANCE_PARTITION, height);
     }
 
-    /** With nothing new to say, a few per silence are enough. */
+    /** An accusation, or this node's stepping down, does not wait for the next heartbeat. */
+    public boolean hasNews() {
+        return (peers.accused() & ~saidAccused) != 0 || (saidFit && !peers.claimsToBeFit());
+    }
+
     public void send() {
         if (core.recovery().isHalted()) {
             return;
         }
         boolean isFit = peers.claimsToBeFit();
         long accused = peers.accused();
-        announcedAt = certified.hasUnannounced() ? env.now() : announcedAt;
-        boolean hasNews = env.since(announcedAt) < BRISK_MICROS
-                || isFit != saidFit
-                || accused != saidAccused
-                || peers.isLeaving != saidStopping
-                || peers.others().stream().anyMatch(peer -> peer.wantsSurvey || !peer.isSurveyed);
-        if (!hasNews && env.since(sentAt) < env.tuning().silenceMicros() / QUIET_BEATS_PER_SILENCE) {
-            return;
-        }
-        sentAt = env.now();
         saidFit = isFit;
         saidAccused = accused;
-        saidStopping = peers.isLeaving;
         number++;
         List<Height> changed = PackedHeights.of(certified.takeUnannounced());
         for (Peer peer : peers.others()) {
@@ -77,7 +61,7 @@ public final class Heartbeats {
             var opinion = new Heartbeat.Opinion(
                     accused,
                     peers.isLeaving,
-                    flushes.flushingForMicros(),
+                    strain.micros(),
                     env.now(),
                     env.now() + peer.clockOffsetMicros);
             env.effects()
@@ -103,9 +87,6 @@ public final class Heartbeats {
                     Math.max(peer.governanceHeight, heights.getFirst().height());
         }
         Heartbeat.Survey survey = heartbeat.survey();
-        if (survey == null && !heights.isEmpty()) {
-            peer.announcedAt = env.now();
-        }
         if (survey == null || survey.askerBoot() != env.boot()) {
             return;
         }

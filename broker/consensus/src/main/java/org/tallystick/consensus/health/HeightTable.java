@@ -31,10 +31,6 @@ public final class HeightTable {
         return byPartition.get(partition);
     }
 
-    boolean hasUnannounced() {
-        return !unannounced.isEmpty();
-    }
-
     List<Height> takeUnannounced() {
         int[] partitions = new int[unannounced.size()];
         IntHashSet.IntIterator ids = unannounced.iterator();

@@ -9,7 +9,6 @@ import org.tallystick.consensus.core.Partition;
 import org.tallystick.consensus.env.Environment;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.ledger.governance.Catalog;
-import org.tallystick.ledger.wire.Standing;
 
 /** Follows how far the peers say that they are ahead of this replica, which decides whether it counts as current. */
 public final class Lag {
@@ -21,15 +20,13 @@ public final class Lag {
     private final Environment env;
     private final HeightTable certified;
     private final Peers peers;
-    private final DiskState disk;
-    private final SendInterval sendInterval;
+    private final Shortage shortage;
 
-    public Lag(Environment env, HeightTable certified, Peers peers, DiskState disk, SendInterval sendInterval) {
+    public Lag(Environment env, HeightTable certified, Peers peers, Shortage shortage) {
         this.env = env;
         this.certified = certified;
         this.peers = peers;
-        this.disk = disk;
-        this.sendInterval = sendInterval;
+        this.shortage = shortage;
     }
 
     public void onHeights(Peer peer, List<Height> heights) {
@@ -84,41 +81,30 @@ public final class Lag {
             }
             peer.claims.entrySet().removeIf(entry -> !renew(entry.getValue(), certified.get(entry.getKey())));
         }
-        if (peers.standing() == Standing.CURRENT && (disk.isBehind() || sendInterval.isAtLongest())) {
-            ownUpIfOutrun();
+        if (shortage.isAway() && isOutrun()) {
+            shortage.stayAway();
         }
     }
 
-    /**
-     * A node whose disk or processor cannot keep up with the others' falls ever further behind, and its clients with it. So it counts as
-     * catching up again, which sends them elsewhere. Delay alone is not enough for that, because liars can cause some.
-     */
-    private void ownUpIfOutrun() {
-        // Where the others' clients wait longer than this node lags, sending them more would only deepen the overload.
-        long toleratedMicros = LAST_LAP_MICROS + 2 * peers.sharedWaitMicros();
-        List<Peer> ahead = peers.others().stream()
-                .filter(peer -> peers.isAlive(peer.member) && peer.isCaughtUpWith())
-                .filter(peer ->
-                        peer.claims.values().stream().anyMatch(claim -> env.since(claim.since) > toleratedMicros))
-                .toList();
-        if (ahead.size() > env.seat().maxFaulty()) {
-            ahead.forEach(this::aimAtLatest);
-        }
+    /** Liars can bring this about, so it only keeps a node away that has found itself short. */
+    private boolean isOutrun() {
+        return peers.others().stream()
+                        .filter(peer -> peers.isAlive(peer.member))
+                        .filter(peer -> peer.claims.values().stream()
+                                .anyMatch(claim -> env.since(claim.since) > LAST_LAP_MICROS))
+                        .count()
+                > env.seat().maxFaulty();
     }
 
     /** After a long catch-up the peer has moved on. Calling this node current would draw clients to stale data. */
     private void raiseTarget(Peer peer) {
-        if (peers.standing() != Standing.CURRENT && env.since(peer.headAt) > LAST_LAP_MICROS) {
-            aimAtLatest(peer);
+        if (!peers.isCaughtUp() && env.since(peer.headAt) > LAST_LAP_MICROS) {
+            var head = new ArrayList<Height>();
+            peer.claims.forEach((partition, claim) -> head.add(new Height(partition, claim.latest)));
+            head.removeIf(this::has);
+            peer.head = head;
+            peer.headAt = env.now();
         }
-    }
-
-    private void aimAtLatest(Peer peer) {
-        var head = new ArrayList<Height>();
-        peer.claims.forEach((partition, claim) -> head.add(new Height(partition, claim.latest)));
-        head.removeIf(this::has);
-        peer.head = head;
-        peer.headAt = env.now();
     }
 
     /** Starts timing the peer's latest height once the earlier one is reached. Returns false if nothing is left. */

@@ -2,7 +2,7 @@ package org.tallystick.consensus.health;
 
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.tallystick.consensus.core.Core;
 import org.tallystick.consensus.core.CoreListener;
 import org.tallystick.consensus.core.Partition;
@@ -10,11 +10,10 @@ import org.tallystick.consensus.core.ViewVotes;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Environment;
 import org.tallystick.consensus.message.ViewQuery;
-import org.tallystick.ledger.wire.Standing;
 
 /** Decides when to ask for another view, and for which. The core counts the asks, and enters the view. */
 public final class Pacemaker {
-    /** An ask lapses after this many periods ({@link LeaderTimeout#leastMicros}), if the partition has had a certificate since. */
+    /** An ask lapses after this many periods ({@link LeaderTimeout#periodMicros}), if the partition has had a certificate since. */
     private static final int ASK_LIFETIME_PERIODS = 6;
 
     /** An ask is said again after one period, and the gap grows by a period after each so many repeats. */
@@ -24,26 +23,26 @@ public final class Pacemaker {
     private final Core core;
     private final Peers peers;
     private final LeaderTimeout timeout;
-    private final Predicate<Partition> hasBlamedSlices;
+    private final ToLongFunction<Partition> oldestSliceSince;
     private final Consumer<Partition> onBlame;
     private final ViewChangeQueue queue;
 
     /** The members that were unfit at the last tick. */
     private long unfit;
 
-    /** @param hasBlamedSlices whether a slice still waits that a leader has been blamed for */
+    /** @param oldestSliceSince since when the oldest slice that could be logged has waited, or NEVER */
     public Pacemaker(
             Environment env,
             Core core,
             Peers peers,
             LeaderTimeout timeout,
-            Predicate<Partition> hasBlamedSlices,
+            ToLongFunction<Partition> oldestSliceSince,
             Consumer<Partition> onBlame) {
         this.env = env;
         this.core = core;
         this.peers = peers;
         this.timeout = timeout;
-        this.hasBlamedSlices = hasBlamedSlices;
+        this.oldestSliceSince = oldestSliceSince;
         this.onBlame = onBlame;
         this.queue = new ViewChangeQueue(env, timeout);
     }
@@ -51,7 +50,7 @@ public final class Pacemaker {
     /** The leader has failed. Never asking for less than before lets replicas that have drifted apart meet again. */
     public void complain(Partition partition) {
         ViewVotes.Ask own = timeout.timesOf(partition).ownAsk;
-        if (own == null || !own.blames() || env.since(own.at()) >= timeout.leastMicros()) {
+        if (own == null || !own.blames() || env.since(own.at()) >= timeout.periodMicros()) {
             long from = Math.max(partition.view() + 1, partition.askedView());
             want(partition, nextFitView(partition, from, partition.leader()), true);
         }
@@ -123,7 +122,7 @@ public final class Pacemaker {
         }
     }
 
-    private boolean mayPlan(Partition partition) {
+    boolean mayPlan(Partition partition) {
         return !isViewNew(partition) && !isInTrouble(partition);
     }
 
@@ -132,16 +131,12 @@ public final class Pacemaker {
      * liars could use each such ask to pass over the honest leaders before it, and keep the partition between them for ever.
      */
     private boolean isInTrouble(Partition partition) {
-        PartitionTimes times = timeout.timesOf(partition);
-        return isComplaining(partition)
-                || times.isFromBeforeLastBlame(times.unfinishedSince)
-                || times.isFromBeforeLastBlame(times.checkpointDueSince)
-                || hasBlamedSlices.test(partition);
+        return isComplaining(partition) || timeout.timesOf(partition).hasBlamedWork(oldestSliceSince.applyAsLong(partition));
     }
 
     private boolean isViewNew(Partition partition) {
         return env.since(timeout.timesOf(partition).viewEnteredAt)
-                < 2 * timeout.timesOf(partition).backOff(timeout.leastMicros());
+                < 2 * timeout.periodMicros(partition);
     }
 
     /** The first view from {@code from} on whose leader is fit and not {@code excluded}. */
@@ -159,7 +154,7 @@ public final class Pacemaker {
             remind(partition, view, blames);
             return;
         }
-        if (blames && !peers.isFit(partition.leader()) && peers.standing() == Standing.CURRENT) {
+        if (blames && !peers.isFit(partition.leader()) && peers.isCaughtUp()) {
             // The asker has work here. This replica need not see that work to agree about the leader.
             complain(partition);
         }
@@ -186,10 +181,7 @@ public final class Pacemaker {
         boolean leaderFailed =
                 partition.leader() != formerLeader && (!times.wasPlanned(partition.view()) || isInTrouble(partition));
         if (cause == CoreListener.Cause.QUORUM_ASKED && leaderFailed) {
-            peers.onDeposed(formerLeader, times.timedOutAt > oldestLiveAsk(partition));
-        }
-        if (cause == CoreListener.Cause.QUORUM_ASKED && times.viewEnteredAt == Clock.NEVER) {
-            timeout.onFirstViewChange();
+            peers.onDeposed(formerLeader);
         }
         times.onNewView(env, leaderFailed);
         if (cause == CoreListener.Cause.RECOVERY) {
@@ -208,7 +200,7 @@ public final class Pacemaker {
         long quietSince = Math.max(times.remindedAt, times.viewEnteredAt);
         if (partition.maySpeak()
                 && !mayBeReminder
-                && env.since(quietSince) >= 2 * timeout.leastMicros()
+                && env.since(quietSince) >= 2 * timeout.periodMicros()
                 && !isComplaining(partition)) {
             times.remindedAt = env.now();
             if (partition.isStarted()) {
@@ -243,7 +235,7 @@ public final class Pacemaker {
 
     /** Repeats that change nothing grow rarer, so that they cannot be what keeps slow nodes busy. */
     private long gapMicros(Partition partition) {
-        return timeout.leastMicros()
+        return timeout.periodMicros()
                 * (1 + (isFutile(partition) ? timeout.timesOf(partition).repeats / REPEATS_PER_GAP : 0));
     }
 
@@ -264,6 +256,6 @@ public final class Pacemaker {
     /** While a partition stands still its asks stand too, however far apart they come. */
     public long oldestLiveAsk(Partition partition) {
         return Math.min(
-                env.now() - ASK_LIFETIME_PERIODS * timeout.leastMicros(), timeout.timesOf(partition).certifiedAt);
+                env.now() - ASK_LIFETIME_PERIODS * timeout.periodMicros(), timeout.timesOf(partition).certifiedAt);
     }
 }

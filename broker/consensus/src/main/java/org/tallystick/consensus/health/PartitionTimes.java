@@ -31,8 +31,6 @@ public final class PartitionTimes {
     ViewVotes.@Nullable Ask ownAsk;
     /** How often it has said that ask again, to no avail. */
     int repeats;
-    /** When the present leader, though it seemed well, was last found overdue here. */
-    long timedOutAt = Clock.NEVER;
 
     long remindedAt = Clock.NEVER;
 
@@ -55,7 +53,6 @@ public final class PartitionTimes {
         viewEnteredAt = env.now();
         ownAsk = null;
         repeats = 0;
-        timedOutAt = Clock.NEVER;
         if (!leaderFailed) {
             return;
         }
@@ -75,12 +72,14 @@ public final class PartitionTimes {
         return view == hurriedFromView;
     }
 
-    public boolean isFromBeforeThisLeader(long since) {
-        return since != Clock.NEVER && since <= leaderSince;
+    /** True if work still waits that was waiting when this replica last blamed a leader, or saw one replaced. */
+    boolean hasBlamedWork(long oldestSliceSince) {
+        long blame = Math.max(leaderSince, blamedAt);
+        return isFrom(oldestSliceSince, blame) || isFrom(unfinishedSince, blame) || isFrom(checkpointDueSince, blame);
     }
 
-    public boolean isFromBeforeLastBlame(long since) {
-        return since != Clock.NEVER && since <= Math.max(leaderSince, blamedAt);
+    private static boolean isFrom(long since, long orBefore) {
+        return since != Clock.NEVER && since <= orBefore;
     }
 
     public void onCertificate(long now, List<Batch> batches) {
@@ -91,31 +90,23 @@ public final class PartitionTimes {
         }
     }
 
-    public void setUnfinishedSince(long time) {
-        unfinishedSince = time;
+    public void setUnfinished(boolean isUnfinished, long now) {
+        if (isUnfinished != (unfinishedSince != Clock.NEVER)) {
+            unfinishedSince = isUnfinished ? now : Clock.NEVER;
+        }
     }
 
-    public void onTimedOut(long now) {
-        timedOutAt = now;
+    /** True if it has work other than slices. */
+    public boolean hasBatchesToCome() {
+        return unfinishedSince != Clock.NEVER || checkpointDueSince != Clock.NEVER;
     }
 
     public long viewEnteredAt() {
         return viewEnteredAt;
     }
 
-    public long leaderSince() {
-        return leaderSince;
-    }
-
     public long unfinishedSince() {
         return unfinishedSince;
-    }
-
-    /** True if batches or a checkpoint have waited since before the present leader. */
-    public boolean hasOverdueBatches() {
-        // Records may go on while clocks keep every checkpoint from a quorum.
-        return (isFromBeforeThisLeader(checkpointDueSince) && certifiedAt <= leaderSince)
-                || isFromBeforeThisLeader(unfinishedSince);
     }
 
     boolean wasPlanned(long view) {
@@ -126,9 +117,18 @@ public final class PartitionTimes {
         return failedLeaders > 0;
     }
 
-    public void forgetFailedLeaders() {
-        failedLeaders = 0;
-        stretch = 1;
+    /**
+     * The timeout stays long for just so long as work waits from before the present leader. If any certificate restored it, liars could
+     * keep it too short by certifying their own slices. If only a certificate did, a liar could save up a timeout of any length by
+     * losing an idle partition again and again. A checkpoint alone gives way to records, as clocks may keep every one from a quorum.
+     */
+    public void forgetFailedLeadersIfDone(long oldestSliceSince) {
+        if (!isFrom(oldestSliceSince, leaderSince)
+                && !isFrom(unfinishedSince, leaderSince)
+                && !(isFrom(checkpointDueSince, leaderSince) && certifiedAt <= leaderSince)) {
+            failedLeaders = 0;
+            stretch = 1;
+        }
     }
 
     /** Every wait that can end a view must go through this, or it would be a ceiling on the time that a view may take. */

@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.env.Clock;
+import org.tallystick.consensus.env.Timings;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.Height;
 
@@ -24,13 +25,9 @@ public final class Peer {
         }
     }
 
-    private static final long MAX_ROUND_TRIP_MICROS = 60_000_000;
-
     public final int member;
 
     long heardAt = Clock.NEVER;
-    /** When it last announced new certificates. It skips no heartbeat for a while after that. */
-    long announcedAt = Clock.NEVER;
 
     /** What was sent to it before then may have been lost. */
     long backInTouchAt = Clock.NEVER;
@@ -38,7 +35,6 @@ public final class Peer {
     long boot;
     long heartbeatNumber;
     boolean saysFit;
-    long saidFitAt = Clock.NEVER;
     /** Since when it has been fit and deposed nowhere. */
     long wellSince;
 
@@ -50,11 +46,17 @@ public final class Peer {
     // From its latest heartbeat.
     long accused;
     private boolean isLeaving;
-    long syncingMicros;
+    long strainMicros;
     long clockOffsetMicros;
 
-    /** Smoothed. It includes both nodes' queues, so an overloaded peer counts as a distant one. */
+    /** Both nodes' queues are in it, so an overloaded peer counts as a distant one. */
+    long lastRoundTripMicros;
+
+    /** It rises at once, and falls over a few heartbeats. */
     long roundTripMicros;
+
+    /** How long it has lately taken, as a leader, to get a slice certified. */
+    final RecentPeak took = new RecentPeak();
 
     /** True while every height that it has announced is known here. */
     boolean isSurveyed;
@@ -78,17 +80,13 @@ public final class Peer {
     void hear(Heartbeat.Opinion opinion, long now) {
         accused = opinion.accused();
         isLeaving = opinion.isStopping();
-        syncingMicros = opinion.syncingMicros();
+        strainMicros = Math.min(opinion.strainMicros(), Strain.MAX_MICROS);
         clockOffsetMicros = opinion.clockMicros() - now;
         // Before the survey, the echo may be of an earlier start's clock.
         if (isSurveyed) {
-            roundTripMicros += (Math.clamp(now - opinion.echoMicros(), 0, MAX_ROUND_TRIP_MICROS) - roundTripMicros) / 4;
+            lastRoundTripMicros = Math.clamp(now - opinion.echoMicros(), 0, Timings.ROUND_LIFETIME_MICROS);
+            roundTripMicros = Math.max(lastRoundTripMicros, (3 * roundTripMicros + lastRoundTripMicros) / 4);
         }
-    }
-
-    /** True if its next heartbeat was due without delay when it was last heard. */
-    boolean wasBusy() {
-        return heardAt - announcedAt < Heartbeats.BRISK_MICROS / 2 && announcedAt != Clock.NEVER;
     }
 
     boolean isLeaving() {

@@ -1,9 +1,6 @@
 package org.tallystick.consensus.health;
 
-import java.util.Arrays;
 import java.util.List;
-import java.util.function.ToLongFunction;
-import java.util.stream.IntStream;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Environment;
 import org.tallystick.ledger.wire.Standing;
@@ -13,15 +10,16 @@ public final class Peers {
     /** How many silences a starting node waits for its peers before it serves what it has as possibly stale. */
     private static final int STARTUP_SILENCES = 5;
 
-    /** A node whose clients wait says so twice a second. */
-    private static final long WAIT_REPORT_MICROS = 3_000_000;
-
     private final Environment env;
     private final LeaderTimeout timeout;
-    private final Accusations accusations;
-    private final HeartbeatGaps gaps;
-    private final List<Peer> byMember;
+    private final UsualDelay usual;
+    private final Lateness lateness;
+    private final Shortage shortage;
     private final List<Peer> others;
+
+    /** What its peers' heights say. It says the same itself, unless it is away for a {@link Shortage}. */
+    private Standing byHeights = Standing.CATCHING_UP;
+
     private Standing standing = Standing.CATCHING_UP;
     private long startedAt = Clock.NEVER;
 
@@ -29,13 +27,8 @@ public final class Peers {
 
     private long updatedAt = Clock.NEVER;
 
-    /** When this node's own last stall ended. What it has not read by then is not its peers' fault. */
-    private long awakeSince = Clock.NEVER;
-
     /** A quorum has been heard from since then. */
     private long quorumHeardAt = Clock.NEVER;
-    /** Since then this node has run, and heard a quorum, without missing a heartbeat. */
-    private long steadySince = Clock.NEVER;
 
     /** Bit m is set if more than f members accuse member m. */
     private long widelyAccused;
@@ -50,17 +43,17 @@ public final class Peers {
 
     boolean refusesToLead;
 
-    public Peers(Environment env, LeaderTimeout timeout, Accusations accusations) {
-        this.accusations = accusations;
-        this.timeout = timeout;
+    public Peers(Environment env, LeaderTimeout timeout, UsualDelay usual, Lateness lateness, Shortage shortage) {
         this.env = env;
-        gaps = new HeartbeatGaps(env, timeout);
-        byMember = IntStream.range(0, env.seat().size()).mapToObj(Peer::new).toList();
-        others = byMember.stream().filter(peer -> peer.member != env.self()).toList();
+        this.timeout = timeout;
+        this.usual = usual;
+        this.lateness = lateness;
+        this.shortage = shortage;
+        others = usual.others();
     }
 
     public Peer get(int member) {
-        return byMember.get(member);
+        return usual.peer(member);
     }
 
     public List<Peer> others() {
@@ -71,30 +64,28 @@ public final class Peers {
         return standing;
     }
 
+    /** True if it holds what the rest of a quorum had when it got in touch with them. Liars cannot change that, nor can a shortage. */
+    public boolean isCaughtUp() {
+        return byHeights == Standing.CURRENT;
+    }
+
     public void onHeard(Peer peer) {
         if (!isAlive(peer.member)) {
             peer.loseTouch(env.now());
-        } else if (peer.saysFit && peer.wasBusy()) {
-            gaps.onGap(env.since(peer.heardAt));
+            peer.wellSince = env.now();
         }
+        lateness.onHeard(peer);
         peer.heardAt = env.now();
     }
 
     void onSaidFit(Peer peer, boolean saysFit) {
-        if (!saysFit || env.since(peer.saidFitAt) > timeout.silenceMicros()) {
+        if (!saysFit) {
             peer.wellSince = env.now();
         }
         peer.saysFit = saysFit;
-        if (saysFit) {
-            peer.saidFitAt = env.now();
-        }
     }
 
-    /** @param wasTimedOut true if this replica asked for it too, though the member seemed well */
-    void onDeposed(int member, boolean wasTimedOut) {
-        if (wasTimedOut) {
-            accusations.onTimedOut(member);
-        }
+    void onDeposed(int member) {
         get(member).wellSince = env.now();
     }
 
@@ -118,33 +109,16 @@ public final class Peers {
 
     /** Whether the member should lead, as far as this replica can tell. */
     public boolean isFit(int member) {
-        return !isShunned(member) && (member == env.self() ? isSelfFit : keepsInTouch(get(member)));
+        return !isShunned(member) && (member == env.self() ? isSelfFit : seemsFit(get(member)));
     }
 
     boolean claimsToBeFit() {
         return isSelfFit;
     }
 
-    /**
-     * A silence is judged sooner while a quorum is being heard, because it is then the peer's own. When this node has only
-     * just got back in touch, the others get the benefit of the doubt.
-     */
-    private boolean keepsInTouch(Peer peer) {
-        if (peer.saysFit && timeout.excusesSilence(env.since(peer.saidFitAt))) {
-            return true;
-        }
-        long fitAt = Math.max(peer.saidFitAt, timeout.currentSince());
-        long silence = timeout.silenceMicros();
-        boolean isQuorumHeard = env.since(quorumHeardAt) <= silence / 2;
-        return env.since(fitAt) <= silence
-                && (!isQuorumHeard || env.since(Math.max(fitAt, awakeSince)) <= silence * 3 / 5)
-                && !hasStoppedDead(peer);
-    }
-
-    /** Goes by the last update, not by the clock: this node may have stalled since, with the peer's messages unread. */
-    private boolean hasStoppedDead(Peer peer) {
-        long since = Math.max(peer.heardAt, Math.max(steadySince, timeout.currentSince()));
-        return updatedAt - since > gaps.allowedMicros() && peer.wasBusy();
+    /** When this node has only just caught up, the others may be a moment behind it, and get the benefit of the doubt. */
+    private boolean seemsFit(Peer peer) {
+        return !lateness.isMissed(peer) && (isVoting(peer.member) || env.since(timeout.caughtUpSince()) <= timeout.silenceMicros());
     }
 
     /** True if more than f members accuse it, so an honest one does. If more than f are accused, that says nothing. */
@@ -154,12 +128,11 @@ public final class Peers {
     }
 
     public MemberConduct conduct(int member) {
-        return new MemberConduct(isShunned(member), accusations.equivocations(member));
+        return new MemberConduct(isShunned(member), lateness.equivocations(member));
     }
 
-    /** True if it has missed a heartbeat, so that it will soon be either heard again or given up by all. */
     public boolean isQuiet(int member) {
-        return member != env.self() && env.since(get(member).heardAt) > timeout.silenceMicros() / 3;
+        return member != env.self() && lateness.isQuiet(get(member));
     }
 
     /** True if the fault seems to be in the link from here, since the others have had time to miss it and do not. */
@@ -171,8 +144,7 @@ public final class Peers {
     long accused() {
         long accused = 0;
         for (Peer peer : others) {
-            boolean isMissed = standing == Standing.CURRENT && !keepsInTouch(peer);
-            if (isMissed || accusations.accuses(peer.member)) {
+            if (standing == Standing.CURRENT && (!seemsFit(peer) || lateness.accuses(peer.member))) {
                 accused |= 1L << peer.member;
             }
         }
@@ -194,29 +166,21 @@ public final class Peers {
     }
 
     public void update(boolean remembersItsVotes) {
-        if (env.since(updatedAt) > 3 * env.tuning().heartbeatMicros()) {
-            awakeSince = env.now();
-        }
-        long quorumHeardBefore = quorumHeardAt;
-        quorumHeardAt = highest(env.seat().quorum() - 1, peer -> peer.heardAt);
-        if (env.since(Math.min(updatedAt, quorumHeardAt)) > env.tuning().heartbeatMicros() * 3 / 2) {
-            steadySince = env.now();
-        }
+        long elapsedMicros = updatedAt == Clock.NEVER ? 0 : env.since(updatedAt);
         updatedAt = env.now();
-        timeout.onDisksStalled(
-                highest(env.seat().maxFaulty() + 1, peer -> isAlive(peer.member) ? peer.syncingMicros : 0));
-        timeout.onRoundTrip(
-                highest(env.seat().maxFaulty() + 1, peer -> isAlive(peer.member) ? peer.roundTripMicros : 0));
-        // The silence that is allowed grows with patience. Only hearing peers again may end a cut-off, and not that.
+        usual.update(elapsedMicros, timeout.silenceMicros());
+        long quorumHeardBefore = quorumHeardAt;
+        quorumHeardAt = usual.highest(env.seat().quorum() - 1, peer -> peer.heardAt);
+        // The silence that is allowed grows with the period. Only hearing peers again may end a cut-off, and not that.
         if (standing != Standing.CUT_OFF || quorumHeardAt != quorumHeardBefore) {
             updateStanding(remembersItsVotes);
         }
-        accusations.review(member -> get(member).roundTripMicros);
+        lateness.update(elapsedMicros, standing == Standing.CURRENT);
         countAccusers();
         long absentBefore = absent;
         absent = 0;
         unfit = 0;
-        for (int member = 0; member < byMember.size() && standing == Standing.CURRENT; member++) {
+        for (int member = 0; member < env.seat().size() && isCaughtUp(); member++) {
             unfit |= isFit(member) ? 0 : 1L << member;
             // One that only this node misses may still hear it, and need its votes.
             absent |= !isAlive(member) && isShunned(member) ? 1L << member : 0;
@@ -235,27 +199,11 @@ public final class Peers {
         peer.waitReportedAt = env.now();
     }
 
-    /** How long the clients of the rest of a quorum wait. It is 0 unless the whole group is overloaded. */
-    long sharedWaitMicros() {
-        return highest(
-                env.seat().quorum() - 1,
-                peer -> env.since(peer.waitReportedAt) < WAIT_REPORT_MICROS ? peer.waitMicros : 0);
-    }
-
-    /** The value that {@code rank} of the other members reach. */
-    long highest(int rank, ToLongFunction<Peer> measure) {
-        long[] values = new long[others.size()];
-        for (int i = 0; i < values.length; i++) {
-            values[i] = measure.applyAsLong(others.get(i));
-        }
-        Arrays.sort(values);
-        return values[values.length - rank];
-    }
-
     private void countAccusers() {
         long own = accused() | (isLeaving ? 1L << env.self() : 0);
         widelyAccused = 0;
-        for (Peer suspect : byMember) {
+        for (int member = 0; member < env.seat().size(); member++) {
+            Peer suspect = get(member);
             long accusers = own >> suspect.member & 1;
             for (Peer peer : others) {
                 accusers += isAlive(peer.member) && peer.objectsTo(suspect.member) ? 1 : 0;
@@ -263,6 +211,7 @@ public final class Peers {
             if (accusers > env.seat().maxFaulty()) {
                 widelyAccused |= 1L << suspect.member;
                 suspect.wellSince = env.now();
+                lateness.onShunned(suspect);
             }
         }
     }
@@ -271,13 +220,16 @@ public final class Peers {
         if (startedAt == Clock.NEVER) {
             startedAt = env.now();
         }
-        Standing next = judge();
+        boolean wasCaughtUp = isCaughtUp();
+        byHeights = judge();
+        if (isCaughtUp() && !wasCaughtUp) {
+            timeout.onCaughtUp();
+        }
+        shortage.update(isCaughtUp());
+        Standing next = isCaughtUp() && shortage.isAway() ? Standing.CATCHING_UP : byHeights;
         isSelfFit = next == Standing.CURRENT && remembersItsVotes && !refusesToLead;
         if (next != standing) {
             standing = next;
-            if (next == Standing.CURRENT) {
-                timeout.onCurrent();
-            }
             env.effects().standingChanged(next);
         }
     }
@@ -298,7 +250,7 @@ public final class Peers {
         if (caughtUpWith >= env.seat().quorum()) {
             return Standing.CURRENT;
         }
-        boolean isStarting = timeout.currentSince() == Clock.NEVER
+        boolean isStarting = timeout.caughtUpSince() == Clock.NEVER
                 && env.since(startedAt) < STARTUP_SILENCES * env.tuning().silenceMicros();
         return inTouch >= env.seat().quorum() || isStarting ? Standing.CATCHING_UP : Standing.CUT_OFF;
     }

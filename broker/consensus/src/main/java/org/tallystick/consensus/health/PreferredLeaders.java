@@ -1,45 +1,114 @@
 package org.tallystick.consensus.health;
 
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import org.tallystick.consensus.core.Partition;
 import org.tallystick.consensus.core.Partitions;
+import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Environment;
+import org.tallystick.consensus.env.Timings;
 
-/** Returns partitions to their first-choice leader, a few at a time, once it has been well for a while. */
+/**
+ * Returns the partitions that this node leads for another member, once that has been well for a while. Trust returns in steps: first
+ * the quietest partition, then twice as many at each step. So a member that fails again has had little traffic to delay.
+ */
 public final class PreferredLeaders {
-    private static final int LOOKED_AT_PER_STEP = 512;
-    private static final int HANDED_PER_STEP = 4;
+    /** More at once would delay the votes of other partitions. */
+    private static final int HANDED_PER_HEARTBEAT = 4;
+
+    private static final class Return {
+        /** The partitions of the present step that are still to be handed over. */
+        final ArrayDeque<Partition> due = new ArrayDeque<>();
+
+        /** The size of the last step, or 0 before the first. */
+        int size;
+
+        long beganAt;
+        long handedAt = Clock.NEVER;
+        final Relapses relapses = new Relapses();
+    }
 
     private final Environment env;
     private final Partitions partitions;
     private final Peers peers;
+    private final LeaderTimeout timeout;
     private final Pacemaker pacemaker;
-    private int cursor;
+    private final Return[] returns;
+    private long lookedAt = Clock.NEVER;
+    private List<Partition> borrowed = List.of();
 
-    public PreferredLeaders(Environment env, Partitions partitions, Peers peers, Pacemaker pacemaker) {
+    public PreferredLeaders(
+            Environment env, Partitions partitions, Peers peers, LeaderTimeout timeout, Pacemaker pacemaker) {
         this.env = env;
         this.partitions = partitions;
         this.peers = peers;
+        this.timeout = timeout;
         this.pacemaker = pacemaker;
+        returns = new Return[env.seat().size()];
+        Arrays.setAll(returns, _ -> new Return());
     }
 
+    /** Call it at each heartbeat. */
     public void step() {
-        List<Partition> all = partitions.all();
-        int members = env.seat().size();
+        if (env.since(lookedAt) >= Timings.RETURN_STEP_MICROS) {
+            lookedAt = env.now();
+            borrowed = partitions.all().stream().filter(this::mayHandBack).toList();
+        }
         int handed = 0;
-        for (int i = 0; i < Math.min(LOOKED_AT_PER_STEP, all.size()) && handed < HANDED_PER_STEP; i++) {
-            cursor = (cursor + 1) % all.size();
-            Partition partition = all.get(cursor);
-            long turn = partition.view() % members;
-            if (turn != 0
-                    && partition.isLeader()
-                    && partition.isStarted()
-                    // The first choice may have lost it for making no checkpoints.
-                    && env.wallMillis() < partition.chain.checkpointDueAtMillis()
-                    && peers.hasServedProbation(partition.leaderOf(0))) {
-                pacemaker.plan(partition, partition.view() - turn + members);
-                handed++;
+        for (Peer peer : peers.others()) {
+            Return back = returns[peer.member];
+            if (back.size > 0 && peer.wellSince > back.beganAt) {
+                back.relapses.onTrouble(env.since(back.handedAt));
+                back.size = 0;
+                back.due.clear();
+            }
+            if (peers.hasServedProbation(peer.member)) {
+                takeStepIfDue(peer.member, back);
+                for (; !back.due.isEmpty() && handed < HANDED_PER_HEARTBEAT; handed++) {
+                    handBack(back.due.remove());
+                    back.handedAt = env.now();
+                }
             }
         }
+    }
+
+    private void takeStepIfDue(int member, Return back) {
+        if (borrowed.isEmpty()
+                || !back.due.isEmpty()
+                || (back.size > 0 && env.since(back.handedAt) < back.relapses.stretch(Timings.RETURN_STEP_MICROS))) {
+            return;
+        }
+        borrowed.stream()
+                .filter(partition -> partition.leaderOf(0) == member && mayHandBack(partition))
+                .sorted(Comparator.comparingLong(partition -> timeout.timesOf(partition).certifiedAt))
+                .limit(Math.max(1, 2 * back.size))
+                .forEach(back.due::add);
+        if (!back.due.isEmpty()) {
+            back.beganAt = env.now();
+            back.size = back.due.size();
+        }
+    }
+
+    /** The first choice may have lost it for making no checkpoints, so it does not go back while one is due. */
+    private boolean mayHandBack(Partition partition) {
+        return partition.isLeader()
+                && partition.view() % env.seat().size() != 0
+                && partition.isStarted()
+                && env.wallMillis() < partition.chain.checkpointDueAtMillis()
+                && pacemaker.mayPlan(partition);
+    }
+
+    private void handBack(Partition partition) {
+        if (mayHandBack(partition)) {
+            int members = env.seat().size();
+            pacemaker.plan(partition, (partition.view() / members + 1) * members);
+        }
+    }
+
+    /** How many partitions this node led for other members when it last looked. */
+    public int borrowed() {
+        return borrowed.size();
     }
 }

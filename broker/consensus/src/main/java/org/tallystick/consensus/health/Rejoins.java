@@ -11,7 +11,6 @@ import org.tallystick.consensus.core.Partition;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Environment;
 import org.tallystick.consensus.message.Rejoin;
-import org.tallystick.ledger.wire.Standing;
 
 /** Gets partitions moved to a fresh view for a node that has {@link Amnesia}: asks if that is this node, and helps if it is a peer. */
 public final class Rejoins {
@@ -43,7 +42,7 @@ public final class Rejoins {
         Arrays.setAll(allowed, member -> Math.min(allowed[member] + ALLOWED_PER_STEP, MAX_SAVED_UP));
         if (!core.amnesia().isPresent()) {
             askedAt.clear();
-        } else if (peers.standing() == Standing.CURRENT) {
+        } else if (peers.isCaughtUp()) {
             askToRejoin();
         }
     }

@@ -39,11 +39,6 @@ public final class SendInterval {
         return micros;
     }
 
-    /** True if turns have been so late, and for so long, that it is as long as it gets. */
-    boolean isAtLongest() {
-        return micros >= MAX_STRETCH * leastMicros && leastMicros > 0;
-    }
-
     public void onTurnEnded(long nextDueAt) {
         dueAt = nextDueAt;
     }

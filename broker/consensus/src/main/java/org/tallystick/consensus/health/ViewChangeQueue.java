@@ -134,7 +134,7 @@ final class ViewChangeQueue {
     private boolean isOver(Change change) {
         Partition partition = change.partition;
         long since = change.turnBeganAt == Clock.NEVER ? change.wantedAt : change.turnBeganAt;
-        if (env.since(since) > 2 * timeout.micros()) {
+        if (env.since(since) > 2 * timeout.periodMicros()) {
             return true;
         }
         return partition.view() == change.fromView

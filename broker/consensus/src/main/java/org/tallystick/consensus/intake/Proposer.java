@@ -11,7 +11,7 @@ import org.tallystick.consensus.core.Partition;
 import org.tallystick.consensus.core.Partitions;
 import org.tallystick.consensus.durable.SequenceState;
 import org.tallystick.consensus.env.Environment;
-import org.tallystick.consensus.health.CheckpointTimers;
+import org.tallystick.consensus.health.CheckpointSchedule;
 import org.tallystick.consensus.health.DiskState;
 import org.tallystick.consensus.health.Pacemaker;
 import org.tallystick.consensus.health.PerPartition;
@@ -43,7 +43,7 @@ public final class Proposer {
     private final Partitions partitions;
     private final PerPartition<Backlog> backlogs;
     private final Requests requests;
-    private final CheckpointTimers checkpointTimers;
+    private final CheckpointSchedule checkpointSchedule;
     private final Pacemaker pacemaker;
     private final DiskState disk;
     private final ArrayDeque<Partition> ready = new ArrayDeque<>();
@@ -57,7 +57,7 @@ public final class Proposer {
             Core core,
             PerPartition<Backlog> backlogs,
             Requests requests,
-            CheckpointTimers checkpointTimers,
+            CheckpointSchedule checkpointSchedule,
             Pacemaker pacemaker,
             DiskState disk,
             SendInterval sendInterval) {
@@ -66,7 +66,7 @@ public final class Proposer {
         this.partitions = core.partitions();
         this.backlogs = backlogs;
         this.requests = requests;
-        this.checkpointTimers = checkpointTimers;
+        this.checkpointSchedule = checkpointSchedule;
         this.pacemaker = pacemaker;
         this.disk = disk;
         this.bucket = new TokenBucket(sendInterval::micros, 2);
@@ -78,7 +78,7 @@ public final class Proposer {
                 && !backlogs.of(partition).isReady
                 && (hasRecordsToPropose(partition)
                         || partition.inherited() != null
-                        || checkpointTimers.mayPropose(partition, partitions.governanceHeightToPropose()))) {
+                        || checkpointSchedule.mayPropose(partition, partitions.governanceHeightToPropose()))) {
             backlogs.of(partition).isReady = true;
             ready.add(partition);
         }
@@ -164,7 +164,7 @@ public final class Proposer {
         long governanceHeight = governanceHeightFor(partition);
         int epoch = core.epochs().at(governanceHeight);
         long checkpointMillis = core.checkpoints().timeFor(partition, env.wallMillis());
-        Checkpoint checkpoint = checkpointTimers.mayPropose(partition, governanceHeight)
+        Checkpoint checkpoint = checkpointSchedule.mayPropose(partition, governanceHeight)
                 ? core.checkpoints().next(partition, checkpointMillis, env.wallMillis(), governanceHeight)
                 : null;
         if (checkpoint != null) {

@@ -2,6 +2,7 @@ package org.tallystick.consensus.intake;
 
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.tallystick.consensus.core.Partition;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.inspect.AuthenticSlice;
 import org.tallystick.ledger.log.SliceHeader;
@@ -28,19 +29,24 @@ final class PublisherQueue {
         }
     }
 
+    final Partition partition;
     final NavigableMap<Long, Request> byFirstSequence = new TreeMap<>();
 
     /** Since when the first has been first. */
     long since;
 
-    /** True until its first slice is certified. The later ones were partly under way before their turn. */
-    boolean isFresh = true;
+    /** The leader among whose {@link WaitingSlices} it last stood. */
+    int countsFor;
     /** True if the first was not next in line when last looked at. The leader is not to blame for that part of the wait. */
     boolean wasHeldBack;
     /** When it was last sent to the leader again for being late. */
     long resentAt = Clock.NEVER;
     /** When it was last shown to the other replicas for being late. */
-    long pushedAt = Clock.NEVER;
+    long shownAt = Clock.NEVER;
+
+    PublisherQueue(Partition partition) {
+        this.partition = partition;
+    }
 
     Request first() {
         return byFirstSequence.firstEntry().getValue();
@@ -50,6 +56,6 @@ final class PublisherQueue {
         since = now;
         wasHeldBack = false;
         resentAt = Clock.NEVER;
-        pushedAt = Clock.NEVER;
+        shownAt = Clock.NEVER;
     }
 }

@@ -8,49 +8,45 @@ import java.util.Set;
 import org.tallystick.consensus.core.Partition;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Environment;
-import org.tallystick.consensus.health.DiskState;
+import org.tallystick.consensus.health.CheckpointSchedule;
 import org.tallystick.consensus.health.Lag;
+import org.tallystick.consensus.health.Lateness;
 import org.tallystick.consensus.health.LeaderTimeout;
 import org.tallystick.consensus.health.Pacemaker;
 import org.tallystick.consensus.health.PartitionTimes;
+import org.tallystick.consensus.health.Peer;
 import org.tallystick.consensus.health.Peers;
 import org.tallystick.consensus.health.PerPartition;
-import org.tallystick.ledger.wire.Standing;
 
 /**
- * Times the leaders of the partitions that have work. Nothing that a leader says stops a timer short of a certificate,
- * so no leader can keep a slice out (P6). A leader is excused while this replica finds that the slice could not be
- * logged anyway, as when a disk or a share is full, its app is over its rate, or it is not next in sequence.
+ * Runs each partition's one timer, for its oldest work of any kind: a slice that could be logged, a batch without its certificate, or
+ * a checkpoint that is due. Nothing that a leader says stops it short of a certificate, so no leader can keep a slice out (P6, P8).
+ * It also tells {@link Lateness} of each leader's oldest slice, which deposes a bad leader long before this timer would.
  */
 public final class RequestTimers {
-    /** An overloaded replica has the most to look at, and the least need to look often. */
-    private static final int STEPS_PER_PATIENCE = 25;
-
-    /** While all is well, a look finds nothing and costs a few cache misses for each partition. */
-    private static final int STEPS_PER_PATIENCE_WHEN_CALM = 5;
-
     /** So the timers cost no more when thousands of partitions are late. They fire somewhat later instead. */
     static final int PARTITIONS_PER_TICK = 128;
+
+    /** The wait of work that there is not. */
+    private static final long NONE = -1;
 
     private final Environment env;
     private final PerPartition<Backlog> backlogs;
     private final Peers peers;
     private final LeaderTimeout timeout;
+    private final Lateness lateness;
     private final Lag lag;
-    private final DiskState disk;
-    private final DiskShares diskShares;
+    private final CheckpointSchedule checkpoints;
     private final Requests requests;
     private final Pacemaker pacemaker;
-    private final LateSliceLimiter limiter;
     private final List<Partition> watched = new ArrayList<>();
     /** Those whose leader is unfit, or must renew its view. They are looked at in the next tick, without all the others. */
     private final Set<Partition> urgent = new LinkedHashSet<>();
 
-    private long steppedAt = Clock.NEVER;
+    private long sweepBeganAt = Clock.NEVER;
     /** The sweep runs downwards from here, so that filling a gap from the end of the list makes it miss nothing. */
     private int cursor;
 
-    private boolean isCalm;
     private long unfit;
 
     public RequestTimers(
@@ -58,34 +54,31 @@ public final class RequestTimers {
             PerPartition<Backlog> backlogs,
             Peers peers,
             LeaderTimeout timeout,
+            Lateness lateness,
             Lag lag,
-            DiskState disk,
-            DiskShares diskShares,
+            CheckpointSchedule checkpoints,
             Requests requests,
             Pacemaker pacemaker) {
         this.env = env;
         this.backlogs = backlogs;
         this.peers = peers;
         this.timeout = timeout;
+        this.lateness = lateness;
         this.lag = lag;
-        this.disk = disk;
-        this.diskShares = diskShares;
+        this.checkpoints = checkpoints;
         this.requests = requests;
         this.pacemaker = pacemaker;
-        this.limiter = new LateSliceLimiter(env.seat().maxFaulty());
     }
 
     /** Call after each change to the partition. */
     public void watch(Partition partition) {
         PartitionTimes times = timeout.timesOf(partition);
         Backlog backlog = backlogs.of(partition);
-        if (!partition.hasUnfinishedBatches()) {
-            times.setUnfinishedSince(Clock.NEVER);
+        times.setUnfinished(partition.hasUnfinishedBatches(), env.now());
+        if (times.hasFailedLeaders() && partition.isStarted()) {
+            times.forgetFailedLeadersIfDone(requests.oldestLoggableSince(partition));
         }
-        if (times.hasFailedLeaders() && partition.isStarted() && !hasOverdueWork(partition)) {
-            times.forgetFailedLeaders();
-        }
-        if (hasWork(partition)) {
+        if (times.hasBatchesToCome() || !backlog.queues.isEmpty()) {
             if (backlog.watchIndex < 0) {
                 backlog.watchIndex = watched.size();
                 watched.add(partition);
@@ -112,160 +105,142 @@ public final class RequestTimers {
         return watched.isEmpty();
     }
 
+    /** Call it before {@link Peers#update}. */
+    public void measureLeaders() {
+        for (Peer leader : peers.others()) {
+            lateness.setOldestSlice(leader.member, oldestSliceMicros(leader.member));
+        }
+    }
+
+    /**
+     * A slice that is beyond its leader's allowance is shown to all, who then measure it too. So a leader that singles out one home has
+     * f + 1 accusers all the same. It counts only if its signature is good: an honest leader may have had to drop it otherwise.
+     */
+    private long oldestSliceMicros(int leader) {
+        long oldest = 0;
+        Iterator<PublisherQueue> queues = requests.waitingFor(leader).iterator();
+        for (int looked = 0; looked < PARTITIONS_PER_TICK && queues.hasNext(); looked++) {
+            PublisherQueue queue = queues.next();
+            long waited = timeout.waitedInAll(queue.since);
+            if (queue.byFirstSequence.isEmpty() || !requests.isLoggable(queue) || queue.wasHeldBack) {
+                queues.remove();
+            } else if (waited <= lateness.allowanceMicros(leader) || !peers.isCaughtUp()) {
+                return Math.max(oldest, queue.first().isSigned() ? waited : 0);
+            } else if (lag.isBehind(queue.partition) || (oldest == 0 && !queue.first().slice().provesSigned())) {
+                queues.remove();
+            } else {
+                oldest = Math.max(oldest, waited);
+                if (queue.shownAt == Clock.NEVER && !isAboutToBeReplaced(leader)) {
+                    requests.showIfOwn(queue);
+                }
+            }
+        }
+        return oldest;
+    }
+
+    /** Showing a slice to all is costly, and needless where all are about to give up on the leader anyway. */
+    private boolean isAboutToBeReplaced(int leader) {
+        return !peers.isLostOnlyHere(leader) && (peers.isQuiet(leader) || !peers.isFit(leader));
+    }
+
+    /** Call it after {@link Peers#update}. */
     public void tick() {
         long newlyUnfit = peers.unfit() & ~unfit;
-        isCalm &= peers.unfit() == unfit;
         unfit = peers.unfit();
         for (int i = 0; newlyUnfit != 0 && i < watched.size(); i++) {
             if ((newlyUnfit >> watched.get(i).leader() & 1) != 0) {
                 urgent.add(watched.get(i));
             }
         }
-        urgent.forEach(this::checkIfCurrent);
+        urgent.forEach(this::check);
         urgent.clear();
-        if (env.since(steppedAt) >= timeout.micros() / (isCalm ? STEPS_PER_PATIENCE_WHEN_CALM : STEPS_PER_PATIENCE)) {
-            steppedAt = env.now();
-            if (cursor == 0) {
-                cursor = watched.size();
-                isCalm = true;
-                timeout.update();
-                limiter.onSweep();
-            }
-            limiter.onStep();
+        if (cursor == 0 && env.since(sweepBeganAt) >= env.tuning().heartbeatMicros()) {
+            sweepBeganAt = env.now();
+            cursor = watched.size();
         }
         cursor = Math.min(cursor, watched.size());
         for (int end = Math.max(0, cursor - PARTITIONS_PER_TICK); cursor > end; ) {
-            checkIfCurrent(watched.get(--cursor));
+            check(watched.get(--cursor));
         }
     }
 
-    /** A node that is itself behind or cut off cannot tell whose fault a delay is. */
-    private void checkIfCurrent(Partition partition) {
-        if (backlogs.of(partition).watchIndex >= 0 && peers.standing() == Standing.CURRENT) {
-            check(partition);
-        }
-    }
-
-    private boolean hasWork(Partition partition) {
-        return partition.hasUnfinishedBatches()
-                || !backlogs.of(partition).queues.isEmpty();
-    }
-
-    /**
-     * True if work that an honest leader would get certified has waited since before the present leader. The timeout stays long for
-     * just so long. If any certificate restored it, liars could keep it too short by certifying their own slices. If only a certificate
-     * did, a liar could save up a timeout of any length by losing an idle partition again and again.
-     */
-    private boolean hasOverdueWork(Partition partition) {
-        PartitionTimes times = timeout.timesOf(partition);
-        return times.hasOverdueBatches()
-                || backlogs.of(partition).queues.values().stream()
-                        .anyMatch(queue -> times.isFromBeforeThisLeader(queue.since)
-                                && requests.isNext(partition, queue.first())
-                                && !requests.isOverItsRate(partition, queue));
-    }
-
+    /** A node that is cut off, or still fetching what it missed, cannot tell whose fault a delay is. */
     private void check(Partition partition) {
-        long allowed = timeout.microsFor(partition);
-        boolean isLeaderDown = !peers.isFit(partition.leader());
-        long backInTouchAt = peers.get(partition.leader()).backInTouchAt();
-        boolean isOverdue = false;
+        if (backlogs.of(partition).watchIndex < 0 || !peers.isCaughtUp()) {
+            return;
+        }
+        long period = timeout.periodMicros(partition);
+        long waited = checkpoints.overdueMicros(partition);
+        long unfinishedSince = timeout.timesOf(partition).unfinishedSince();
+        if (unfinishedSince != Clock.NEVER && isNotOwnDelay(partition, unfinishedSince, period)) {
+            waited = Math.max(waited, timeout.waited(partition, unfinishedSince));
+        }
         for (Iterator<PublisherQueue> queues =
                         backlogs.of(partition).queues.values().iterator();
                 queues.hasNext(); ) {
             PublisherQueue queue = queues.next();
-            long waited = waited(partition, queue.since);
-            timeout.onWaiting(partition, waited);
-            if (Math.max(queue.since, queue.resentAt) < backInTouchAt) {
-                requests.resendToLeader(partition, queue);
-            }
-            boolean isLongOverdue = isLongOverdue(queue, allowed);
-            if (!isLongOverdue && ((waited < allowed && !isLeaderDown) || lag.isBehind(partition))) {
-                continue;
-            }
-            if (!disk.space().takesSlicesFor(partition.id) || disk.isStoreFull()) {
-                // The leader is probably out of room too, and the next would be.
-                queue.restartTimer(env.now());
-            } else if (diskShares.isFullFor(queue.first().header())) {
-                requests.giveUp(partition, queue);
+            if (hasWaitedInVain(queue, period) && requests.isHopeless(queue)) {
+                requests.giveUp(queue);
                 queues.remove();
-                partition.markChanged();
-            } else if (requests.isOverItsRate(partition, queue)) {
-                queue.restartTimer(env.now());
-            } else if (!requests.isNext(partition, queue.first())) {
-                queue.wasHeldBack = true;
-                if (waited >= 2 * allowed && !isStuck(partition) && !lag.isBehind(partition)) {
-                    requests.giveUp(partition, queue);
-                    queues.remove();
-                    partition.markChanged();
-                }
-            } else if (queue.wasHeldBack) {
-                // An app can choose the moment at which a budget or a clock lets its slice pass, and the leader may not
-                // have it.
-                queue.restartTimer(env.now());
             } else {
-                chase(partition, queue, isLongOverdue ? 2 * allowed : waited, allowed);
-                // A tag convinces nobody else: an honest leader may have had to drop a slice whose signature is bad.
-                isOverdue = isOverdue
-                        || isLeaderDown
-                        || (waited >= 2 * allowed && queue.first().slice().provesSigned());
+                waited = Math.max(waited, chase(queue, period));
             }
         }
-        // Only a slice counts against the member. A liar can show a lock that the leader's view has started without.
-        if (isOverdue && !isLeaderDown && !peers.isQuiet(partition.leader()) && !timeout.isInGrace()) {
-            timeout.timesOf(partition).onTimedOut(env.now());
-        }
-        if (partition.hasUnfinishedBatches()) {
-            if (timeout.timesOf(partition).unfinishedSince() == Clock.NEVER) {
-                timeout.timesOf(partition).setUnfinishedSince(env.now());
-            }
-            isOverdue |= (isLeaderDown
-                            || waited(partition, timeout.timesOf(partition).unfinishedSince()) >= 2 * allowed)
-                    && !lag.isBehind(partition);
-        }
-        if (isOverdue) {
+        if (waited >= (peers.isFit(partition.leader()) ? 2 * period : 0)) {
             pacemaker.complain(partition);
         } else if (partition.needsRenewal()) {
             pacemaker.renew(partition);
         }
     }
 
-    /**
-     * True after f + 1 timeouts, under however many leaders. The slice is then shown to all without waiting for the present leader (P6).
-     * Liars could otherwise end each view just before it is late there, and nobody but its home would ever know of it.
-     * It is then also timed by a replica that is behind, because liars that lead can keep more than f replicas so for ever.
-     */
-    private boolean isLongOverdue(PublisherQueue queue, long allowed) {
-        return env.since(Math.max(queue.since, timeout.currentSince()))
-                >= 2 * allowed * (env.seat().maxFaulty() + 1);
-    }
-
-    /** Showing a slice to all is costly, and needless where all are about to give up on the leader anyway. */
-    private void chase(Partition partition, PublisherQueue queue, long waited, long allowed) {
+    /** Sends a late slice again, and returns how long the leader can be blamed for it. */
+    private long chase(PublisherQueue queue, long period) {
+        Partition partition = queue.partition;
         int leader = partition.leader();
-        isCalm &= waited < allowed;
-        limiter.onLate(leader);
-        boolean isUnreachable = peers.isLostOnlyHere(leader);
-        if (!isUnreachable && waited < 2 * allowed && (peers.isQuiet(leader) || !peers.isFit(leader))) {
-            return;
+        if (Math.max(queue.since, queue.resentAt) < peers.get(leader).backInTouchAt()) {
+            requests.resendToLeader(queue);
         }
-        if (env.since(queue.resentAt) >= allowed) {
-            requests.resendToLeader(partition, queue);
+        long waited = timeout.waited(partition, queue.since);
+        boolean isLeaderUnfit = !peers.isFit(leader);
+        boolean isLongOverdue = isLongOverdue(queue.since, period);
+        if ((waited < period && !isLeaderUnfit && !isLongOverdue)
+                || !requests.hasHadItsTurn(queue)
+                || !isNotOwnDelay(partition, queue.since, period)) {
+            return NONE;
         }
-        if (env.since(queue.pushedAt) >= allowed && (isUnreachable || limiter.tryTake())) {
-            requests.pushLate(partition, queue, isUnreachable || !peers.isFit(leader));
+        if (!isAboutToBeReplaced(leader) || waited >= 2 * period || isLongOverdue) {
+            if (env.since(queue.resentAt) >= period) {
+                requests.resendToLeader(queue);
+            }
+            if (env.since(queue.shownAt) >= period) {
+                requests.pushLate(queue, isLeaderUnfit, isLongOverdue);
+            }
         }
+        // A tag convinces nobody else: an honest leader may have had to drop a slice whose signature is bad.
+        return isLeaderUnfit || (waited >= 2 * period && queue.first().slice().provesSigned()) ? waited : NONE;
     }
 
-    /** Its uncertified batches may hold what a slice seems to skip, and a power cut may have lost only their certificate. */
-    private boolean isStuck(Partition partition) {
-        long since = timeout.timesOf(partition).unfinishedSince();
-        return partition.hasUnfinishedBatches()
-                && since != Clock.NEVER
-                && env.since(since) >= env.tuning().minPatienceMicros();
+    /**
+     * True after f + 1 timeouts, under however many leaders. Liars can end each view just before the work is late there, and can keep
+     * more than f replicas a little behind for ever, so from then on neither is an excuse.
+     */
+    private boolean isLongOverdue(long since, long period) {
+        return timeout.waitedInAll(since) >= 2 * period * (env.seat().maxFaulty() + 1);
     }
 
-    private long waited(Partition partition, long since) {
-        return env.since(Math.max(since, Math.max(timeout.timesOf(partition).leaderSince(), timeout.currentSince())));
+    private boolean isNotOwnDelay(Partition partition, long since, long period) {
+        return isLongOverdue(since, period) || !lag.isBehind(partition);
+    }
+
+    /**
+     * True if what a slice skips should have come by now. The partition's uncertified batches may hold it, though, since a power cut
+     * may have lost only their certificate.
+     */
+    private boolean hasWaitedInVain(PublisherQueue queue, long period) {
+        long unfinishedSince = timeout.timesOf(queue.partition).unfinishedSince();
+        return timeout.waited(queue.partition, queue.since) >= 2 * period
+                && (unfinishedSince == Clock.NEVER
+                        || env.since(unfinishedSince) < env.tuning().minPatienceMicros())
+                && !lag.isBehind(queue.partition);
     }
 }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.tallystick.consensus.core.Epochs;
 import org.tallystick.consensus.core.Partition;
@@ -14,7 +15,6 @@ import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Environment;
 import org.tallystick.consensus.health.DiskState;
 import org.tallystick.consensus.health.LeaderTimeout;
-import org.tallystick.consensus.health.PartitionTimes;
 import org.tallystick.consensus.health.PerPartition;
 import org.tallystick.consensus.inspect.AuthenticSlice;
 import org.tallystick.consensus.rules.Sequences;
@@ -29,9 +29,6 @@ import org.tallystick.ledger.wire.Refusal;
 public final class Requests {
     private static final long MAX_EARLY_BYTES_PER_PEER = 8L * Limits.MIB;
 
-    /** How long a slice from a peer waits under one leader before this replica shows it to all, as an honest home would have by then. */
-    private static final long SHOW_TO_ALL_MICROS = 3_000_000;
-
     private final Environment env;
     private final Partitions partitions;
     private final Epochs epochs;
@@ -43,6 +40,7 @@ public final class Requests {
     private final RelaySender relays;
     private final RequestMemory memory;
     private final RelayWindows windows;
+    private final WaitingSlices waiting;
 
     /**
      * Relayed slices for partitions that this replica may be about to hear of. Each peer has a queue of its own, so that
@@ -72,6 +70,7 @@ public final class Requests {
         this.quotas = quotas;
         this.relays = relays;
         this.windows = new RelayWindows(env);
+        this.waiting = new WaitingSlices(env.seat().size());
         this.memory = new RequestMemory(env.seat());
         this.earlyBytesByOrigin = new long[env.seat().size()];
         for (int origin = 0; origin < env.seat().size(); origin++) {
@@ -148,17 +147,18 @@ public final class Requests {
         if (isLocal(request)) {
             quotas.onTaken(request.submission().slice());
         }
+        boolean beginsTurn = queue == null || (rival == null && isNext);
         if (queue == null) {
-            queue = new PublisherQueue();
-            queue.restartTimer(env.now());
+            queue = new PublisherQueue(partition);
             backlogs.of(partition).queues.put(header.publisher(), queue);
         } else if (rival != null) {
             release(rival);
-        } else if (isNext) {
-            queue.restartTimer(env.now());
         }
-        queue.wasHeldBack |= !isNext && queue.byFirstSequence.isEmpty();
         queue.byFirstSequence.put(header.firstSequence(), request);
+        if (beginsTurn) {
+            waiting.restart(queue, env.now());
+            queue.wasHeldBack = !isNext;
+        }
         memory.take(request);
         backlogs.of(partition).drainedAt = -1;
         // What is passed on counts against this node at the leader, so a peer's slice goes only if it can be logged.
@@ -297,10 +297,6 @@ public final class Requests {
                 .allowsNow(partition.restrictedTopic(), request.submission().slice());
     }
 
-    boolean isOverItsRate(Partition partition, PublisherQueue queue) {
-        return quotas.excuses(partition.leader(), queue.first().header());
-    }
-
     public void onCertified(Partition partition, List<Batch> batches) {
         for (int i = 0; i < batches.size() && !backlogs.of(partition).queues.isEmpty(); i++) {
             for (Slice slice : batches.get(i).slices()) {
@@ -315,18 +311,20 @@ public final class Requests {
 
     /** After a jump to a trim point, any of the waiting slices may turn out to be logged. */
     public void reconsider(Partition partition) {
-        var waiting = new ArrayList<PublisherQueue.Request>();
-        backlogs.of(partition).queues.values().forEach(queue -> waiting.addAll(queue.byFirstSequence.values()));
+        var again = new ArrayList<PublisherQueue.Request>();
+        for (PublisherQueue queue : backlogs.of(partition).queues.values()) {
+            again.addAll(queue.byFirstSequence.values());
+            waiting.remove(queue);
+        }
         backlogs.of(partition).queues.clear();
-        waiting.forEach(this::release);
-        waiting.forEach(this::add);
+        again.forEach(this::release);
+        again.forEach(this::add);
     }
 
     private void dropPassed(Partition partition, PublisherQueue queue, Slice logged) {
         SequenceState state = SequenceState.after(logged.header());
         // Any other slice may have been waiting for its publisher, who can make that as long as it likes.
         boolean wasAwaited = queue.first().submission().slice().digest().equals(logged.digest());
-        boolean isTimedFromTheStart = wasAwaited && queue.isFresh && isLocal(queue.first());
         while (!queue.byFirstSequence.isEmpty() && state.hasPassed(queue.first().header())) {
             PublisherQueue.Request request =
                     queue.byFirstSequence.pollFirstEntry().getValue();
@@ -338,13 +336,55 @@ public final class Requests {
         if (queue.byFirstSequence.isEmpty()) {
             backlogs.of(partition).queues.remove(logged.header().publisher());
         }
-        timeout.onCertified(partition, wasAwaited ? queue.since : env.now(), isTimedFromTheStart);
-        queue.isFresh = false;
-        queue.restartTimer(env.now());
+        timeout.onCertified(partition, wasAwaited ? queue.since : env.now());
+        waiting.restart(queue, env.now());
     }
 
-    /** True if nothing but the leader keeps it out of the log. */
-    boolean isNext(Partition partition, PublisherQueue.Request request) {
+    Set<PublisherQueue> waitingFor(int leader) {
+        return waiting.of(leader);
+    }
+
+    /** True if nothing but the leader keeps its first slice out of the log. */
+    boolean isLoggable(PublisherQueue queue) {
+        return !isExcused(queue) && !isHopeless(queue);
+    }
+
+    /** Where this node's disk is out of room the leader's probably is too, and the next leader's would be. */
+    private boolean isExcused(PublisherQueue queue) {
+        SliceHeader first = queue.first().header();
+        return !disk.space().takesSlicesFor(queue.partition.id)
+                || disk.isStoreFull()
+                || quotas.excuses(queue.partition.leader(), first);
+    }
+
+    /**
+     * True if its first slice has been loggable for as long as it has been timed. Otherwise its timer starts again. An app can choose
+     * the moment at which a budget or a clock lets its slice pass, and the leader may not have it then.
+     */
+    boolean hasHadItsTurn(PublisherQueue queue) {
+        if (isHopeless(queue)) {
+            queue.wasHeldBack = true;
+        } else if (queue.wasHeldBack || isExcused(queue)) {
+            waiting.restart(queue, env.now());
+        } else {
+            return true;
+        }
+        return false;
+    }
+
+    /** Since when the partition's oldest loggable slice has waited, or NEVER. */
+    public long oldestLoggableSince(Partition partition) {
+        long oldest = Clock.NEVER;
+        for (PublisherQueue queue : backlogs.of(partition).queues.values()) {
+            if ((oldest == Clock.NEVER || queue.since < oldest) && isLoggable(queue)) {
+                oldest = queue.since;
+            }
+        }
+        return oldest;
+    }
+
+    /** True if the log would take it next. */
+    private boolean isNext(Partition partition, PublisherQueue.Request request) {
         PublisherId publisher = request.header().publisher();
         return partition.chain.certifiedSequence(publisher).isFollowedBy(request.header())
                 && isValidForEveryLeader(partition, publisher)
@@ -396,15 +436,9 @@ public final class Requests {
         return longest;
     }
 
-    /** True if a slice still waits that was waiting when this replica last blamed a leader, or saw one replaced. */
-    public boolean hasBlamedSlices(Partition partition) {
-        PartitionTimes times = timeout.timesOf(partition);
-        return backlogs.of(partition).queues.values().stream()
-                .anyMatch(queue -> times.isFromBeforeLastBlame(queue.since));
-    }
-
     public void onNewLeader(Partition partition) {
         backlogs.of(partition).hasNewLeader = true;
+        backlogs.of(partition).queues.values().forEach(waiting::remove);
         windows.onNewLeader();
     }
 
@@ -416,37 +450,48 @@ public final class Requests {
         }
         backlog.hasNewLeader = false;
         for (PublisherQueue queue : backlogs.of(partition).queues.values()) {
-            queue.pushedAt = Clock.NEVER;
+            queue.shownAt = Clock.NEVER;
             queue.resentAt = Clock.NEVER;
             sendLocal(partition.leader(), queue);
         }
     }
 
     /** In case the relay was lost. */
-    void resendToLeader(Partition partition, PublisherQueue queue) {
+    void resendToLeader(PublisherQueue queue) {
         queue.resentAt = env.now();
-        sendLocal(partition.leader(), queue);
+        sendLocal(queue.partition.leader(), queue);
+    }
+
+    void showIfOwn(PublisherQueue queue) {
+        if (isLocal(queue.first())) {
+            show(queue, false);
+        }
     }
 
     /**
-     * A late slice goes to every replica, so that a leader that ignores it is seen by all to do so (P6). They check its
-     * signature, unless the leader is down, which needs no witness. A replica that got it that way tells only the leader
-     * at first. If the slice still waits, a liar may have shown it to this replica alone, whose lone complaint would never end.
+     * A replica that has a late slice from a peer tells only the leader at first. If the slice is long overdue, a liar may have shown
+     * it to this replica alone, whose lone complaint would never end.
      */
-    void pushLate(Partition partition, PublisherQueue queue, boolean isLeaderDown) {
-        queue.pushedAt = env.now();
+    void pushLate(PublisherQueue queue, boolean isLeaderUnfit, boolean isLongOverdue) {
+        queue.shownAt = env.now();
         PublisherQueue.Request first = queue.first();
         if (!isLocal(first)) {
-            relays.send(partition.leader(), first.submission());
+            relays.send(queue.partition.leader(), first.submission());
         }
-        if (isLocal(first)
-                || partition.isLeader()
-                || (!first.isSigned() && !isLeaderDown)
-                || env.since(Math.max(queue.since, timeout.timesOf(partition).leaderSince())) >= SHOW_TO_ALL_MICROS) {
-            for (int member = 0; member < env.seat().size(); member++) {
-                if (member != partition.leader()) {
-                    relays.send(member, first.submission(), !isLeaderDown);
-                }
+        if (isLocal(first) || queue.partition.isLeader() || (!first.isSigned() && !isLeaderUnfit) || isLongOverdue) {
+            show(queue, isLeaderUnfit);
+        }
+    }
+
+    /**
+     * A late slice goes to every replica, so that a leader that ignores it is seen by all to do so (P6). They check its signature,
+     * unless the leader is unfit, which needs no witness.
+     */
+    private void show(PublisherQueue queue, boolean isLeaderUnfit) {
+        queue.shownAt = env.now();
+        for (int member = 0; member < env.seat().size(); member++) {
+            if (member != queue.partition.leader()) {
+                relays.send(member, queue.first().submission(), !isLeaderUnfit);
             }
         }
     }
@@ -459,12 +504,19 @@ public final class Requests {
         }
     }
 
+    /** True if no leader could log its first slice at present. */
+    boolean isHopeless(PublisherQueue queue) {
+        return diskShares.isFullFor(queue.first().header()) || !isNext(queue.partition, queue.first());
+    }
+
     /** The caller removes the queue from its backlog. */
-    void giveUp(Partition partition, PublisherQueue queue) {
+    void giveUp(PublisherQueue queue) {
         for (PublisherQueue.Request request : queue.byFirstSequence.values()) {
             release(request);
-            refuse(request, reasonToGiveUp(partition, request));
+            refuse(request, reasonToGiveUp(queue.partition, request));
         }
+        waiting.remove(queue);
+        queue.partition.markChanged();
     }
 
     private Refusal reasonToGiveUp(Partition partition, PublisherQueue.Request request) {

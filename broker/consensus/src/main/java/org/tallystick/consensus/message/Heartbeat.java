@@ -59,14 +59,14 @@ public record Heartbeat(
     /**
      * @param accused bit m is set if the sender thinks that member m should lead nothing
      * @param isStopping the sender is about to stop, and wants to be handed no partition
-     * @param syncingMicros for how long the sender's present sync has been under way
+     * @param strainMicros how much the sender's own disk and processor delay a slice at present
      * @param clockMicros the sender's monotonic time
      * @param echoMicros the receiver's last such time, plus how long the sender has had it, which shows the round trip
      */
-    public record Opinion(long accused, boolean isStopping, long syncingMicros, long clockMicros, long echoMicros)
+    public record Opinion(long accused, boolean isStopping, long strainMicros, long clockMicros, long echoMicros)
             implements Encodable {
         public Opinion {
-            requireU64(syncingMicros);
+            requireU64(strainMicros);
         }
 
         static Opinion read(ByteReader in) {
@@ -77,7 +77,7 @@ public record Heartbeat(
         public void write(ByteWriter out) {
             out.i64(accused)
                     .bool(isStopping)
-                    .i64(syncingMicros)
+                    .i64(strainMicros)
                     .i64(clockMicros)
                     .i64(echoMicros);
         }

@@ -9,8 +9,11 @@ import org.tallystick.ledger.wire.Standing;
 
 class PeersTest {
     private final BareCore bare = new BareCore(1, false);
-    private final LeaderTimeout leaderTimeout = LeaderTimeoutTest.timeoutOf(bare);
-    private final Peers peers = new Peers(bare.env, leaderTimeout, new Accusations(bare.env, bare.core.epochs()));
+    private final DiskState disk = new DiskState(7, bare.core.groupCommit());
+    private final Strain strain = new Strain(bare, disk);
+    private final UsualDelay usual = new UsualDelay(bare.env, strain);
+    private final LeaderTimeout leaderTimeout = new LeaderTimeout(bare.env, usual);
+    private final Peers peers = new Peers(bare.env, leaderTimeout, usual, new Lateness(bare.env, bare.core.epochs(), usual), new Shortage(bare.env, strain, disk, usual));
 
     @Test
     void hearingItsPeersEndsANodesCutOffAndGrowingPatienceDoesNot() {
@@ -19,8 +22,8 @@ class PeersTest {
         long silence = leaderTimeout.silenceMicros();
         assertThat(standingAfter(silence + 1)).isEqualTo(Standing.CUT_OFF);
 
-        leaderTimeout.onDisksStalled(silence);
-        leaderTimeout.update();
+        peers.others().forEach(peer -> peer.took.add(2 * silence));
+        usual.update(0, silence);
         assertThat(peers.others())
                 .as("the silence is now one that it would allow")
                 .allMatch(peer -> peers.isAlive(peer.member));

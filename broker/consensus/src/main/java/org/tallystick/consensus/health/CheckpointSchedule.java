@@ -7,10 +7,9 @@ import org.tallystick.consensus.core.Partition;
 import org.tallystick.consensus.core.Partitions;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Environment;
-import org.tallystick.ledger.wire.Standing;
 
-/** Sees to it that each partition's checkpoints are made when due, by this replica or else by the next leader. */
-public final class CheckpointTimers {
+/** Finds the partitions whose checkpoint is due, so that their leader proposes it and their timer runs for it. */
+public final class CheckpointSchedule {
 
     private static final int LOOKED_AT_PER_TICK = 512;
     /** If a checkpoint is what brought the last leader down, as a bad clock could, records go first for this long, if any may. */
@@ -29,22 +28,19 @@ public final class CheckpointTimers {
     private final Checkpoints checkpoints;
     private final Peers peers;
     private final LeaderTimeout timeout;
-    private final Pacemaker pacemaker;
     private int cursor;
 
-    public CheckpointTimers(
+    public CheckpointSchedule(
             Environment env,
             Partitions partitions,
             Checkpoints checkpoints,
             Peers peers,
-            LeaderTimeout timeout,
-            Pacemaker pacemaker) {
+            LeaderTimeout timeout) {
         this.env = env;
         this.partitions = partitions;
         this.checkpoints = checkpoints;
         this.peers = peers;
         this.timeout = timeout;
-        this.pacemaker = pacemaker;
     }
 
     public boolean mayPropose(Partition partition, long governanceHeight) {
@@ -58,52 +54,40 @@ public final class CheckpointTimers {
                                 >= timeout.timesOf(partition).backOff(QUIET_MICROS));
     }
 
-    /** A replica that is behind in the partition times its leader all the same, because liars can keep it so. */
     public void tick() {
         List<Partition> all = partitions.all();
         for (int i = 0; i < Math.min(LOOKED_AT_PER_TICK, all.size()); i++) {
             cursor = (cursor + 1) % all.size();
             Partition partition = all.get(cursor);
-            if (!checkpoints.mayBeDue(partition, env.wallMillis(), partitions.governanceHeightToPropose())
-                    || peers.standing() != Standing.CURRENT) {
-                timeout.timesOf(partition).checkpointDueSince = Clock.NEVER;
-            } else {
-                onDue(partition);
+            PartitionTimes times = timeout.timesOf(partition);
+            boolean isDue = checkpoints.mayBeDue(partition, env.wallMillis(), partitions.governanceHeightToPropose());
+            boolean wasDue = times.checkpointDueSince != Clock.NEVER;
+            if (isDue != wasDue) {
+                times.checkpointDueSince = isDue ? env.now() : Clock.NEVER;
             }
-        }
-    }
-
-    private void onDue(Partition partition) {
-        PartitionTimes times = timeout.timesOf(partition);
-        if (times.checkpointDueSince == Clock.NEVER) {
-            times.checkpointDueSince = env.now();
-        }
-        if (env.since(Math.max(times.checkpointDueSince, times.leaderSince)) >= allowedMicros(partition)) {
-            pacemaker.complain(partition);
-        } else if (partition.needsRenewal()) {
-            pacemaker.renew(partition);
-        }
-        if (partition.mayPropose()) {
-            partition.markChanged();
+            if (isDue != wasDue || (isDue && partition.mayPropose())) {
+                partition.markChanged();
+            }
         }
     }
 
     /**
-     * A leader that made no checkpoints would fill every disk. The margin keeps a fast clock from blaming it. After that it has the
-     * same timeout as for a slice, or slow nodes would depose each other in every partition at once.
+     * How long the leader has owed a checkpoint, or less than 0 if it owes none. One that made none would fill every disk. The wait
+     * begins only after a margin, which keeps a fast clock from blaming the leader.
      */
-    private long allowedMicros(Partition partition) {
+    public long overdueMicros(Partition partition) {
+        PartitionTimes times = timeout.timesOf(partition);
+        if (times.checkpointDueSince == Clock.NEVER) {
+            return -1;
+        }
         long marginMicros = QUIET_MICROS + 4 * partition.chain.retention().clockSlackMillis() * 1000;
         if (checkpoints.isCalledFor(partition, env.wallMillis(), partitions.governanceHeightToPropose())) {
             // No clock says when it is due. Until it is made, retired keys count for something, or a topic or a
             // partition cannot be used.
-            if (!peers.isFit(partition.leader())) {
-                return 0;
-            }
-            PartitionTimes times = timeout.timesOf(partition);
-            boolean isInherited = times.isFromBeforeThisLeader(times.checkpointDueSince);
-            marginMicros = Math.min(marginMicros, isInherited ? INHERITED_MICROS : CALLED_FOR_MICROS);
+            boolean isInherited = times.checkpointDueSince <= times.leaderSince;
+            long mostMicros = isInherited ? INHERITED_MICROS : CALLED_FOR_MICROS;
+            marginMicros = peers.isFit(partition.leader()) ? Math.min(marginMicros, mostMicros) : 0;
         }
-        return timeout.timesOf(partition).backOff(marginMicros) + 2 * timeout.microsFor(partition);
+        return timeout.waited(partition, times.checkpointDueSince) - times.backOff(marginMicros);
     }
 }

@@ -1,0 +1,172 @@
+package org.tallystick.consensus.health;
+
+import java.util.Arrays;
+import org.tallystick.consensus.core.Epochs;
+import org.tallystick.consensus.core.Partition;
+import org.tallystick.consensus.core.Slot;
+import org.tallystick.consensus.env.Clock;
+import org.tallystick.consensus.env.Environment;
+import org.tallystick.consensus.env.Timings;
+import org.tallystick.ledger.proof.Leaf;
+
+/**
+ * The one measure of a leader: how long it has owed this replica something, a slice's certificate or a heartbeat, against the others.
+ * Lateness beyond the allowance adds up to a debt, so a leader that stops is accused in a moment, and one that always drags a little
+ * soon after. An accusation alone deposes nobody: see {@link Peers#isShunned}. Progress does not rest on any of this (P8).
+ */
+public final class Lateness {
+    /** What a leader owes once it has stood still for {@link Timings#LEADER_STALL_MICROS} beyond its allowance. In µs × µs. */
+    private static final long MAX_DEBT = Timings.LEADER_STALL_MICROS * Timings.LEADER_STALL_MICROS / 2;
+
+    private static final class Account {
+        /** The age of the oldest slice that waits for it. */
+        long oldestSliceMicros;
+
+        final RecentPeak recent = new RecentPeak();
+        long debt;
+
+        /** True from when the debt is full until it is paid off. */
+        boolean isLate;
+
+        /** When it was last heard again after a pause that was let pass. */
+        long wokeAt = Clock.NEVER;
+
+        long sentencedUntil = Clock.NEVER;
+        final Relapses relapses = new Relapses();
+        long equivocations;
+    }
+
+    private final Environment env;
+    private final Epochs epochs;
+    private final UsualDelay usual;
+    private final Account[] accounts;
+
+    /** What this node has not read during a pause of its own is not its peers' fault. */
+    private final RecentPeak ownPause = new RecentPeak();
+
+    private long judgingSince;
+    private long allowanceMicros;
+
+    public Lateness(Environment env, Epochs epochs, UsualDelay usual) {
+        this.env = env;
+        this.epochs = epochs;
+        this.usual = usual;
+        accounts = new Account[env.seat().size()];
+        Arrays.setAll(accounts, _ -> new Account());
+    }
+
+    /** Call it before each update, with the age of the oldest slice that nothing but this leader keeps out of the log, or 0. */
+    public void setOldestSlice(int leader, long micros) {
+        accounts[leader].oldestSliceMicros = micros;
+    }
+
+    /** What any leader may take before its distance is allowed for. */
+    public long allowanceMicros() {
+        return allowanceMicros;
+    }
+
+    public long allowanceMicros(int leader) {
+        return allowanceMicros + Math.min(usual.peer(leader).roundTripMicros, Timings.MAX_DISTANCE_MICROS);
+    }
+
+    /**
+     * A member that pauses loses the partitions that are used meanwhile, and no others, so its account starts afresh when it wakes. That
+     * is granted once in a sentence's time, or a liar could hide any delay behind short silences.
+     */
+    void onHeard(Peer peer) {
+        Account account = accounts[peer.member];
+        if (isQuiet(peer) && peer.heardAt != Clock.NEVER && env.since(account.wokeAt) >= Timings.SENTENCE_MICROS) {
+            account.wokeAt = env.now();
+            account.debt = 0;
+            account.isLate = false;
+        }
+    }
+
+    /** True if it has missed a heartbeat, so that it will soon be either heard again or given up by all. */
+    boolean isQuiet(Peer peer) {
+        return env.since(peer.heardAt) > env.tuning().heartbeatMicros() * 3 / 2;
+    }
+
+    /**
+     * The allowance is twice what f + 1 leaders have lately reached. So at most f leaders can be beyond it at a time, and trouble that
+     * all share, such as an overload, accuses nobody.
+     *
+     * @param isJudge false while this node is behind or short itself, and so cannot tell whose fault a delay is
+     */
+    void update(long elapsedMicros, boolean isJudge) {
+        judgingSince = isJudge ? judgingSince : env.now();
+        ownPause.age(elapsedMicros);
+        ownPause.add(elapsedMicros - env.tuning().heartbeatMicros());
+        for (Peer peer : usual.others()) {
+            accounts[peer.member].recent.age(elapsedMicros);
+            accounts[peer.member].recent.add(latenessOf(peer));
+        }
+        long reached = usual.ofMoreThanF(peer -> Math.max(peer.took.micros(), accounts[peer.member].recent.micros()));
+        allowanceMicros =
+                Timings.TICK_MICROS + Math.max(2 * Math.max(reached, ownPause.micros()), usual.expectedMicros());
+        for (Peer peer : usual.others()) {
+            Account account = accounts[peer.member];
+            long excess = Math.min(latenessOf(peer), Timings.ROUND_LIFETIME_MICROS) - allowanceMicros(peer.member);
+            // It has been that late for no longer than the excess itself.
+            long forMicros = excess > 0 ? Math.min(elapsedMicros, excess) : elapsedMicros;
+            account.debt = isJudge ? Math.clamp(account.debt + excess * forMicros, 0, MAX_DEBT) : 0;
+            account.isLate = account.debt == MAX_DEBT || (account.isLate && account.debt > 0);
+        }
+    }
+
+    private long latenessOf(Peer peer) {
+        Account account = accounts[peer.member];
+        long owed = Math.max(env.since(peer.heardAt) - env.tuning().heartbeatMicros(), account.oldestSliceMicros);
+        return Math.min(owed, env.since(Math.max(account.wokeAt, judgingSince)));
+    }
+
+    /** True if it is late and silent. Others will find the same by themselves, so no more accusers need be waited for. */
+    boolean isMissed(Peer peer) {
+        return accounts[peer.member].isLate && isQuiet(peer);
+    }
+
+    /** More than f accuse it. If it keeps slices waiting here though it is heard and calls itself fit, it lies or cannot cope. */
+    void onShunned(Peer peer) {
+        Account account = accounts[peer.member];
+        if (account.isLate && !isQuiet(peer) && peer.saysFit && latenessOf(peer) > allowanceMicros(peer.member)) {
+            sentence(
+                    peer.member,
+                    "it has kept a slice waiting for " + latenessOf(peer) / 1000 + " ms, where "
+                            + allowanceMicros(peer.member) / 1000 + " would do");
+        }
+    }
+
+    /**
+     * An honest leader proposes one batch for each view and height, across restarts too: see {@link Partition#mayPropose}. One that
+     * does not need not be late. It can keep two honest replicas in the dark, who must then fetch every batch.
+     */
+    public void onProof(Partition partition, Leaf proven) {
+        for (Slot slot : partition.slots()) {
+            if (slot.leaf.view() == proven.view()
+                    && slot.leaf.height() == proven.height()
+                    && !slot.leaf.batchHash().equals(proven.batchHash())) {
+                accounts[slot.proposer()].equivocations++;
+                sentence(slot.proposer(), "it showed this node one batch, and a quorum another");
+            }
+        }
+    }
+
+    private void sentence(int member, String charge) {
+        Account account = accounts[member];
+        if (member != env.self() && env.now() >= account.sentencedUntil) {
+            account.relapses.onTrouble(env.since(account.sentencedUntil));
+            account.sentencedUntil = env.now() + account.relapses.stretch(Timings.SENTENCE_MICROS);
+            env.effects()
+                    .note("This node asks that " + epochs.roster().memberName(member) + " lead nothing for a while: "
+                            + charge + ".");
+        }
+    }
+
+    boolean accuses(int member) {
+        return accounts[member].isLate || env.now() < accounts[member].sentencedUntil;
+    }
+
+    long equivocations(int member) {
+        return accounts[member].equivocations;
+    }
+}

@@ -1,0 +1,65 @@
+package org.tallystick.consensus.health;
+
+import org.tallystick.consensus.env.Clock;
+import org.tallystick.consensus.env.Environment;
+import org.tallystick.consensus.env.Timings;
+
+/**
+ * Decides when this node steps down because its disk or processor cannot keep up with the others'. It then says that it is catching
+ * up, which sends its clients and its partitions elsewhere, and accuses nobody. It still votes, and its partitions' timers run on (P8).
+ */
+public final class Shortage {
+    private final Environment env;
+    private final Strain strain;
+    private final DiskState disk;
+    private final UsualDelay usual;
+    private final Relapses relapses = new Relapses();
+    private long copedAt = Clock.NEVER;
+    private long awayUntil = Clock.NEVER;
+
+    public Shortage(Environment env, Strain strain, DiskState disk, UsualDelay usual) {
+        this.env = env;
+        this.strain = strain;
+        this.disk = disk;
+        this.usual = usual;
+    }
+
+    /** What more than f peers suffer too is an overload. Stepping down would only deepen that, so it is allowed for twice over. */
+    void update(boolean isCaughtUp) {
+        long shared = 2 * usual.sharedStrainMicros();
+        if (!isCaughtUp || !(disk.isBehind() || backlogMicros() > shared + Timings.TICK_MICROS)) {
+            copedAt = env.now();
+        } else if (isAway() || env.since(copedAt) > Timings.SHORTAGE_MICROS + shared + 2 * sharedWaitMicros()) {
+            if (!isAway()) {
+                relapses.onTrouble(env.since(awayUntil));
+                env.effects()
+                        .note("This node steps down until it keeps up again: it is short of "
+                                + (disk.isBehind() ? "disk speed." : "CPU."));
+            }
+            stayAway();
+        }
+    }
+
+    /**
+     * How long its peers' messages wait here for want of CPU. A long round trip alone may be distance, and late turns alone do no harm
+     * while the node keeps up.
+     */
+    private long backlogMicros() {
+        return Math.min(strain.cpuMicros(), usual.highest(env.seat().quorum() - 1, peer -> peer.lastRoundTripMicros));
+    }
+
+    /** How long the clients of the rest of a quorum wait. It is 0 unless the whole group is overloaded. */
+    private long sharedWaitMicros() {
+        return usual.highest(
+                env.seat().quorum() - 1,
+                peer -> env.since(peer.waitReportedAt) < 3 * env.tuning().silenceMicros() ? peer.waitMicros : 0);
+    }
+
+    void stayAway() {
+        awayUntil = env.now() + relapses.stretch(2 * Timings.RETURN_STEP_MICROS);
+    }
+
+    public boolean isAway() {
+        return env.now() < awayUntil;
+    }
+}
