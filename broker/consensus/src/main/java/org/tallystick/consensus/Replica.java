@@ -160,8 +160,8 @@ public final class Replica {
         strain = new Strain(clock, disk);
         flushes = new FlushTimer(clock, core, disk, strain, sendInterval);
         var usual = new UsualDelay(env, strain);
-        timeout = new LeaderTimeout(env, usual);
-        lateness = new Lateness(env, core.epochs(), usual);
+        timeout = new LeaderTimeout(env, usual, recovered.counter() > 0);
+        lateness = new Lateness(env, core.epochs(), usual, timeout);
         var shortage = new Shortage(env, strain, disk, usual);
         peers = new Peers(env, timeout, usual, lateness, shortage);
         var heights = new HeightTable();

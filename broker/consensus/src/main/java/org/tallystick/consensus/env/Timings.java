@@ -15,12 +15,18 @@ public final class Timings {
     public static final long LEADER_STALL_MICROS = 150 * MILLISECOND;
 
     /** A measured delay counts half after this long, so that one bad moment does not blind the measure for long. */
-    public static final long HALF_LIFE_MICROS = 500 * MILLISECOND;
+    public static final long DELAY_HALF_LIFE_MICROS = 500 * MILLISECOND;
+
+    /** The period of the partitions' timers falls more slowly than a backlog drains, because the work in that backlog is old. */
+    public static final long PERIOD_HALF_LIFE_MICROS = 3 * SECOND;
+
+    /** The period after a restart, before anything is measured. Cold nodes meet every handshake and every renewal at once. */
+    public static final long FIRST_PERIOD_MICROS = 2 * SECOND;
 
     /** About the longest round trip on Earth. A liar can pose as distant, but gains no more than this. */
     public static final long MAX_DISTANCE_MICROS = 300 * MILLISECOND;
 
-    /** A node steps down once it has been short of CPU or disk for this long. One that wakes from a hiccup catches up sooner. */
+    /** A node steps down once it has been short of CPU for this long, or of disk for twice that. A hiccup is worked off sooner. */
     public static final long SHORTAGE_MICROS = 400 * MILLISECOND;
 
     /** How long a member that was late while it was being heard leads nothing. Its idle partitions leave it as they are used. */

@@ -18,6 +18,7 @@ public final class Lateness {
     /** What a leader owes once it has stood still for {@link Timings#LEADER_STALL_MICROS} beyond its allowance. In µs × µs. */
     private static final long MAX_DEBT = Timings.LEADER_STALL_MICROS * Timings.LEADER_STALL_MICROS / 2;
 
+    static final boolean DBG = !Boolean.getBoolean("nodbg"); // DBG
     private static final class Account {
         /** The age of the oldest slice that waits for it. */
         long oldestSliceMicros;
@@ -27,6 +28,9 @@ public final class Lateness {
 
         /** True from when the debt is full until it is paid off. */
         boolean isLate;
+
+        /** True if it was being heard when it was last found late, so that it is not merely frozen or out of reach. */
+        boolean wasHeard;
 
         /** When it was last heard again after a pause that was let pass. */
         long wokeAt = Clock.NEVER;
@@ -39,6 +43,7 @@ public final class Lateness {
     private final Environment env;
     private final Epochs epochs;
     private final UsualDelay usual;
+    private final LeaderTimeout timeout;
     private final Account[] accounts;
 
     /** What this node has not read during a pause of its own is not its peers' fault. */
@@ -47,10 +52,11 @@ public final class Lateness {
     private long judgingSince;
     private long allowanceMicros;
 
-    public Lateness(Environment env, Epochs epochs, UsualDelay usual) {
+    public Lateness(Environment env, Epochs epochs, UsualDelay usual, LeaderTimeout timeout) {
         this.env = env;
         this.epochs = epochs;
         this.usual = usual;
+        this.timeout = timeout;
         accounts = new Account[env.seat().size()];
         Arrays.setAll(accounts, _ -> new Account());
     }
@@ -65,8 +71,11 @@ public final class Lateness {
         return allowanceMicros;
     }
 
+    /** A leader is also allowed its distance, and a strain that it owns up to. If that lasts, it steps down by itself. */
     public long allowanceMicros(int leader) {
-        return allowanceMicros + Math.min(usual.peer(leader).roundTripMicros, Timings.MAX_DISTANCE_MICROS);
+        Peer peer = usual.peer(leader);
+        long ownStrain = Math.max(0, peer.strainMicros - usual.sharedStrainMicros());
+        return allowanceMicros + Math.min(peer.roundTripMicros + ownStrain, Timings.MAX_DISTANCE_MICROS);
     }
 
     /**
@@ -102,14 +111,19 @@ public final class Lateness {
             accounts[peer.member].recent.add(latenessOf(peer));
         }
         long reached = usual.ofMoreThanF(peer -> Math.max(peer.took.micros(), accounts[peer.member].recent.micros()));
-        allowanceMicros =
-                Timings.TICK_MICROS + Math.max(2 * Math.max(reached, ownPause.micros()), usual.expectedMicros());
+        long usualMicros = Math.max(2 * Math.max(reached, ownPause.micros()), usual.expectedMicros());
+        // Where slices take seconds, queues differ by more than any margin, and the leaders are left to the partitions' timers.
+        long overloadMicros = 2 * (timeout.periodMicros() - env.tuning().minPatienceMicros());
+        allowanceMicros = Timings.TICK_MICROS + Math.max(usualMicros, overloadMicros);
+        if (DBG && env.now() / 1000000 != (env.now() - elapsedMicros) / 1000000) System.out.println("DBG " + java.time.Instant.ofEpochMilli(env.wallMillis()) + " " + env.self() + " allow " + allowanceMicros/1000 + " reached " + reached/1000 + " expected " + usual.expectedMicros()/1000 + " shared " + usual.sharedStrainMicros()/1000 + " period " + timeout.periodMicros()/1000 + usual.dbg()); // DBG
         for (Peer peer : usual.others()) {
             Account account = accounts[peer.member];
             long excess = Math.min(latenessOf(peer), Timings.ROUND_LIFETIME_MICROS) - allowanceMicros(peer.member);
             // It has been that late for no longer than the excess itself.
             long forMicros = excess > 0 ? Math.min(elapsedMicros, excess) : elapsedMicros;
             account.debt = isJudge ? Math.clamp(account.debt + excess * forMicros, 0, MAX_DEBT) : 0;
+            account.wasHeard = account.debt == MAX_DEBT ? !isQuiet(peer) : account.wasHeard;
+            if (DBG && account.debt == MAX_DEBT && !account.isLate) System.out.println("DBG " + java.time.Instant.ofEpochMilli(env.wallMillis()) + " " + env.self() + " finds " + peer.member + " late " + latenessOf(peer)/1000 + " slice " + account.oldestSliceMicros/1000 + " allow " + allowanceMicros(peer.member)/1000);
             account.isLate = account.debt == MAX_DEBT || (account.isLate && account.debt > 0);
         }
     }
@@ -128,11 +142,8 @@ public final class Lateness {
     /** More than f accuse it. If it keeps slices waiting here though it is heard and calls itself fit, it lies or cannot cope. */
     void onShunned(Peer peer) {
         Account account = accounts[peer.member];
-        if (account.isLate && !isQuiet(peer) && peer.saysFit && latenessOf(peer) > allowanceMicros(peer.member)) {
-            sentence(
-                    peer.member,
-                    "it has kept a slice waiting for " + latenessOf(peer) / 1000 + " ms, where "
-                            + allowanceMicros(peer.member) / 1000 + " would do");
+        if (account.isLate && account.wasHeard && peer.saysFit) {
+            sentence(peer.member, "it keeps slices waiting for longer than the " + allowanceMicros(peer.member) / 1000 + " ms that it may take");
         }
     }
 

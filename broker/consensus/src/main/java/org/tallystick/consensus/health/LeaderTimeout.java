@@ -3,6 +3,7 @@ package org.tallystick.consensus.health;
 import org.tallystick.consensus.core.Partition;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Environment;
+import org.tallystick.consensus.env.Timings;
 
 /**
  * The unit of a partition's timer, the <i>period</i>: work is late after one, and its leader is blamed after two. It follows the
@@ -12,11 +13,19 @@ public final class LeaderTimeout {
     private final Environment env;
     private final UsualDelay usual;
     private final PerPartition<PartitionTimes> partitionTimes = new PerPartition<>(PartitionTimes::new);
+    private final RecentPeak measured = new RecentPeak(Timings.PERIOD_HALF_LIFE_MICROS);
     private long caughtUpSince = Clock.NEVER;
 
-    public LeaderTimeout(Environment env, UsualDelay usual) {
+    public LeaderTimeout(Environment env, UsualDelay usual, boolean isRestart) {
         this.env = env;
         this.usual = usual;
+        measured.add(isRestart ? Timings.FIRST_PERIOD_MICROS : 0);
+    }
+
+    void update(long elapsedMicros) {
+        usual.update(elapsedMicros, silenceMicros());
+        measured.age(caughtUpSince == Clock.NEVER ? 0 : elapsedMicros);
+        measured.add(Math.max(usual.expectedMicros(), 2 * usual.achievedMicros()));
     }
 
     public void onCertified(Partition partition, long waitingSince) {
@@ -47,7 +56,7 @@ public final class LeaderTimeout {
 
     /** Within this time no answer can be expected, so nothing is said again. */
     public long periodMicros() {
-        return Math.max(env.tuning().minPatienceMicros(), Math.max(usual.expectedMicros(), 2 * usual.achievedMicros()));
+        return Math.max(env.tuning().minPatienceMicros(), measured.micros());
     }
 
     /** Longer where several leaders in a row have failed. */

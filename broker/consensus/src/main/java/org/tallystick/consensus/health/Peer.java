@@ -116,6 +116,10 @@ public final class Peer {
         return isSurveyed && saysFit;
     }
 
+    public long heardAt() {
+        return heardAt;
+    }
+
     public long backInTouchAt() {
         return backInTouchAt;
     }

@@ -168,7 +168,7 @@ public final class Peers {
     public void update(boolean remembersItsVotes) {
         long elapsedMicros = updatedAt == Clock.NEVER ? 0 : env.since(updatedAt);
         updatedAt = env.now();
-        usual.update(elapsedMicros, timeout.silenceMicros());
+        timeout.update(elapsedMicros);
         long quorumHeardBefore = quorumHeardAt;
         quorumHeardAt = usual.highest(env.seat().quorum() - 1, peer -> peer.heardAt);
         // The silence that is allowed grows with the period. Only hearing peers again may end a cut-off, and not that.

@@ -27,9 +27,11 @@ public final class Shortage {
     /** What more than f peers suffer too is an overload. Stepping down would only deepen that, so it is allowed for twice over. */
     void update(boolean isCaughtUp) {
         long shared = 2 * usual.sharedStrainMicros();
+        // The store's background work comes in bursts, which end by themselves.
+        long toleratedMicros = (disk.isBehind() ? 2 : 1) * Timings.SHORTAGE_MICROS;
         if (!isCaughtUp || !(disk.isBehind() || backlogMicros() > shared + Timings.TICK_MICROS)) {
             copedAt = env.now();
-        } else if (isAway() || env.since(copedAt) > Timings.SHORTAGE_MICROS + shared + 2 * sharedWaitMicros()) {
+        } else if (isAway() || env.since(copedAt) > toleratedMicros + shared + 2 * sharedWaitMicros()) {
             if (!isAway()) {
                 relapses.onTrouble(env.since(awayUntil));
                 env.effects()

@@ -130,12 +130,17 @@ public final class RequestTimers {
                 queues.remove();
             } else {
                 oldest = Math.max(oldest, waited);
-                if (queue.shownAt == Clock.NEVER && !isAboutToBeReplaced(leader)) {
+                if (queue.shownAt == Clock.NEVER && wasHeardSince(leader, waited - lateness.allowanceMicros(leader))) {
                     requests.showIfOwn(queue);
                 }
             }
         }
         return oldest;
+    }
+
+    /** A leader that has frozen needs no witness, and one that has been heard since the slice was late has not. */
+    private boolean wasHeardSince(int leader, long microsAgo) {
+        return env.since(peers.get(leader).heardAt()) <= microsAgo && peers.isFit(leader);
     }
 
     /** Showing a slice to all is costly, and needless where all are about to give up on the leader anyway. */
@@ -187,6 +192,7 @@ public final class RequestTimers {
             }
         }
         if (waited >= (peers.isFit(partition.leader()) ? 2 * period : 0)) {
+            if (Boolean.getBoolean("dbg")) System.out.println("DBG " + env.wallMillis()%1000000 + " " + env.self() + " complains p" + partition.id + " v" + partition.view() + " leader " + partition.leader() + " fit " + peers.isFit(partition.leader()) + " waited " + waited/1000 + " period " + period/1000);
             pacemaker.complain(partition);
         } else if (partition.needsRenewal()) {
             pacemaker.renew(partition);

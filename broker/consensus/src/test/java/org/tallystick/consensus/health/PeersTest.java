@@ -12,8 +12,8 @@ class PeersTest {
     private final DiskState disk = new DiskState(7, bare.core.groupCommit());
     private final Strain strain = new Strain(bare, disk);
     private final UsualDelay usual = new UsualDelay(bare.env, strain);
-    private final LeaderTimeout leaderTimeout = new LeaderTimeout(bare.env, usual);
-    private final Peers peers = new Peers(bare.env, leaderTimeout, usual, new Lateness(bare.env, bare.core.epochs(), usual), new Shortage(bare.env, strain, disk, usual));
+    private final LeaderTimeout leaderTimeout = new LeaderTimeout(bare.env, usual, false);
+    private final Peers peers = new Peers(bare.env, leaderTimeout, usual, new Lateness(bare.env, bare.core.epochs(), usual, leaderTimeout), new Shortage(bare.env, strain, disk, usual));
 
     @Test
     void hearingItsPeersEndsANodesCutOffAndGrowingPatienceDoesNot() {
@@ -23,7 +23,7 @@ class PeersTest {
         assertThat(standingAfter(silence + 1)).isEqualTo(Standing.CUT_OFF);
 
         peers.others().forEach(peer -> peer.took.add(2 * silence));
-        usual.update(0, silence);
+        leaderTimeout.update(0);
         assertThat(peers.others())
                 .as("the silence is now one that it would allow")
                 .allMatch(peer -> peers.isAlive(peer.member));
