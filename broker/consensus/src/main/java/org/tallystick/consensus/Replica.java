@@ -619,6 +619,8 @@ public final class Replica {
             if (partition.leader() != formerLeader) {
                 leaderChanges++;
                 requests.onNewLeader(partition);
+            } else {
+                requests.onRenewed(partition);
             }
         }
 

@@ -101,6 +101,10 @@ public final class PartitionTimes {
         return unfinishedSince != Clock.NEVER || checkpointDueSince != Clock.NEVER;
     }
 
+    public long certifiedAt() {
+        return certifiedAt;
+    }
+
     public long viewEnteredAt() {
         return viewEnteredAt;
     }

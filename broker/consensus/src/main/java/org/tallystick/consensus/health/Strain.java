@@ -13,11 +13,13 @@ public final class Strain {
 
     static final long MAX_MICROS = SYNCS_PER_SLICE * Timings.ROUND_LIFETIME_MICROS;
 
+    private static final int SYNCS_AVERAGED = 4;
     private static final int TURNS_AVERAGED = 32;
 
     private final Clock clock;
     private final DiskState disk;
     private final RecentPeak sync = new RecentPeak();
+    private long meanSyncMicros;
     private long syncingSince = Clock.NEVER;
     private long diskKeptUpAt = Clock.NEVER;
     private long turnDueAt = Long.MAX_VALUE;
@@ -44,24 +46,22 @@ public final class Strain {
     }
 
     public void onSynced() {
-        noteSync();
+        meanSyncMicros += (syncingMicros() - meanSyncMicros) / SYNCS_AVERAGED;
+        sync.add(meanSyncMicros);
         syncingSince = Clock.NEVER;
     }
 
     /** A disk that is too far behind to take batches is like one long sync. */
     void update(long elapsedMicros) {
         sync.age(elapsedMicros);
-        noteSync();
         if (!disk.isBehind() || diskKeptUpAt == Clock.NEVER) {
             diskKeptUpAt = clock.now();
         }
         sync.add(clock.since(diskKeptUpAt));
     }
 
-    private void noteSync() {
-        if (syncingSince != Clock.NEVER) {
-            sync.add(clock.since(syncingSince));
-        }
+    private long syncingMicros() {
+        return syncingSince == Clock.NEVER ? 0 : clock.since(syncingSince);
     }
 
     /** The part that comes from waiting for a core, judged by how late the replica's turns begin. */
@@ -70,6 +70,6 @@ public final class Strain {
     }
 
     public long micros() {
-        return SYNCS_PER_SLICE * sync.micros() + cpuMicros();
+        return SYNCS_PER_SLICE * Math.max(sync.micros(), syncingMicros()) + cpuMicros();
     }
 }

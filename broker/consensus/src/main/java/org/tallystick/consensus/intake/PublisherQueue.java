@@ -35,8 +35,10 @@ final class PublisherQueue {
     /** Since when the first has been first. */
     long since;
 
-    /** The leader among whose {@link WaitingSlices} it last stood. */
+    /** The leader among whose {@link WaitingSlices} it last stood, and since when. */
     int countsFor;
+
+    long countsSince;
     /** True if the first was not next in line when last looked at. The leader is not to blame for that part of the wait. */
     boolean wasHeldBack;
     /** When it was last sent to the leader again for being late. */

@@ -1,6 +1,7 @@
 package org.tallystick.consensus.intake;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,6 +18,7 @@ import org.tallystick.consensus.health.PartitionTimes;
 import org.tallystick.consensus.health.Peer;
 import org.tallystick.consensus.health.Peers;
 import org.tallystick.consensus.health.PerPartition;
+import org.tallystick.ledger.log.SliceHeader;
 
 /**
  * Runs each partition's one timer, for its oldest work of any kind: a slice that could be logged, a batch without its certificate, or
@@ -26,6 +28,9 @@ import org.tallystick.consensus.health.PerPartition;
 public final class RequestTimers {
     /** So the timers cost no more when thousands of partitions are late. They fire somewhat later instead. */
     static final int PARTITIONS_PER_TICK = 128;
+
+    /** Liars can get a batch stuck under an honest leader now and then, so fewer stuck partitions are left to their timers. */
+    private static final int STUCK_TO_COUNT = 8;
 
     /** The wait of work that there is not. */
     private static final long NONE = -1;
@@ -118,10 +123,11 @@ public final class RequestTimers {
      */
     private long oldestSliceMicros(int leader) {
         long oldest = 0;
+        var stuck = new HashSet<Partition>();
         Iterator<PublisherQueue> queues = requests.waitingFor(leader).iterator();
         for (int looked = 0; looked < PARTITIONS_PER_TICK && queues.hasNext(); looked++) {
             PublisherQueue queue = queues.next();
-            long waited = timeout.waitedInAll(queue.since);
+            long waited = timeout.waitedInAll(queue.countsSince);
             if (queue.byFirstSequence.isEmpty() || !requests.isLoggable(queue) || queue.wasHeldBack) {
                 queues.remove();
             } else if (waited <= lateness.allowanceMicros(leader) || !peers.isCaughtUp()) {
@@ -129,13 +135,26 @@ public final class RequestTimers {
             } else if (lag.isBehind(queue.partition) || (oldest == 0 && !queue.first().slice().provesSigned())) {
                 queues.remove();
             } else {
-                oldest = Math.max(oldest, waited);
+                if (Boolean.getBoolean("dbg2")) System.out.println("DBG " + env.self() + " late slice p" + queue.partition.id + " v" + queue.partition.view() + " leader " + leader + " started " + queue.partition.isStarted() + " origin " + queue.first().origin() + " " + queue.first().header().publisher().app().name() + " waited " + waited/1000 + " slots " + queue.partition.slots().size() + " unfinished " + queue.partition.hasUnfinishedBatches()); // DBG
+                if (!isStuck(queue) || (stuck.add(queue.partition) && stuck.size() >= STUCK_TO_COUNT)) {
+                    oldest = Math.max(oldest, waited);
+                }
                 if (queue.shownAt == Clock.NEVER && wasHeardSince(leader, waited - lateness.allowanceMicros(leader))) {
-                    requests.showIfOwn(queue);
+                    requests.showEarly(queue);
                 }
             }
         }
         return oldest;
+    }
+
+    /** True if it waits for votes or for a view, and not just for its leader to propose it. */
+    private boolean isStuck(PublisherQueue queue) {
+        Partition partition = queue.partition;
+        SliceHeader header = queue.first().header();
+        boolean isMoving = env.since(timeout.timesOf(partition).certifiedAt()) <= lateness.allowanceMicros();
+        return !partition.isStarted()
+                || partition.chain.sequences().atTip(header.publisher()).hasPassed(header)
+                || (!isMoving && (partition.hasUnfinishedBatches() || !partition.slots().isEmpty()));
     }
 
     /** A leader that has frozen needs no witness, and one that has been heard since the slice was late has not. */

@@ -436,6 +436,10 @@ public final class Requests {
         return longest;
     }
 
+    public void onRenewed(Partition partition) {
+        backlogs.of(partition).queues.values().forEach(queue -> waiting.onRenewed(queue, env.now()));
+    }
+
     public void onNewLeader(Partition partition) {
         backlogs.of(partition).hasNewLeader = true;
         backlogs.of(partition).queues.values().forEach(waiting::remove);
@@ -462,7 +466,15 @@ public final class Requests {
         sendLocal(queue.partition.leader(), queue);
     }
 
-    void showIfOwn(PublisherQueue queue) {
+    /**
+     * For a slice that is beyond its leader's allowance. An honest leader may have dropped it with a bad signature of the same
+     * member's, so it gets the slice once more, apart from those that are unchecked.
+     */
+    void showEarly(PublisherQueue queue) {
+        queue.shownAt = env.now();
+        if (queue.first().slice().provesSigned()) {
+            relays.send(queue.partition.leader(), queue.first().submission(), true);
+        }
         if (isLocal(queue.first())) {
             show(queue, false);
         }

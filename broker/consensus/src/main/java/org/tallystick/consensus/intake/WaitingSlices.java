@@ -20,10 +20,22 @@ final class WaitingSlices {
 
     /** The queue's first slice has its turn from now. */
     void restart(PublisherQueue queue, long now) {
-        remove(queue);
         queue.restartTimer(now);
+        count(queue, now);
+    }
+
+    /** Anyone may have caused a renewal, so the leader's measure begins again. The partition's timer does not. */
+    void onRenewed(PublisherQueue queue, long now) {
+        if (byLeader.get(queue.countsFor).contains(queue)) {
+            count(queue, now);
+        }
+    }
+
+    private void count(PublisherQueue queue, long now) {
+        remove(queue);
         if (!queue.byFirstSequence.isEmpty() && !queue.partition.isLeader()) {
             queue.countsFor = queue.partition.leader();
+            queue.countsSince = now;
             byLeader.get(queue.countsFor).add(queue);
         }
     }
