@@ -35,11 +35,6 @@ class FailingOverTest {
         }
     }
 
-    private void silenceTheLeaderFor(long micros) {
-        leader.holdsBackUntil = group.now + micros;
-        trade(micros + 1_000 * MILLISECOND);
-    }
-
     @Test
     void aBusyLeaderThatFreezesIsReplacedInAThirdOfASecond() {
         trade(1_000 * MILLISECOND);
@@ -74,16 +69,6 @@ class FailingOverTest {
 
         assertThat(home.replica.status().alive().get(LEADER)).isFalse();
         assertThat(home.absent).isZero();
-    }
-
-    @Test
-    void pausesThatEndWellEarnLongerOnes() {
-        trade(1_000 * MILLISECOND);
-
-        silenceTheLeaderFor(200 * MILLISECOND);
-        silenceTheLeaderFor(350 * MILLISECOND);
-
-        assertThat(home.replica.status().leaderChanges()).isZero();
     }
 
     @Test

@@ -367,6 +367,10 @@ final class MemoryGroup {
         long syncMicros = TRIP_MICROS;
         /** What it sends before then arrives only after. */
         long holdsBackUntil;
+        /** What each input costs. The others wait their turn meanwhile. */
+        long microsPerInput;
+        /** It takes up no input before then. */
+        long busyUntil;
         /** Sees all that the replica sends, and may keep it back. */
         Predicate<PeerMessage> sends = _ -> true;
 
@@ -435,16 +439,25 @@ final class MemoryGroup {
 
         private void later(long micros, Runnable input) {
             events.add(new Event(now + micros, order++, () -> {
-                if (isUp) {
-                    replica.setTime(now, wallMillis() + clockErrorMillis);
-                    input.run();
-                    long next = replica.finishTurn();
-                    if (next < wakeAt || wakeAt <= now) {
-                        wakeAt = next;
-                        later(next - now, () -> {});
-                    }
+                if (microsPerInput == 0 && busyUntil <= now) {
+                    takeTurn(input);
+                } else {
+                    busyUntil = Math.max(busyUntil, now) + microsPerInput;
+                    events.add(new Event(busyUntil, order++, () -> takeTurn(input)));
                 }
             }));
+        }
+
+        private void takeTurn(Runnable input) {
+            if (isUp) {
+                replica.setTime(now, wallMillis() + clockErrorMillis);
+                input.run();
+                long next = replica.finishTurn();
+                if (next < wakeAt || wakeAt <= now) {
+                    wakeAt = next;
+                    later(next - now, () -> {});
+                }
+            }
         }
 
         @Override

@@ -90,7 +90,7 @@ class ShunningTest extends SevenMemberStory {
         List<Integer> its = indexesLedBy(NORTH_PORT);
         exchange.network().block((_, to, message) -> to.member() == NORTH_PORT && message instanceof Relay);
 
-        assertThat(timeToPublishIn(its.subList(0, 9))).isGreaterThan(SECOND);
+        assertThat(timeToPublishIn(its.subList(0, 9))).isBetween(150 * MILLISECOND, 500 * MILLISECOND);
         exchange.runFor(SECOND / 2);
 
         assertThat(timeToPublishIn(its.subList(9, its.size()))).isLessThan(200 * MILLISECOND);

@@ -113,30 +113,28 @@ class SlowViewsTest extends SevenMemberStory {
                 .isBetween((long) PARTITIONS, PARTITIONS * 11L / 10);
     }
 
+    /** Nothing has been measured yet, and the renewals take longer than the least timeout. */
     @Test
-    void afterAPowerCutLeadersHaveAGraceForAsLongAsViewsAreBeingRenewed() {
-        Topic wide = topicOf("wide", 35);
+    void theFirstRenewalsAfterAPowerCutMayBeSlowAndLaterOnesMayNot() {
+        Topic wide = topicOf("wide", 7);
         exchange.cutPowerEverywhere();
-        viewsTakeToStart(5 * SECOND);
+        viewsTakeToStart(2 * SECOND);
         exchange.startAll();
 
         for (int i = 0; i < wide.partitionCount(); i++) {
-            // A publisher of its own, as one that has met slow answers holds its messages back.
-            exchange.publisherAt(i % 7, true).publish(wide, i, "trade " + i, 10);
-            if (i % 7 == 6) {
-                exchange.runUntilAppsAreDone();
-            }
+            exchange.publisherAt(i, true).publish(wide, i, "trade " + i, 10);
         }
-        assertThat(member(CUSTOMS).views().values()).allMatch(view -> view % 7 == 0);
+        exchange.runUntilAppsAreDone();
+        assertThat(member(CUSTOMS).views().values()).allMatch(view -> view <= 7 && view % 7 == 0);
 
-        exchange.runFor(3 * SECOND);
-        publish("after the grace");
-        exchange.runFor(3 * SECOND);
+        exchange.runFor(12 * SECOND);
+        publish("long after");
+        exchange.runFor(3 * SECOND / 2);
         assertThat(exchange.leaderOf(RELEASES)).isNotEqualTo(NORTH_PORT);
     }
 
     @Test
-    void aLeaderThatIsLateWithItsRenewalsLosesThosePartitionsButIsNotAccused() {
+    void aLeaderThatIsLateWithItsRenewalsLosesThosePartitionsAndNobodyElseIsAccused() {
         Topic wide = topicOf("wide", 70);
         exchange.cutPowerEverywhere();
         exchange.network().block((from, _, message) -> from.member() == NORTH_PORT && message instanceof Envelope);
@@ -154,13 +152,14 @@ class SlowViewsTest extends SevenMemberStory {
         exchange.runFor(2 * SECOND);
 
         late.forEach(i -> exchange.publisherAt(CUSTOMS, true).publish(wide, i, "late " + i, 10));
+        exchange.runFor(3 * SECOND);
+        assertThat(late).hasSize(10).noneMatch(isItsOwn::test);
         for (int i : prompt) {
             desk.publish(wide, i, "prompt " + i, 10);
             exchange.runFor(3 * SECOND);
         }
 
-        assertThat(late).hasSize(10).noneMatch(isItsOwn::test);
-        assertThat(heartbeats).allMatch(heartbeat -> heartbeat.opinion().accused() == 0);
+        assertThat(heartbeats).allMatch(heartbeat -> (heartbeat.opinion().accused() & ~(1L << NORTH_PORT)) == 0);
     }
 
     /** A cold node on a fraction of a core. */

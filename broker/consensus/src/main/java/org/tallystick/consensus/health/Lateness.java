@@ -74,7 +74,7 @@ public final class Lateness {
     /** A leader is also allowed its distance, and a strain that it owns up to. If that lasts, it steps down by itself. */
     public long allowanceMicros(int leader) {
         Peer peer = usual.peer(leader);
-        long ownStrain = Math.max(0, peer.strainMicros - usual.sharedStrainMicros());
+        long ownStrain = Math.max(0, peer.strainMicros - usual.sharedStrainMicros()) / Strain.SYNCS_PER_SLICE;
         return allowanceMicros + Math.min(peer.roundTripMicros + ownStrain, Timings.MAX_DISTANCE_MICROS);
     }
 
@@ -111,7 +111,7 @@ public final class Lateness {
             accounts[peer.member].recent.add(latenessOf(peer));
         }
         long reached = usual.ofMoreThanF(peer -> Math.max(peer.took.micros(), accounts[peer.member].recent.micros()));
-        long usualMicros = Math.max(2 * Math.max(reached, ownPause.micros()), usual.expectedMicros());
+        long usualMicros = Math.max(2 * Math.max(reached, ownPause.micros()), usual.expectedMicros() / 2);
         // Where slices take seconds, queues differ by more than any margin, and the leaders are left to the partitions' timers.
         long overloadMicros = 2 * (timeout.periodMicros() - env.tuning().minPatienceMicros());
         allowanceMicros = Timings.TICK_MICROS + Math.max(usualMicros, overloadMicros);

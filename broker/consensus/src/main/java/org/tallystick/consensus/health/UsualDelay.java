@@ -50,7 +50,7 @@ public final class UsualDelay {
         achievedMicros = ofMoreThanF(peer -> peer.took.micros());
         sharedStrainMicros = ofMoreThanF(peer -> env.since(peer.heardAt) <= silenceMicros ? peer.strainMicros : 0);
         long roundTrip = ofMoreThanF(peer -> env.since(peer.heardAt) <= silenceMicros ? peer.roundTripMicros : 0);
-        expectedMicros = ROUND_TRIPS_PER_SLICE * roundTrip + Math.max(sharedStrainMicros, strain.micros());
+        expectedMicros = ROUND_TRIPS_PER_SLICE * roundTrip + sharedStrainMicros;
     }
 
     /** What round trips, syncs and waits for a core add up to. Heartbeats queue with the votes, so this shows a backlog too. */

@@ -41,6 +41,10 @@ final class PublisherQueue {
     long countsSince;
     /** True if the first was not next in line when last looked at. The leader is not to blame for that part of the wait. */
     boolean wasHeldBack;
+    /** True if the first has been found waiting for votes or a view, which its leader may not be to blame for either. */
+    boolean wasStuck;
+
+    boolean isLeaderReminded;
     /** When it was last sent to the leader again for being late. */
     long resentAt = Clock.NEVER;
     /** When it was last shown to the other replicas for being late. */
@@ -57,6 +61,8 @@ final class PublisherQueue {
     void restartTimer(long now) {
         since = now;
         wasHeldBack = false;
+        wasStuck = false;
+        isLeaderReminded = false;
         resentAt = Clock.NEVER;
         shownAt = Clock.NEVER;
     }

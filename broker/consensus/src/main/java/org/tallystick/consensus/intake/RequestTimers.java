@@ -136,11 +136,13 @@ public final class RequestTimers {
                 queues.remove();
             } else {
                 if (Boolean.getBoolean("dbg2")) System.out.println("DBG " + env.self() + " late slice p" + queue.partition.id + " v" + queue.partition.view() + " leader " + leader + " started " + queue.partition.isStarted() + " origin " + queue.first().origin() + " " + queue.first().header().publisher().app().name() + " waited " + waited/1000 + " slots " + queue.partition.slots().size() + " unfinished " + queue.partition.hasUnfinishedBatches()); // DBG
-                if (!isStuck(queue) || (stuck.add(queue.partition) && stuck.size() >= STUCK_TO_COUNT)) {
+                queue.wasStuck = queue.wasStuck || isStuck(queue);
+                if (!queue.wasStuck || (stuck.add(queue.partition) && stuck.size() >= STUCK_TO_COUNT)) {
                     oldest = Math.max(oldest, waited);
                 }
-                if (queue.shownAt == Clock.NEVER && wasHeardSince(leader, waited - lateness.allowanceMicros(leader))) {
-                    requests.showEarly(queue);
+                requests.remindLeaderOnce(queue);
+                if (wasHeardSince(leader, waited - lateness.allowanceMicros(leader))) {
+                    requests.showOwnOnce(queue);
                 }
             }
         }

@@ -466,16 +466,16 @@ public final class Requests {
         sendLocal(queue.partition.leader(), queue);
     }
 
-    /**
-     * For a slice that is beyond its leader's allowance. An honest leader may have dropped it with a bad signature of the same
-     * member's, so it gets the slice once more, apart from those that are unchecked.
-     */
-    void showEarly(PublisherQueue queue) {
-        queue.shownAt = env.now();
-        if (queue.first().slice().provesSigned()) {
+    /** An honest leader may have dropped it with a bad signature of the same member's, so it now travels apart from unchecked ones. */
+    void remindLeaderOnce(PublisherQueue queue) {
+        if (!queue.isLeaderReminded && queue.first().slice().provesSigned()) {
+            queue.isLeaderReminded = true;
             relays.send(queue.partition.leader(), queue.first().submission(), true);
         }
-        if (isLocal(queue.first())) {
+    }
+
+    void showOwnOnce(PublisherQueue queue) {
+        if (queue.shownAt == Clock.NEVER && isLocal(queue.first())) {
             show(queue, false);
         }
     }

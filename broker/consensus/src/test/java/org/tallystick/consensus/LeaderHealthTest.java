@@ -1,0 +1,322 @@
+package org.tallystick.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.Heartbeat;
+import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.consensus.message.Proposal;
+import org.tallystick.consensus.message.Relay;
+import org.tallystick.ledger.roster.LeaderSchedule;
+import org.tallystick.ledger.wire.Standing;
+
+/** Who is found late, who steps down, and how trust returns. The times here are simulated, so they are the same on any machine. */
+class LeaderHealthTest {
+    private static final long MILLISECOND = 1_000;
+    private static final long SECOND = 1_000_000;
+    private static final int MEMBERS = 7;
+    private static final int LEADER = 2;
+    private static final int HOME = 3;
+
+    /** Each member leads 90. Trade goes on in the first seven only. */
+    private static final int PARTITIONS = 90 * MEMBERS;
+
+    private static final List<Integer> BUSY = IntStream.rangeClosed(1, MEMBERS).boxed().toList();
+
+    private record Held(long until, MemoryGroup.Host from, int to, PeerMessage message) {}
+
+    private final MemoryGroup group = new MemoryGroup(MEMBERS);
+    private final MemoryGroup.Host leader = group.hosts.get(LEADER);
+    private final MemoryGroup.Host home = group.hosts.get(HOME);
+    private final ArrayDeque<Held> held = new ArrayDeque<>();
+    private long sequence;
+
+    LeaderHealthTest() {
+        group.createPartitions(PARTITIONS);
+        trade(SECOND);
+    }
+
+    /** Writes to a partition of each leader, 25 times a second. */
+    private void trade(long micros) {
+        for (long end = group.now + micros; group.now < end; pass(40 * MILLISECOND)) {
+            group.submit(HOME, 0, sequence++, BUSY, new byte[1]);
+        }
+    }
+
+    private void pass(long micros) {
+        for (long end = group.now + micros; group.now < end; group.runFor(MILLISECOND)) {
+            while (!held.isEmpty() && held.element().until() <= group.now) {
+                Held due = held.remove();
+                due.from().deliver(due.to(), due.message());
+            }
+        }
+    }
+
+    private void delay(MemoryGroup.Host from, long micros, BiPredicate<Integer, PeerMessage> which) {
+        from.reaches = (to, message) -> !(which.test(to, message) && held.add(new Held(group.now + micros, from, to, message)));
+    }
+
+    private long timeToPublishIn(int partition) {
+        long start = group.now;
+        group.submit(HOME, 0, 0, List.of(partition), new byte[1]);
+        while (home.height(partition) == 0 && group.now < start + 10 * SECOND) {
+            pass(MILLISECOND);
+        }
+        return group.now - start;
+    }
+
+    private static List<Integer> idlePartitionsOf(int member) {
+        return IntStream.rangeClosed(MEMBERS + 1, PARTITIONS)
+                .filter(partition -> LeaderSchedule.leader(partition, 0, MEMBERS) == member)
+                .boxed()
+                .toList();
+    }
+
+    private boolean isShunned(int member) {
+        return home.replica.conduct(member).isShunned();
+    }
+
+    private int ledBy(int member) {
+        return home.replica.status().ledBy().get(member);
+    }
+
+    /** The members that anyone accuses from now on, as bits. */
+    private long[] accusations() {
+        long[] accused = {0};
+        group.hosts.forEach(host -> host.sends = message -> {
+            accused[0] |= message instanceof Heartbeat beat ? beat.opinion().accused() : 0;
+            return true;
+        });
+        return accused;
+    }
+
+    @Test
+    void aLeaderThatIgnoresOneHomeIsBypassedAtOnce() {
+        home.reaches = (to, message) -> to != LEADER || !(message instanceof Relay);
+
+        assertThat(timeToPublishIn(idlePartitionsOf(LEADER).getFirst())).isLessThan(200 * MILLISECOND);
+    }
+
+    @Test
+    void aLeaderCannotHoldOneHomesSliceForHalfASecondAndThenGetsNoTimeInItsOtherPartitions() {
+        group.hosts.forEach(host -> delay(host, 450 * MILLISECOND, (to, message) -> to == LEADER && message instanceof Relay));
+        List<Integer> its = idlePartitionsOf(LEADER);
+
+        assertThat(timeToPublishIn(its.getFirst())).isBetween(150 * MILLISECOND, 400 * MILLISECOND);
+        pass(10 * SECOND);
+
+        assertThat(timeToPublishIn(its.getLast())).isLessThan(50 * MILLISECOND);
+    }
+
+    @Test
+    void aLeaderThatAlwaysDragsByLessThanAnHonestOneMayPauseIsShunned() {
+        delay(leader, 120 * MILLISECOND, (_, message) -> message instanceof Proposal);
+        for (int i = 0; i < 50; i++) {
+            for (int member = 3; member < MEMBERS; member++) {
+                group.hosts.get(member).submit(group.firstSlices(member, LEADER, IntStream.of(i), new byte[1]));
+            }
+            trade(40 * MILLISECOND);
+        }
+
+        assertThat(isShunned(LEADER)).isTrue();
+    }
+
+    /** With its own votes withheld, the quorum needs one of the two. Every other replica gets the proposals at once. */
+    @Test
+    void aLeaderThatKeepsManyBatchesFromAQuorumIsShunned() {
+        leader.sends = message -> !(message instanceof Envelope);
+        delay(leader, 700 * MILLISECOND, (to, message) -> to < 2 && message instanceof Proposal);
+
+        group.submit(HOME, 0, 0, idlePartitionsOf(LEADER).subList(0, 10), new byte[1]);
+        pass(500 * MILLISECOND);
+
+        assertThat(isShunned(LEADER)).isTrue();
+    }
+
+    @Test
+    void oneBatchThatIsStuckCostsItsLeaderThatPartitionOnly() {
+        long[] accused = accusations();
+        leader.reaches = (to, message) -> !(message instanceof Envelope);
+        group.hosts.subList(0, 2).forEach(liar -> liar.reaches = (_, message) -> !(message instanceof Envelope));
+        int partition = idlePartitionsOf(LEADER).getFirst();
+
+        group.submit(HOME, 0, 0, List.of(partition), new byte[1]);
+        pass(900 * MILLISECOND);
+
+        assertThat(home.height(partition)).isZero();
+        assertThat(accused[0]).isZero();
+    }
+
+    @Test
+    void aPauseAsLongAsACollectorsCostsALeaderNothing() {
+        leader.holdsBackUntil = group.now + 150 * MILLISECOND;
+        trade(SECOND);
+
+        assertThat(home.replica.status().leaderChanges()).isZero();
+    }
+
+    @Test
+    void aLeaderThatFreezesForAMomentLosesOnlyThePartitionsThatAreUsedMeanwhile() {
+        leader.holdsBackUntil = group.now + 500 * MILLISECOND;
+        trade(1_000 * MILLISECOND);
+        assertThat(ledBy(LEADER)).isEqualTo(89);
+
+        timeToPublishIn(idlePartitionsOf(LEADER).getFirst());
+
+        assertThat(ledBy(LEADER)).isEqualTo(89);
+    }
+
+    /** Each time it is heard again just before it would be missed. */
+    @Test
+    void aLeaderCannotHideADelayBehindShortSilences() {
+        group.hosts.forEach(host -> host.reaches = (to, message) -> to != LEADER || !(message instanceof Relay));
+        int partition = idlePartitionsOf(LEADER).getFirst();
+        group.submit(HOME, 0, 0, List.of(partition), new byte[1]);
+
+        for (int i = 0; i < 4; i++) {
+            leader.holdsBackUntil = group.now + 160 * MILLISECOND;
+            pass(161 * MILLISECOND);
+        }
+
+        assertThat(home.height(partition)).isOne();
+    }
+
+    @Test
+    void leadersThatAreAllSlowAreAccusedOfNothing() {
+        long[] accused = accusations();
+        group.hosts.forEach(host -> delay(host, 400 * MILLISECOND, (_, message) -> message instanceof Proposal));
+
+        trade(5 * SECOND);
+
+        assertThat(accused[0]).isZero();
+    }
+
+    /** When it wakes it reads what four of its peers have sent, and looks at its timers before it has read the rest. */
+    @Test
+    void aNodeThatHasPausedItselfAccusesNobody() {
+        long[] accused = accusations();
+        MemoryGroup.Host sleeper = group.hosts.get(5);
+        List<MemoryGroup.Host> readLast = group.hosts.subList(0, 2);
+        readLast.forEach(host -> delay(host, 230 * MILLISECOND, (to, _) -> to == 5));
+        pass(100 * MILLISECOND);
+        sleeper.busyUntil = group.now + 160 * MILLISECOND;
+
+        pass(SECOND);
+
+        assertThat(accused[0] & 3).isZero();
+    }
+
+    @Test
+    void aLiarThatIsTrustedAgainAndRelapsesStaysOutTwiceAsLong() {
+        delay(leader, 400 * MILLISECOND, (_, message) -> message instanceof Proposal);
+        var stayedOut = new ArrayList<Long>();
+        for (int partition : idlePartitionsOf(LEADER).subList(0, 2)) {
+            timeToPublishIn(partition);
+            stayedOut.add(group.runUntil(() -> !isShunned(LEADER)));
+            pass(SECOND);
+        }
+
+        assertThat(stayedOut.getFirst()).isBetween(19 * SECOND, 21 * SECOND);
+        assertThat(stayedOut.getLast()).isBetween(39 * SECOND, 41 * SECOND);
+    }
+
+    @Test
+    void aNodeThatIsShortOfCpuSaysSoWithinASecondAndStaysAwayUntilItHasKeptUp() {
+        leader.microsPerInput = 5 * MILLISECOND;
+        trade(SECOND);
+        assertThat(leader.replica.status().standing()).isEqualTo(Standing.CATCHING_UP);
+
+        for (int i = 0; i < 30; i++) {
+            trade(100 * MILLISECOND);
+            assertThat(leader.replica.status().standing()).isNotEqualTo(Standing.CURRENT);
+        }
+        leader.microsPerInput = 0;
+        group.runUntil(() -> leader.replica.status().standing() == Standing.CURRENT);
+        assertThat(leader.height(HOME)).isEqualTo(home.height(HOME));
+    }
+
+    @Test
+    void whenEveryNodeIsShortOfCpuNoneStepsDownAndNoLeaderChanges() {
+        for (int member = 0; member < MEMBERS; member++) {
+            group.hosts.get(member).microsPerInput = 4 * MILLISECOND + member * MILLISECOND / 2;
+        }
+
+        for (int i = 0; i < 50; i++) {
+            trade(100 * MILLISECOND);
+            assertThat(group.hosts).allMatch(host -> host.replica.status().standing() == Standing.CURRENT);
+        }
+
+        assertThat(home.replica.status().leaderChanges()).isZero();
+    }
+
+    /**
+     * Only three replicas can complain, and each is short of disk speed now and then. If stepping down stopped or restarted a node's
+     * timers, liars that could bring it about would keep a slice out for ever.
+     */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void nodesThatHaveSteppedDownStillTimeTheirLeaders(int count) {
+        int partition = idlePartitionsOf(LEADER).getFirst();
+        List<MemoryGroup.Host> away = group.hosts.subList(4, 4 + count);
+        away.forEach(host -> host.replica.setStoreFull(true));
+        pass(SECOND);
+        away.forEach(host -> host.replica.setStoreFull(false));
+        assertThat(away).allMatch(host -> host.replica.status().standing() == Standing.CATCHING_UP);
+        List<Integer> unaware = List.of(0, 1, LEADER, 6);
+        group.hosts.forEach(host -> host.reaches = (to, message) -> !(message instanceof Relay && unaware.contains(to)));
+
+        group.submit(HOME, 0, 0, List.of(partition), new byte[1]);
+        pass(1_500 * MILLISECOND);
+
+        assertThat(away).allMatch(host -> host.replica.status().standing() == Standing.CATCHING_UP);
+        assertThat(home.replica.views().get(partition)).isPositive();
+    }
+
+    @Test
+    void trustReturnsInStepsThatDoubleAndTheQuietestPartitionsGoFirst() {
+        List<Integer> its = idlePartitionsOf(LEADER);
+        loseEverythingInAFreeze(0);
+        List<Integer> busiest = its.subList(0, 12);
+        group.submit(HOME, 0, 1, busiest, new byte[1]);
+
+        group.runUntil(() -> ledBy(LEADER) > 1);
+        var led = new ArrayList<Integer>();
+        for (int step = 0; step < 3; step++) {
+            pass(500 * MILLISECOND);
+            led.add(ledBy(LEADER));
+            assertThat(busiest).allMatch(id -> home.replica.views().getOrDefault(id, 0L) % MEMBERS != 0);
+            pass(600 * MILLISECOND);
+        }
+
+        assertThat(led).as("one, two and four from each of six, beside the one that it kept").containsExactly(7, 19, 43);
+        group.runUntil(() -> ledBy(LEADER) == 90);
+    }
+
+    @Test
+    void eachRelapseSlowsTheNextReturn() {
+        var returns = new ArrayList<Long>();
+        for (int freeze = 0; freeze < 2; freeze++) {
+            loseEverythingInAFreeze(freeze);
+            group.runUntil(() -> ledBy(LEADER) > 1);
+            returns.add(group.runUntil(() -> ledBy(LEADER) == 90));
+            pass(2 * SECOND);
+        }
+
+        assertThat(returns.getLast()).isGreaterThan(returns.getFirst() * 3 / 2);
+    }
+
+    private void loseEverythingInAFreeze(long nextSequence) {
+        leader.holdsBackUntil = group.now + 800 * MILLISECOND;
+        group.submit(HOME, 0, nextSequence, idlePartitionsOf(LEADER), new byte[1]);
+        pass(SECOND);
+        assertThat(ledBy(LEADER)).isOne();
+    }
+}
