@@ -464,6 +464,10 @@ public final class Replica {
         return Leadership.of(partitions.all(), requestTimers::awaitsLeader);
     }
 
+    public LeaderGauges leaderGauges() {
+        return new LeaderGauges(timeout.periodMicros(), lateness.allowanceMicros(), strain.micros(), preferredLeaders.borrowed());
+    }
+
     public MemberConduct conduct(int member) {
         return peers.conduct(member);
     }

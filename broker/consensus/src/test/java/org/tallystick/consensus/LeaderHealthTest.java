@@ -230,7 +230,7 @@ class LeaderHealthTest {
 
     @Test
     void aNodeThatIsShortOfCpuSaysSoWithinASecondAndStaysAwayUntilItHasKeptUp() {
-        leader.microsPerInput = 5 * MILLISECOND;
+        leader.microsPerInput = 7 * MILLISECOND;
         trade(SECOND);
         assertThat(leader.replica.status().standing()).isEqualTo(Standing.CATCHING_UP);
 

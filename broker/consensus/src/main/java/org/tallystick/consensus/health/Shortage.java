@@ -29,10 +29,10 @@ public final class Shortage {
         if (Boolean.getBoolean("dbg3") && backlogMicros() > 30000) System.out.println("DBG " + env.wallMillis()%1000000 + " " + env.self() + " cpu " + strain.cpuMicros()/1000 + " rtt " + usual.highest(env.seat().quorum() - 1, peer -> peer.lastRoundTripMicros)/1000 + " shared " + usual.sharedStrainMicros()/1000 + " for " + env.since(copedAt)/1000); // DBG
         long shared = 2 * usual.sharedStrainMicros();
         // The store's background work comes in bursts, which end by themselves.
-        long toleratedMicros = (disk.isBehind() ? 2 : 1) * Timings.SHORTAGE_MICROS;
+        long toleratedMicros = disk.isBehind() ? 2 * Timings.SHORTAGE_MICROS + shared : Timings.SHORTAGE_MICROS;
         if (!isCaughtUp || !(disk.isBehind() || backlogMicros() > shared + Timings.TICK_MICROS)) {
             copedAt = env.now();
-        } else if (isAway() || env.since(copedAt) > toleratedMicros + shared + 2 * sharedWaitMicros()) {
+        } else if (isAway() || env.since(copedAt) > toleratedMicros + 2 * sharedWaitMicros()) {
             if (!isAway()) {
                 relapses.onTrouble(env.since(awayUntil));
                 env.effects()

@@ -14,7 +14,7 @@ public final class Strain {
     static final long MAX_MICROS = SYNCS_PER_SLICE * Timings.ROUND_LIFETIME_MICROS;
 
     private static final int SYNCS_AVERAGED = 4;
-    private static final int TURNS_AVERAGED = 32;
+    private static final int TURNS_AVERAGED = 16;
 
     private final Clock clock;
     private final DiskState disk;

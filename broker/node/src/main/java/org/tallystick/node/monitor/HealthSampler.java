@@ -11,7 +11,9 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import org.tallystick.consensus.LeaderGauges;
 import org.tallystick.consensus.Replica;
 import org.tallystick.consensus.ReplicaStatus;
 import org.tallystick.consensus.health.MemberConduct;
@@ -33,6 +35,7 @@ public final class HealthSampler {
             long atNanos,
             ReplicaStatus status,
             List<MemberConduct> conduct,
+            LeaderGauges leaders,
             int awaitedRecovery,
             int unloggedRecovery) {}
 
@@ -68,7 +71,11 @@ public final class HealthSampler {
                 Collections.nCopies(members, 0),
                 Collections.nCopies(members, false),
                 0);
-        last = new Sample(System.nanoTime(), starting, Collections.nCopies(members, new MemberConduct(false, 0)), 0, 0);
+        last = new Sample(System.nanoTime(), starting, Collections.nCopies(members, new MemberConduct(false, 0)), new LeaderGauges(0, 0, 0, 0), 0, 0);
+        showTime("leaders.period", LeaderGauges::periodMicros);
+        showTime("leaders.allowance", LeaderGauges::allowanceMicros);
+        showTime("replica.strain", LeaderGauges::strainMicros);
+        Gauge.builder("leaders.borrowed", () -> last.leaders.borrowedPartitions()).register(meters);
         Gauge.builder("recovery.awaited", () -> last.awaitedRecovery).register(meters);
         Gauge.builder("recovery.unlogged", () -> last.unloggedRecovery).register(meters);
         TimeGauge.builder("clock", System::currentTimeMillis, TimeUnit.MILLISECONDS)
@@ -87,6 +94,10 @@ public final class HealthSampler {
                     .tags(Meters.about(seat, peer))
                     .register(meters);
         }
+    }
+
+    private void showTime(String name, ToLongFunction<LeaderGauges> micros) {
+        TimeGauge.builder(name, () -> micros.applyAsLong(last.leaders), TimeUnit.MICROSECONDS).register(meters);
     }
 
     public void start(Worker timer) {
@@ -157,6 +168,6 @@ public final class HealthSampler {
         List<MemberConduct> conduct =
                 IntStream.range(0, members).mapToObj(replica::conduct).toList();
         last = new Sample(
-                System.nanoTime(), replica.status(), conduct, replica.awaitedRecovery(), replica.unloggedRecovery());
+                System.nanoTime(), replica.status(), conduct, replica.leaderGauges(), replica.awaitedRecovery(), replica.unloggedRecovery());
     }
 }
