@@ -180,7 +180,8 @@ public final class Replica {
         shutdown = new ControlledShutdown(env, partitions, peers, pacemaker);
         rejoins = new Rejoins(env, core, peers, pacemaker);
 
-        requestTimers = new RequestTimers(env, backlogs, peers, timeout, lateness, lag, checkpointSchedule, requests, pacemaker);
+        requestTimers = new RequestTimers(
+                env, backlogs, peers, timeout, lateness, lag, checkpointSchedule, requests, pacemaker);
         proposer = new Proposer(env, core, backlogs, requests, checkpointSchedule, pacemaker, disk, sendInterval);
         deferred = new DeferredProposals(seat.size(), core, disk);
         badSignatures = new BadSignatures(env, core, requests, proposer);
@@ -465,7 +466,8 @@ public final class Replica {
     }
 
     public LeaderGauges leaderGauges() {
-        return new LeaderGauges(timeout.periodMicros(), lateness.allowanceMicros(), strain.micros(), preferredLeaders.borrowed());
+        return new LeaderGauges(
+                timeout.periodMicros(), lateness.allowanceMicros(), strain.micros(), preferredLeaders.borrowed());
     }
 
     public MemberConduct conduct(int member) {

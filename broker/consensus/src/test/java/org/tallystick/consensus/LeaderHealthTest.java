@@ -29,7 +29,8 @@ class LeaderHealthTest {
     /** Each member leads 90. Trade goes on in the first seven only. */
     private static final int PARTITIONS = 90 * MEMBERS;
 
-    private static final List<Integer> BUSY = IntStream.rangeClosed(1, MEMBERS).boxed().toList();
+    private static final List<Integer> BUSY =
+            IntStream.rangeClosed(1, MEMBERS).boxed().toList();
 
     private record Held(long until, MemoryGroup.Host from, int to, PeerMessage message) {}
 
@@ -61,7 +62,8 @@ class LeaderHealthTest {
     }
 
     private void delay(MemoryGroup.Host from, long micros, BiPredicate<Integer, PeerMessage> which) {
-        from.reaches = (to, message) -> !(which.test(to, message) && held.add(new Held(group.now + micros, from, to, message)));
+        from.reaches = (to, message) ->
+                !(which.test(to, message) && held.add(new Held(group.now + micros, from, to, message)));
     }
 
     private long timeToPublishIn(int partition) {
@@ -107,7 +109,8 @@ class LeaderHealthTest {
 
     @Test
     void aLeaderCannotHoldOneHomesSliceForHalfASecondAndThenGetsNoTimeInItsOtherPartitions() {
-        group.hosts.forEach(host -> delay(host, 450 * MILLISECOND, (to, message) -> to == LEADER && message instanceof Relay));
+        group.hosts.forEach(
+                host -> delay(host, 450 * MILLISECOND, (to, message) -> to == LEADER && message instanceof Relay));
         List<Integer> its = idlePartitionsOf(LEADER);
 
         assertThat(timeToPublishIn(its.getFirst())).isBetween(150 * MILLISECOND, 400 * MILLISECOND);
@@ -271,7 +274,8 @@ class LeaderHealthTest {
         away.forEach(host -> host.replica.setStoreFull(false));
         assertThat(away).allMatch(host -> host.replica.status().standing() == Standing.CATCHING_UP);
         List<Integer> unaware = List.of(0, 1, LEADER, 6);
-        group.hosts.forEach(host -> host.reaches = (to, message) -> !(message instanceof Relay && unaware.contains(to)));
+        group.hosts.forEach(
+                host -> host.reaches = (to, message) -> !(message instanceof Relay && unaware.contains(to)));
 
         group.submit(HOME, 0, 0, List.of(partition), new byte[1]);
         pass(1_500 * MILLISECOND);
@@ -296,7 +300,9 @@ class LeaderHealthTest {
             pass(600 * MILLISECOND);
         }
 
-        assertThat(led).as("one, two and four from each of six, beside the one that it kept").containsExactly(7, 19, 43);
+        assertThat(led)
+                .as("one, two and four from each of six, beside the one that it kept")
+                .containsExactly(7, 19, 43);
         group.runUntil(() -> ledBy(LEADER) == 90);
     }
 

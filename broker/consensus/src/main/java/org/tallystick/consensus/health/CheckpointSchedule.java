@@ -31,11 +31,7 @@ public final class CheckpointSchedule {
     private int cursor;
 
     public CheckpointSchedule(
-            Environment env,
-            Partitions partitions,
-            Checkpoints checkpoints,
-            Peers peers,
-            LeaderTimeout timeout) {
+            Environment env, Partitions partitions, Checkpoints checkpoints, Peers peers, LeaderTimeout timeout) {
         this.env = env;
         this.partitions = partitions;
         this.checkpoints = checkpoints;

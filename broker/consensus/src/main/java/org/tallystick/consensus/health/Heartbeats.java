@@ -59,11 +59,7 @@ public final class Heartbeats {
             boolean wantsSurvey = !peer.isSurveyed || !peers.isAlive(peer.member);
             peer.wantsSurvey = false;
             var opinion = new Heartbeat.Opinion(
-                    accused,
-                    peers.isLeaving,
-                    strain.micros(),
-                    env.now(),
-                    env.now() + peer.clockOffsetMicros);
+                    accused, peers.isLeaving, strain.micros(), env.now(), env.now() + peer.clockOffsetMicros);
             env.effects()
                     .send(peer.member, new Heartbeat(env.boot(), number, isFit, wantsSurvey, survey, opinion, heights));
         }

@@ -18,7 +18,6 @@ public final class Lateness {
     /** What a leader owes once it has stood still for {@link Timings#LEADER_STALL_MICROS} beyond its allowance. In µs × µs. */
     private static final long MAX_DEBT = Timings.LEADER_STALL_MICROS * Timings.LEADER_STALL_MICROS / 2;
 
-    static final boolean DBG = !Boolean.getBoolean("nodbg"); // DBG
     private static final class Account {
         /** The age of the oldest slice that waits for it. */
         long oldestSliceMicros;
@@ -112,10 +111,10 @@ public final class Lateness {
         }
         long reached = usual.ofMoreThanF(peer -> Math.max(peer.took.micros(), accounts[peer.member].recent.micros()));
         long usualMicros = Math.max(2 * Math.max(reached, ownPause.micros()), usual.expectedMicros() / 2);
-        // Where slices take seconds, queues differ by more than any margin, and the leaders are left to the partitions' timers.
+        // Where slices take seconds, queues differ by more than any margin, and the leaders are left to the partitions'
+        // timers.
         long overloadMicros = 2 * (timeout.periodMicros() - env.tuning().minPatienceMicros());
         allowanceMicros = Timings.TICK_MICROS + Math.max(usualMicros, overloadMicros);
-        if (DBG && env.now() / 1000000 != (env.now() - elapsedMicros) / 1000000) System.out.println("DBG " + java.time.Instant.ofEpochMilli(env.wallMillis()) + " " + env.self() + " allow " + allowanceMicros/1000 + " reached " + reached/1000 + " expected " + usual.expectedMicros()/1000 + " shared " + usual.sharedStrainMicros()/1000 + " period " + timeout.periodMicros()/1000 + usual.dbg()); // DBG
         for (Peer peer : usual.others()) {
             Account account = accounts[peer.member];
             long excess = Math.min(latenessOf(peer), Timings.ROUND_LIFETIME_MICROS) - allowanceMicros(peer.member);
@@ -123,7 +122,6 @@ public final class Lateness {
             long forMicros = excess > 0 ? Math.min(elapsedMicros, excess) : elapsedMicros;
             account.debt = isJudge ? Math.clamp(account.debt + excess * forMicros, 0, MAX_DEBT) : 0;
             account.wasHeard = account.debt == MAX_DEBT ? !isQuiet(peer) : account.wasHeard;
-            if (DBG && account.debt == MAX_DEBT && !account.isLate) System.out.println("DBG " + java.time.Instant.ofEpochMilli(env.wallMillis()) + " " + env.self() + " finds " + peer.member + " late " + latenessOf(peer)/1000 + " slice " + account.oldestSliceMicros/1000 + " allow " + allowanceMicros(peer.member)/1000);
             account.isLate = account.debt == MAX_DEBT || (account.isLate && account.debt > 0);
         }
     }
@@ -143,7 +141,10 @@ public final class Lateness {
     void onShunned(Peer peer) {
         Account account = accounts[peer.member];
         if (account.isLate && account.wasHeard && peer.saysFit) {
-            sentence(peer.member, "it keeps slices waiting for longer than the " + allowanceMicros(peer.member) / 1000 + " ms that it may take");
+            sentence(
+                    peer.member,
+                    "it keeps slices waiting for longer than the " + allowanceMicros(peer.member) / 1000
+                            + " ms that it may take");
         }
     }
 

@@ -131,12 +131,12 @@ public final class Pacemaker {
      * liars could use each such ask to pass over the honest leaders before it, and keep the partition between them for ever.
      */
     private boolean isInTrouble(Partition partition) {
-        return isComplaining(partition) || timeout.timesOf(partition).hasBlamedWork(oldestSliceSince.applyAsLong(partition));
+        return isComplaining(partition)
+                || timeout.timesOf(partition).hasBlamedWork(oldestSliceSince.applyAsLong(partition));
     }
 
     private boolean isViewNew(Partition partition) {
-        return env.since(timeout.timesOf(partition).viewEnteredAt)
-                < 2 * timeout.periodMicros(partition);
+        return env.since(timeout.timesOf(partition).viewEnteredAt) < 2 * timeout.periodMicros(partition);
     }
 
     /** The first view from {@code from} on whose leader is fit and not {@code excluded}. */

@@ -118,7 +118,8 @@ public final class Peers {
 
     /** When this node has only just caught up, the others may be a moment behind it, and get the benefit of the doubt. */
     private boolean seemsFit(Peer peer) {
-        return !lateness.isMissed(peer) && (isVoting(peer.member) || env.since(timeout.caughtUpSince()) <= timeout.silenceMicros());
+        return !lateness.isMissed(peer)
+                && (isVoting(peer.member) || env.since(timeout.caughtUpSince()) <= timeout.silenceMicros());
     }
 
     /** True if more than f members accuse it, so an honest one does. If more than f are accused, that says nothing. */

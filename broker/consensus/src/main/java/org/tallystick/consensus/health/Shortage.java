@@ -26,7 +26,6 @@ public final class Shortage {
 
     /** What more than f peers suffer too is an overload. Stepping down would only deepen that, so it is allowed for twice over. */
     void update(boolean isCaughtUp) {
-        if (Boolean.getBoolean("dbg3") && backlogMicros() > 30000) System.out.println("DBG " + env.wallMillis()%1000000 + " " + env.self() + " cpu " + strain.cpuMicros()/1000 + " rtt " + usual.highest(env.seat().quorum() - 1, peer -> peer.lastRoundTripMicros)/1000 + " shared " + usual.sharedStrainMicros()/1000 + " for " + env.since(copedAt)/1000); // DBG
         long shared = 2 * usual.sharedStrainMicros();
         // The store's background work comes in bursts, which end by themselves.
         long toleratedMicros = disk.isBehind() ? 2 * Timings.SHORTAGE_MICROS + shared : Timings.SHORTAGE_MICROS;

@@ -30,7 +30,6 @@ public final class UsualDelay {
         others = byMember.stream().filter(peer -> peer.member != env.self()).toList();
     }
 
-    String dbg() { return " own " + strain.micros()/1000 + " cpu " + strain.cpuMicros()/1000 + " rtt " + ofMoreThanF(p -> p.roundTripMicros)/1000; } // DBG
     Peer peer(int member) {
         return byMember.get(member);
     }

@@ -132,10 +132,10 @@ public final class RequestTimers {
                 queues.remove();
             } else if (waited <= lateness.allowanceMicros(leader) || !peers.isCaughtUp()) {
                 return Math.max(oldest, queue.first().isSigned() ? waited : 0);
-            } else if (lag.isBehind(queue.partition) || (oldest == 0 && !queue.first().slice().provesSigned())) {
+            } else if (lag.isBehind(queue.partition)
+                    || (oldest == 0 && !queue.first().slice().provesSigned())) {
                 queues.remove();
             } else {
-                if (Boolean.getBoolean("dbg2")) System.out.println("DBG " + env.self() + " late slice p" + queue.partition.id + " v" + queue.partition.view() + " leader " + leader + " started " + queue.partition.isStarted() + " origin " + queue.first().origin() + " " + queue.first().header().publisher().app().name() + " waited " + waited/1000 + " slots " + queue.partition.slots().size() + " unfinished " + queue.partition.hasUnfinishedBatches()); // DBG
                 queue.wasStuck = queue.wasStuck || isStuck(queue);
                 if (!queue.wasStuck || (stuck.add(queue.partition) && stuck.size() >= STUCK_TO_COUNT)) {
                     oldest = Math.max(oldest, waited);
@@ -156,7 +156,9 @@ public final class RequestTimers {
         boolean isMoving = env.since(timeout.timesOf(partition).certifiedAt()) <= lateness.allowanceMicros();
         return !partition.isStarted()
                 || partition.chain.sequences().atTip(header.publisher()).hasPassed(header)
-                || (!isMoving && (partition.hasUnfinishedBatches() || !partition.slots().isEmpty()));
+                || (!isMoving
+                        && (partition.hasUnfinishedBatches()
+                                || !partition.slots().isEmpty()));
     }
 
     /** A leader that has frozen needs no witness, and one that has been heard since the slice was late has not. */
@@ -213,7 +215,6 @@ public final class RequestTimers {
             }
         }
         if (waited >= (peers.isFit(partition.leader()) ? 2 * period : 0)) {
-            if (Boolean.getBoolean("dbg")) System.out.println("DBG " + env.wallMillis()%1000000 + " " + env.self() + " complains p" + partition.id + " v" + partition.view() + " leader " + partition.leader() + " fit " + peers.isFit(partition.leader()) + " waited " + waited/1000 + " period " + period/1000);
             pacemaker.complain(partition);
         } else if (partition.needsRenewal()) {
             pacemaker.renew(partition);

@@ -75,11 +75,7 @@ public record Heartbeat(
 
         @Override
         public void write(ByteWriter out) {
-            out.i64(accused)
-                    .bool(isStopping)
-                    .i64(strainMicros)
-                    .i64(clockMicros)
-                    .i64(echoMicros);
+            out.i64(accused).bool(isStopping).i64(strainMicros).i64(clockMicros).i64(echoMicros);
         }
     }
 

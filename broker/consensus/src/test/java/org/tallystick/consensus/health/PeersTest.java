@@ -13,7 +13,12 @@ class PeersTest {
     private final Strain strain = new Strain(bare, disk);
     private final UsualDelay usual = new UsualDelay(bare.env, strain);
     private final LeaderTimeout leaderTimeout = new LeaderTimeout(bare.env, usual, false);
-    private final Peers peers = new Peers(bare.env, leaderTimeout, usual, new Lateness(bare.env, bare.core.epochs(), usual, leaderTimeout), new Shortage(bare.env, strain, disk, usual));
+    private final Peers peers = new Peers(
+            bare.env,
+            leaderTimeout,
+            usual,
+            new Lateness(bare.env, bare.core.epochs(), usual, leaderTimeout),
+            new Shortage(bare.env, strain, disk, usual));
 
     @Test
     void hearingItsPeersEndsANodesCutOffAndGrowingPatienceDoesNot() {

@@ -16,7 +16,8 @@ class ViewChangeQueueTest {
     private static final long TIMEOUT_MICROS = 1_000_000;
 
     private final BareCore bare = new BareCore(7 * 2 * LIMIT, true);
-    private final LeaderTimeout timeout = new LeaderTimeout(bare.env, new UsualDelay(bare.env, new Strain(bare, new DiskState(7, bare.core.groupCommit()))), false);
+    private final LeaderTimeout timeout = new LeaderTimeout(
+            bare.env, new UsualDelay(bare.env, new Strain(bare, new DiskState(7, bare.core.groupCommit()))), false);
     private final ViewChangeQueue queue;
     private final Partition governance;
     /** Twice as many as may be under way, by rising ID. */

@@ -71,11 +71,18 @@ public final class HealthSampler {
                 Collections.nCopies(members, 0),
                 Collections.nCopies(members, false),
                 0);
-        last = new Sample(System.nanoTime(), starting, Collections.nCopies(members, new MemberConduct(false, 0)), new LeaderGauges(0, 0, 0, 0), 0, 0);
+        last = new Sample(
+                System.nanoTime(),
+                starting,
+                Collections.nCopies(members, new MemberConduct(false, 0)),
+                new LeaderGauges(0, 0, 0, 0),
+                0,
+                0);
         showTime("leaders.period", LeaderGauges::periodMicros);
         showTime("leaders.allowance", LeaderGauges::allowanceMicros);
         showTime("replica.strain", LeaderGauges::strainMicros);
-        Gauge.builder("leaders.borrowed", () -> last.leaders.borrowedPartitions()).register(meters);
+        Gauge.builder("leaders.borrowed", () -> last.leaders.borrowedPartitions())
+                .register(meters);
         Gauge.builder("recovery.awaited", () -> last.awaitedRecovery).register(meters);
         Gauge.builder("recovery.unlogged", () -> last.unloggedRecovery).register(meters);
         TimeGauge.builder("clock", System::currentTimeMillis, TimeUnit.MILLISECONDS)
@@ -97,7 +104,8 @@ public final class HealthSampler {
     }
 
     private void showTime(String name, ToLongFunction<LeaderGauges> micros) {
-        TimeGauge.builder(name, () -> micros.applyAsLong(last.leaders), TimeUnit.MICROSECONDS).register(meters);
+        TimeGauge.builder(name, () -> micros.applyAsLong(last.leaders), TimeUnit.MICROSECONDS)
+                .register(meters);
     }
 
     public void start(Worker timer) {
@@ -168,6 +176,11 @@ public final class HealthSampler {
         List<MemberConduct> conduct =
                 IntStream.range(0, members).mapToObj(replica::conduct).toList();
         last = new Sample(
-                System.nanoTime(), replica.status(), conduct, replica.leaderGauges(), replica.awaitedRecovery(), replica.unloggedRecovery());
+                System.nanoTime(),
+                replica.status(),
+                conduct,
+                replica.leaderGauges(),
+                replica.awaitedRecovery(),
+                replica.unloggedRecovery());
     }
 }
