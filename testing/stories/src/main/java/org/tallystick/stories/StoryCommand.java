@@ -7,8 +7,11 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.bench.workload.Workload;
 import org.tallystick.stories.rig.Hardware;
 import org.tallystick.stories.rig.Playback;
+import org.tallystick.stories.rig.Rig;
+import org.tallystick.stories.rig.Trouble;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -35,10 +38,25 @@ public final class StoryCommand implements Callable<Integer> {
     @Option(names = "--thinning", description = "How many messages one stands for. 1 is the truest, and the slowest.")
     private @Nullable Integer thinning;
 
+    @Option(
+            names = "--slow",
+            paramLabel = "MEMBER",
+            split = ",",
+            description = "Their cores have two thirds of the speed, throughout.")
+    private List<Integer> slowMembers = List.of();
+
     @Option(names = "--notes", description = "Print what the nodes log, and each client's change of member.")
     private boolean showsNotes;
 
-    @Option(names = "--work", description = "Print how many messages of each kind were sent, and each thread's CPU.")
+    @Option(
+            names = "--follow",
+            paramLabel = "CLIENT",
+            description = "Print all that one client, such as publisher-7, sends and gets.")
+    private String followed = "";
+
+    @Option(
+            names = "--work",
+            description = "Print the messages sent, each thread's CPU, and the slowest slice's stages.")
     private boolean showsWork;
 
     @Option(names = "--slowest", description = "Print the ways of so many of each row's slowest messages.")
@@ -60,9 +78,17 @@ public final class StoryCommand implements Callable<Integer> {
             System.err.println("--window, --cores, --thinning and --slowest take numbers above 0.");
             return 2;
         }
+        if (!Workload.ALL_MEMBERS.containsAll(slowMembers)) {
+            System.err.println("--slow takes members from 0 to 6.");
+            return 2;
+        }
         boolean areMet = true;
         for (String name : names) {
             Story story = Stories.named(name).orElseThrow();
+            if (!slowMembers.isEmpty()) {
+                story = story.with(new Trouble(
+                        0, story.workload().seconds(), Trouble.Kind.SLOW_CORES, slowMembers, 67, List.of()));
+            }
             areMet &= play(story.withSeed(
                             Objects.requireNonNullElse(seed, story.workload().seed()))
                     .on(new Hardware(
@@ -73,9 +99,15 @@ public final class StoryCommand implements Callable<Integer> {
         return areMet ? 0 : 1;
     }
 
+    private void print(String note) {
+        if (showsNotes || (!followed.isEmpty() && (note.contains(followed + ":") || note.contains(followed + " ")))) {
+            System.out.println(note);
+        }
+    }
+
     private boolean play(Story story) {
         long startNanos = System.nanoTime();
-        Playback playback = story.play(showsNotes ? System.out::println : _ -> {});
+        Playback playback = story.play(new Rig.Watcher(this::print, followed));
         System.out.printf(
                 Locale.ROOT,
                 "%s, on %s, took %.0f s. Delays are in ms.%n",
