@@ -175,7 +175,7 @@ public final class Replica {
         requests = new Requests(env, partitions, core.epochs(), backlogs, timeout, disk, diskShares, quotas, relays);
 
         pacemaker = new Pacemaker(env, core, peers, timeout, requests::oldestLoggableSince, evidence::onBlamingLeader);
-        checkpointSchedule = new CheckpointSchedule(env, partitions, core.checkpoints(), peers, timeout);
+        checkpointSchedule = new CheckpointSchedule(env, partitions, core.checkpoints(), pacemaker, timeout);
         preferredLeaders = new PreferredLeaders(env, partitions, peers, timeout, pacemaker);
         shutdown = new ControlledShutdown(env, partitions, peers, pacemaker);
         rejoins = new Rejoins(env, core, peers, pacemaker);

@@ -284,6 +284,35 @@ class LeaderHealthTest {
         assertThat(home.replica.views().get(partition)).isPositive();
     }
 
+    /** Stands in for two liars and an honest replica that has found every other leader late. The liars choose who is shunned. */
+    @Test
+    void accusationsThatFollowTheLeadCannotKeepASliceOut() {
+        int partition = idlePartitionsOf(LEADER).getFirst();
+        for (int member = 0; member < MEMBERS; member++) {
+            MemoryGroup.Host host = group.hosts.get(member);
+            boolean isAccuser = member >= 4;
+            host.reaches = (to, message) -> {
+                if (isAccuser && message instanceof Heartbeat beat) {
+                    long view = home.replica.views().getOrDefault(partition, 0L);
+                    host.deliver(to, accusing(beat, LeaderSchedule.leader(partition, view, MEMBERS)));
+                    return false;
+                }
+                return !(message instanceof Proposal
+                        && held.add(new Held(group.now + 400 * MILLISECOND, host, to, message)));
+            };
+            host.sends = message -> !(isAccuser && message instanceof Proposal);
+        }
+
+        assertThat(timeToPublishIn(partition)).isBetween(400 * MILLISECOND, 8 * SECOND);
+    }
+
+    private static Heartbeat accusing(Heartbeat beat, int member) {
+        Heartbeat.Opinion said = beat.opinion();
+        var opinion = new Heartbeat.Opinion(1L << member, false, 0, said.clockMicros(), said.echoMicros());
+        return new Heartbeat(
+                beat.boot(), beat.number(), true, beat.wantsSurvey(), beat.survey(), opinion, beat.heights());
+    }
+
     @Test
     void trustReturnsInStepsThatDoubleAndTheQuietestPartitionsGoFirst() {
         List<Integer> its = idlePartitionsOf(LEADER);

@@ -26,16 +26,20 @@ public final class CheckpointSchedule {
     private final Environment env;
     private final Partitions partitions;
     private final Checkpoints checkpoints;
-    private final Peers peers;
+    private final Pacemaker pacemaker;
     private final LeaderTimeout timeout;
     private int cursor;
 
     public CheckpointSchedule(
-            Environment env, Partitions partitions, Checkpoints checkpoints, Peers peers, LeaderTimeout timeout) {
+            Environment env,
+            Partitions partitions,
+            Checkpoints checkpoints,
+            Pacemaker pacemaker,
+            LeaderTimeout timeout) {
         this.env = env;
         this.partitions = partitions;
         this.checkpoints = checkpoints;
-        this.peers = peers;
+        this.pacemaker = pacemaker;
         this.timeout = timeout;
     }
 
@@ -82,7 +86,7 @@ public final class CheckpointSchedule {
             // partition cannot be used.
             boolean isInherited = times.checkpointDueSince <= times.leaderSince;
             long mostMicros = isInherited ? INHERITED_MICROS : CALLED_FOR_MICROS;
-            marginMicros = peers.isFit(partition.leader()) ? Math.min(marginMicros, mostMicros) : 0;
+            marginMicros = pacemaker.leavesAtOnce(partition) ? 0 : Math.min(marginMicros, mostMicros);
         }
         return timeout.waited(partition, times.checkpointDueSince) - times.backOff(marginMicros);
     }

@@ -73,7 +73,7 @@ public final class Lateness {
     /** A leader is also allowed its distance, and a strain that it owns up to. If that lasts, it steps down by itself. */
     public long allowanceMicros(int leader) {
         Peer peer = usual.peer(leader);
-        long ownStrain = Math.max(0, peer.strainMicros - usual.sharedStrainMicros()) / Strain.SYNCS_PER_SLICE;
+        long ownStrain = Math.max(0, peer.strainMicros - usual.sharedStrainMicros()) / 2;
         return allowanceMicros + Math.min(peer.roundTripMicros + ownStrain, Timings.MAX_DISTANCE_MICROS);
     }
 

@@ -47,6 +47,16 @@ public final class Pacemaker {
         this.queue = new ViewChangeQueue(env, timeout);
     }
 
+    /**
+     * True if the leader is unfit, so that any work is reason enough to leave it. Once more than f leaders in a row have been left, the
+     * measure of leaders no longer counts here. Liars could otherwise use one honest accuser to end every view early (P8).
+     */
+    public boolean leavesAtOnce(Partition partition) {
+        return timeout.timesOf(partition).leadersLeft > env.seat().maxFaulty()
+                ? !peers.mayBeVoting(partition.leader())
+                : !peers.isFit(partition.leader());
+    }
+
     /** The leader has failed. Never asking for less than before lets replicas that have drifted apart meet again. */
     public void complain(Partition partition) {
         ViewVotes.Ask own = timeout.timesOf(partition).ownAsk;
@@ -86,6 +96,7 @@ public final class Pacemaker {
         for (int i = 0; newlyUnfit != 0 && i < partitions.size(); i++) {
             Partition partition = partitions.get(i);
             if ((newlyUnfit >> partition.leader() & 1) != 0
+                    && leavesAtOnce(partition)
                     && partition.viewVotes().supporters(partition.view() + 1, oldestLiveAsk(partition), true) > 0) {
                 complain(partition);
             }
@@ -154,7 +165,7 @@ public final class Pacemaker {
             remind(partition, view, blames);
             return;
         }
-        if (blames && !peers.isFit(partition.leader()) && peers.isCaughtUp()) {
+        if (blames && leavesAtOnce(partition) && peers.isCaughtUp()) {
             // The asker has work here. This replica need not see that work to agree about the leader.
             complain(partition);
         }

@@ -34,7 +34,10 @@ public final class PartitionTimes {
 
     long remindedAt = Clock.NEVER;
 
-    /** The leaders in a row that have had their time and left work waiting. */
+    /** The leaders in a row that have been replaced with blame, and left work waiting. */
+    int leadersLeft;
+
+    /** Those of them that had their time. */
     private int failedLeaders;
 
     private int stretch = 1;
@@ -59,6 +62,7 @@ public final class PartitionTimes {
         // Half of the timeout is enough, so that replicas whose timeouts differ a little still count the same leaders.
         boolean hadTime = env.since(leaderSince) >= backOff(env.tuning().minPatienceMicros());
         leaderSince = env.now();
+        leadersLeft++;
         failedLeaders += hadTime ? 1 : 0;
         stretch = 1 + Math.max(0, failedLeaders - env.seat().maxFaulty());
     }
@@ -118,7 +122,7 @@ public final class PartitionTimes {
     }
 
     public boolean hasFailedLeaders() {
-        return failedLeaders > 0;
+        return leadersLeft > 0;
     }
 
     /**
@@ -130,6 +134,7 @@ public final class PartitionTimes {
         if (!isFrom(oldestSliceSince, leaderSince)
                 && !isFrom(unfinishedSince, leaderSince)
                 && !(isFrom(checkpointDueSince, leaderSince) && certifiedAt <= leaderSince)) {
+            leadersLeft = 0;
             failedLeaders = 0;
             stretch = 1;
         }

@@ -50,7 +50,9 @@ public final class Peer {
     long clockOffsetMicros;
 
     /** Both nodes' queues are in it, so an overloaded peer counts as a distant one. */
-    long lastRoundTripMicros;
+    private long lastRoundTripMicros;
+
+    private long heartbeatAt;
 
     /** It rises at once, and falls over a few heartbeats. */
     long roundTripMicros;
@@ -78,6 +80,7 @@ public final class Peer {
     }
 
     void hear(Heartbeat.Opinion opinion, long now) {
+        heartbeatAt = now;
         accused = opinion.accused();
         isLeaving = opinion.isStopping();
         strainMicros = Math.min(opinion.strainMicros(), Strain.MAX_MICROS);
@@ -87,6 +90,11 @@ public final class Peer {
             lastRoundTripMicros = Math.clamp(now - opinion.echoMicros(), 0, Timings.ROUND_LIFETIME_MICROS);
             roundTripMicros = Math.max(lastRoundTripMicros, (3 * roundTripMicros + lastRoundTripMicros) / 4);
         }
+    }
+
+    /** The round trip as far as it is known now. Behind a backlog the next heartbeat comes late, and the time until then is part of it. */
+    long presentRoundTripMicros(long now, long heartbeatMicros) {
+        return lastRoundTripMicros + Math.max(0, now - heartbeatAt - heartbeatMicros);
     }
 
     boolean isLeaving() {

@@ -116,10 +116,17 @@ public final class Peers {
         return isSelfFit;
     }
 
-    /** When this node has only just caught up, the others may be a moment behind it, and get the benefit of the doubt. */
     private boolean seemsFit(Peer peer) {
-        return !lateness.isMissed(peer)
-                && (isVoting(peer.member) || env.since(timeout.caughtUpSince()) <= timeout.silenceMicros());
+        return !lateness.isMissed(peer) && mayBeVoting(peer.member);
+    }
+
+    boolean mayBeVoting(int member) {
+        return isVoting(member) || (member != env.self() && hasJustCaughtUp());
+    }
+
+    /** The others may then be a moment behind this node, and get the benefit of the doubt. */
+    private boolean hasJustCaughtUp() {
+        return env.since(timeout.caughtUpSince()) <= timeout.silenceMicros();
     }
 
     /** True if more than f members accuse it, so an honest one does. If more than f are accused, that says nothing. */
@@ -145,7 +152,8 @@ public final class Peers {
     long accused() {
         long accused = 0;
         for (Peer peer : others) {
-            if (standing == Standing.CURRENT && (!seemsFit(peer) || lateness.accuses(peer.member))) {
+            if (standing == Standing.CURRENT
+                    && ((!isAlive(peer.member) && !hasJustCaughtUp()) || lateness.accuses(peer.member))) {
                 accused |= 1L << peer.member;
             }
         }

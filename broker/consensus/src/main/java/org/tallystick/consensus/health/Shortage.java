@@ -47,7 +47,12 @@ public final class Shortage {
      * while the node keeps up.
      */
     private long backlogMicros() {
-        return Math.min(strain.cpuMicros(), usual.highest(env.seat().quorum() - 1, peer -> peer.lastRoundTripMicros));
+        return Math.min(
+                strain.cpuMicros(),
+                usual.highest(
+                        env.seat().quorum() - 1,
+                        peer -> peer.presentRoundTripMicros(
+                                env.now(), env.tuning().heartbeatMicros())));
     }
 
     /** How long the clients of the rest of a quorum wait. It is 0 unless the whole group is overloaded. */

@@ -6,7 +6,7 @@ import org.tallystick.consensus.env.Timings;
 /** How much this node's own disk and processor delay a slice. It is measured here alone, so no peer can fake it. Heartbeats carry it. */
 public final class Strain {
     /** The one under way, and one for each round of votes. */
-    static final int SYNCS_PER_SLICE = 4;
+    private static final int SYNCS_PER_SLICE = 4;
 
     /** A slice is handed from thread to thread about twenty times, and the worst waits are two or three times the mean. */
     private static final int WAITS_PER_SLICE = 50;

@@ -131,7 +131,9 @@ public final class RequestTimers {
             if (queue.byFirstSequence.isEmpty() || !requests.isLoggable(queue) || queue.wasHeldBack) {
                 queues.remove();
             } else if (waited <= lateness.allowanceMicros(leader) || !peers.isCaughtUp()) {
-                return Math.max(oldest, queue.first().isSigned() ? waited : 0);
+                // This age can only raise the allowance, which another member's app must not do with a bad signature.
+                boolean isSound = queue.first().isSigned() || queue.first().issuer() == env.self();
+                return Math.max(oldest, isSound ? waited : 0);
             } else if (lag.isBehind(queue.partition)
                     || (oldest == 0 && !queue.first().slice().provesSigned())) {
                 queues.remove();
@@ -214,7 +216,7 @@ public final class RequestTimers {
                 waited = Math.max(waited, chase(queue, period));
             }
         }
-        if (waited >= (peers.isFit(partition.leader()) ? 2 * period : 0)) {
+        if (waited >= (pacemaker.leavesAtOnce(partition) ? 0 : 2 * period)) {
             pacemaker.complain(partition);
         } else if (partition.needsRenewal()) {
             pacemaker.renew(partition);
@@ -229,7 +231,7 @@ public final class RequestTimers {
             requests.resendToLeader(queue);
         }
         long waited = timeout.waited(partition, queue.since);
-        boolean isLeaderUnfit = !peers.isFit(leader);
+        boolean isLeaderUnfit = pacemaker.leavesAtOnce(partition);
         boolean isLongOverdue = isLongOverdue(queue.since, period);
         if ((waited < period && !isLeaderUnfit && !isLongOverdue)
                 || !requests.hasHadItsTurn(queue)
