@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -51,6 +52,7 @@ public final class Serving {
     private final PartitionHeights heights = new PartitionHeights();
     private final WaitReports waitReports;
     private final ServingCounters servingCounters = new ServingCounters();
+    private final AdmissionController admission;
     private final List<Mailbox> mailboxes = new ArrayList<>();
     private Standing standing = Standing.CATCHING_UP;
     private TurnOutput turn = new TurnOutput();
@@ -68,6 +70,7 @@ public final class Serving {
         groupId = seat.groupId();
         this.host = host;
         waitReports = new WaitReports(seat, host);
+        admission = new AdmissionController(seat, host, servingCounters);
         catalog = new Catalog(seat.roster());
         permissions = new Permissions(catalog, inspector::roster);
         heights.raise(Catalog.GOVERNANCE_PARTITION, 0);
@@ -84,7 +87,7 @@ public final class Serving {
         var memoryQuotas = new MemoryQuotas(seat);
         for (ShardThread thread : threads) {
             mailboxes.add(new Mailbox(new Shard(
-                    seat,
+                    admission,
                     inspector,
                     history,
                     host,
@@ -96,7 +99,8 @@ public final class Serving {
                     memoryQuotas,
                     threads.size())));
         }
-        recoveryLearned(recovered.recovery().enacted());
+        mailboxes.forEach(
+                mailbox -> mailbox.shard.recovery = recovered.recovery().enacted());
     }
 
     /** The shard that runs on the thread with this index. */
@@ -127,10 +131,15 @@ public final class Serving {
         }
     }
 
-    /** Runs the task on each shard that acknowledges this slice, which was certified in this turn, once it has. */
+    /**
+     * Runs the task on each shard that acknowledges this slice, which was certified in this turn, once it has.
+     * The last shard runs it in any case, since the slowest slices are those whose clients have left.
+     */
     public void afterAcknowledging(SliceHeader slice, Runnable task) {
+        var shardsLeft = new AtomicInteger(mailboxes.size());
         notice(shard -> {
-            if (!shard.acknowledgements.sessionsOf(slice.publisher()).isEmpty()) {
+            if (shardsLeft.decrementAndGet() == 0
+                    || !shard.acknowledgements.sessionsOf(slice.publisher()).isEmpty()) {
                 task.run();
             }
         });
@@ -148,11 +157,13 @@ public final class Serving {
 
     /** See {@link Effects#passed}. */
     public void passed(SliceHeader slice) {
+        turn.declined.add(slice);
         notice(shard -> shard.onPassed(slice));
     }
 
     /** See {@link Effects#refused}. */
     public void refused(SliceHeader slice, Refusal reason) {
+        turn.declined.add(slice);
         notice(shard -> shard.onRefused(slice, reason));
     }
 
@@ -164,6 +175,7 @@ public final class Serving {
     /** See {@link Effects#recoveryLearned}. */
     public void recoveryLearned(RecoveryBases recovery) {
         mailboxes.forEach(mailbox -> mailbox.shard.recovery = recovery);
+        notice(Shard::onRecovery);
     }
 
     /** See {@link Effects#standingChanged}. */
@@ -180,6 +192,7 @@ public final class Serving {
     public Map<String, Long> counters() {
         var values = new TreeMap<String, Long>();
         servingCounters.addTo(values);
+        admission.addGaugesTo(values);
         return values;
     }
 
@@ -199,6 +212,7 @@ public final class Serving {
 
     /** Call this after each {@link Replica#finishTurn}. Nothing reaches a client before. */
     public void finishTurn() {
+        admission.onTurn(turn);
         boolean hasNews = turn.sizeBytes > 0;
         for (Mailbox mailbox : mailboxes) {
             if (mailbox.hasMissedTurns) {
