@@ -162,7 +162,10 @@ public final class Pacemaker {
 
     public void onAsk(int member, Partition partition, long view, boolean blames) {
         if (view <= partition.view()) {
-            remind(partition, view, blames);
+            // A complaint that names the present view may itself be a reminder.
+            if (!blames || view < partition.view()) {
+                remindOfView(partition);
+            }
             return;
         }
         if (blames && leavesAtOnce(partition) && peers.isCaughtUp()) {
@@ -202,15 +205,13 @@ public final class Pacemaker {
     }
 
     /**
-     * Tells a member that asks for a view long past where the others are. If the view has not started here, the reminder is this
+     * Tells members that may have missed this view where the others are. If the view has not started here, the reminder is this
      * replica's ViewChange, which counts as an ask too. Its leader may have lost the first one in a restart, and cannot start without it.
      */
-    private void remind(Partition partition, long askedFor, boolean blames) {
+    public void remindOfView(Partition partition) {
         PartitionTimes times = timeout.timesOf(partition);
-        boolean mayBeReminder = blames && askedFor == partition.view();
         long quietSince = Math.max(times.remindedAt, times.viewEnteredAt);
         if (partition.maySpeak()
-                && !mayBeReminder
                 && env.since(quietSince) >= 2 * timeout.periodMicros()
                 && !isComplaining(partition)) {
             times.remindedAt = env.now();

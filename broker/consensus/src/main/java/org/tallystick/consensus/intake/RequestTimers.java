@@ -45,7 +45,7 @@ public final class RequestTimers {
     private final Requests requests;
     private final Pacemaker pacemaker;
     private final List<Partition> watched = new ArrayList<>();
-    /** Those whose leader is unfit, or must renew its view. They are looked at in the next tick, without all the others. */
+    /** Those whose leader is unfit, or whose view has yet to be started or renewed. They are looked at in the next tick, without all the others. */
     private final Set<Partition> urgent = new LinkedHashSet<>();
 
     private long sweepBeganAt = Clock.NEVER;
@@ -88,7 +88,7 @@ public final class RequestTimers {
                 backlog.watchIndex = watched.size();
                 watched.add(partition);
             }
-            if ((peers.unfit() >> partition.leader() & 1) != 0 || partition.needsRenewal()) {
+            if ((peers.unfit() >> partition.leader() & 1) != 0 || partition.needsRenewal() || !partition.isStarted()) {
                 urgent.add(partition);
             }
         } else if (backlog.watchIndex >= 0) {
@@ -220,6 +220,8 @@ public final class RequestTimers {
             pacemaker.complain(partition);
         } else if (partition.needsRenewal()) {
             pacemaker.renew(partition);
+        } else if (!partition.isStarted()) {
+            pacemaker.remindOfView(partition);
         }
     }
 
