@@ -211,9 +211,7 @@ public final class Pacemaker {
     public void remindOfView(Partition partition) {
         PartitionTimes times = timeout.timesOf(partition);
         long quietSince = Math.max(times.remindedAt, times.viewEnteredAt);
-        if (partition.maySpeak()
-                && env.since(quietSince) >= 2 * timeout.periodMicros()
-                && !isComplaining(partition)) {
+        if (partition.maySpeak() && env.since(quietSince) >= 2 * timeout.periodMicros() && !isComplaining(partition)) {
             times.remindedAt = env.now();
             if (partition.isStarted()) {
                 core.ask(partition, partition.view(), true);

@@ -173,8 +173,11 @@ public final class RateQuotas {
         }
     }
 
-    boolean admitsFromClient(SliceHeader slice) {
-        return !isTrueOfEither(slice, account -> account.worstMicros() > HOME_MICROS) && !isOverItsOwnRate(slice);
+    boolean admitsFromClient(SliceHeader slice, boolean skipsAhead) {
+        // What a slice skips may have been refused a moment ago. It would use up the rate, and wait in vain.
+        long mostMicros = skipsAhead ? HOME_MICROS / 2 : HOME_MICROS;
+        return !isTrueOfEither(slice, account -> account.worstMicros() > mostMicros)
+                && !isOverItsOwnRate(slice, mostMicros);
     }
 
     /** Whether to take a slice from a peer, or to propose one, in a partition with this leader. */
@@ -182,10 +185,10 @@ public final class RateQuotas {
         return !isTrueOfEither(slice, account -> account.microsWith(leader) > LEADER_MICROS);
     }
 
-    private boolean isOverItsOwnRate(SliceHeader slice) {
+    private boolean isOverItsOwnRate(SliceHeader slice, long mostMicros) {
         AppId app = slice.publisher().app();
         Account own = payers[app.member()].ownRateOf(app);
-        return own != null && slice.partition() != Catalog.GOVERNANCE_PARTITION && own.worstMicros() > HOME_MICROS;
+        return own != null && slice.partition() != Catalog.GOVERNANCE_PARTITION && own.worstMicros() > mostMicros;
     }
 
     /** False if {@link #admitsFor} is true of every leader and slice. */

@@ -132,11 +132,14 @@ public final class Requests {
         if (rival != null && !replaces(request, rival)) {
             return;
         }
-        if (!(isLocal(request) ? quotas.admitsFromClient(header) : quotas.admitsFor(partition.leader(), header))) {
+        boolean isNext = isNext(partition, request);
+        boolean skipsAhead = queue == null && !isNext;
+        if (!(isLocal(request)
+                ? quotas.admitsFromClient(header, skipsAhead)
+                : quotas.admitsFor(partition.leader(), header))) {
             refuse(request, Refusal.THROTTLED);
             return;
         }
-        boolean isNext = isNext(partition, request);
         if (!memory.hasRoom(request, isNext)) {
             refuse(request, Refusal.BUSY);
             return;
