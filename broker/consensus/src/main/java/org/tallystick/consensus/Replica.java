@@ -296,7 +296,7 @@ public final class Replica {
 
     /** The member's next proposal has waited so long for this replica's thread. */
     public void onProposalWaited(int member, long micros) {
-        catchUp.onProposalWaited(member, micros);
+        peers.get(member).onProposalWaited(micros, clock.now);
     }
 
     /** Evidence that a client has brought, or that this node kept before its start. */

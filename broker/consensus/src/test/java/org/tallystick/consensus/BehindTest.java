@@ -94,7 +94,7 @@ class BehindTest {
     private void publish(int batches) {
         for (int sequence = 0; sequence < batches; sequence++) {
             group.submit(LEADER, 0, sequence, List.of(PARTITION), new byte[1]);
-            long height = sequence + 1;
+            long height = sequence + 1L;
             group.runUntil(() -> leader.height(PARTITION) == height);
         }
     }

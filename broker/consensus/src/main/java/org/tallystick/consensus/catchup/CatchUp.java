@@ -38,9 +38,6 @@ public final class CatchUp {
         long queryId;
         List<Partition> asked = List.of();
         long busyUntil = Clock.NEVER;
-
-        /** When this replica last found that the peer's proposals are waiting for it. */
-        long proposalsWaitedAt = Clock.NEVER;
     }
 
     /** Who is fetching one partition, and who has tried. */
@@ -75,12 +72,6 @@ public final class CatchUp {
     public void onProposal(Proposal proposal) {
         for (int i = 0; throttle.isBehind() && i < proposal.entries().size(); i++) {
             throttle.onProposal(proposal.entries().get(i).batch().sizeBytes());
-        }
-    }
-
-    public void onProposalWaited(int member, long micros) {
-        if (2 * micros >= Lag.GRACE_MICROS) {
-            sources.get(member).proposalsWaitedAt = env.now();
         }
     }
 
@@ -198,7 +189,7 @@ public final class CatchUp {
      * least afford to. A gap shows that they are not on their way, and the wait has an end because a liar can flood its own lane.
      */
     private boolean isInInbox(Partition partition, Peer.Claim claim) {
-        return env.since(sources.get(partition.leader()).proposalsWaitedAt) < Lag.GRACE_MICROS
+        return 2 * peers.get(partition.leader()).proposalWaitMicros(env.now()) >= Lag.GRACE_MICROS
                 && env.since(claim.since()) < REPLY_TIMEOUT_MICROS
                 && (partition.slots().isEmpty()
                         || partition.slots().getFirst().leaf.height() <= partition.certifiedHeight() + 1);

@@ -75,6 +75,11 @@ public final class Peer {
     /** By partition, where it says that it is ahead of this replica. They stand in the order in which to fetch them. */
     public final LinkedHashMap<Integer, Claim> claims = new LinkedHashMap<>();
 
+    /** How long its last proposal waited for this replica's thread, and when that was. */
+    private long proposalWaitMicros;
+
+    private long proposalReadAt = Clock.NEVER;
+
     Peer(int member) {
         this.member = member;
     }
@@ -95,6 +100,16 @@ public final class Peer {
     /** The round trip as far as it is known now. Behind a backlog the next heartbeat comes late, and the time until then is part of it. */
     long presentRoundTripMicros(long now, long heartbeatMicros) {
         return lastRoundTripMicros + Math.max(0, now - heartbeatAt - heartbeatMicros);
+    }
+
+    public void onProposalWaited(long micros, long now) {
+        proposalWaitMicros = micros;
+        proposalReadAt = now;
+    }
+
+    /** While any of its proposals wait, one is read in nearly every turn. */
+    public long proposalWaitMicros(long now) {
+        return now - proposalReadAt < Lag.GRACE_MICROS ? proposalWaitMicros : 0;
     }
 
     boolean isLeaving() {

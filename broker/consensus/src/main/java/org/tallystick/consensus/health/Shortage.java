@@ -47,12 +47,12 @@ public final class Shortage {
      * while the node keeps up.
      */
     private long backlogMicros() {
-        return Math.min(
-                strain.cpuMicros(),
-                usual.highest(
-                        env.seat().quorum() - 1,
-                        peer -> peer.presentRoundTripMicros(
-                                env.now(), env.tuning().heartbeatMicros())));
+        long roundTrip = usual.highest(
+                env.seat().quorum() - 1,
+                peer -> peer.presentRoundTripMicros(env.now(), env.tuning().heartbeatMicros()));
+        // Heartbeats overtake proposals, so the round trip may not show that those wait.
+        long proposalWait = usual.highest(env.seat().maxFaulty() + 1, peer -> peer.proposalWaitMicros(env.now()));
+        return Math.min(strain.cpuMicros(), Math.max(roundTrip, proposalWait));
     }
 
     /** How long the clients of the rest of a quorum wait. It is 0 unless the whole group is overloaded. */
