@@ -65,7 +65,8 @@ public final class CheckpointSchedule {
             if (isDue != wasDue) {
                 times.checkpointDueSince = isDue ? env.now() : Clock.NEVER;
             }
-            if (isDue != wasDue || (isDue && partition.mayPropose())) {
+            times.checkpointMarginMicros = isDue ? marginMicros(partition) : 0;
+if (isDue != wasDue || (isDue && partition.mayPropose())) {
                 partition.markChanged();
             }
         }
@@ -80,14 +81,18 @@ public final class CheckpointSchedule {
         if (times.checkpointDueSince == Clock.NEVER) {
             return -1;
         }
+        return timeout.waited(partition, times.checkpointDueSince) - times.backOff(marginMicros(partition));
+    }
+
+    private long marginMicros(Partition partition) {
         long marginMicros = QUIET_MICROS + 4 * partition.chain.retention().clockSlackMillis() * 1000;
-        if (checkpoints.isCalledFor(partition, env.wallMillis(), partitions.governanceHeightToPropose())) {
-            // No clock says when it is due. Until it is made, retired keys count for something, or a topic or a
-            // partition cannot be used.
-            boolean isInherited = times.checkpointDueSince <= times.leaderSince;
-            long mostMicros = isInherited ? INHERITED_MICROS : CALLED_FOR_MICROS;
-            marginMicros = pacemaker.leavesAtOnce(partition) ? 0 : Math.min(marginMicros, mostMicros);
+        if (!checkpoints.isCalledFor(partition, env.wallMillis(), partitions.governanceHeightToPropose())) {
+            return marginMicros;
         }
-        return timeout.waited(partition, times.checkpointDueSince) - times.backOff(marginMicros);
+        // No clock says when it is due. Until it is made, retired keys count for something, or a topic or a
+        // partition cannot be used.
+        PartitionTimes times = timeout.timesOf(partition);
+        long mostMicros = times.checkpointDueSince <= times.leaderSince ? INHERITED_MICROS : CALLED_FOR_MICROS;
+        return pacemaker.leavesAtOnce(partition) ? 0 : Math.min(marginMicros, mostMicros);
     }
 }

@@ -25,7 +25,10 @@ public final class PartitionTimes {
     /** Since when a checkpoint has been due, or NEVER. */
     long checkpointDueSince = Clock.NEVER;
 
-    long certifiedAt = Clock.NEVER;
+    /** How long it may be due before it is owed. */
+long checkpointMarginMicros;
+
+long certifiedAt = Clock.NEVER;
 
     /** This replica's own latest ask for a later view. The core counts it only once it is durable. */
     ViewVotes.@Nullable Ask ownAsk;
@@ -76,10 +79,13 @@ public final class PartitionTimes {
         return view == hurriedFromView;
     }
 
-    /** True if work still waits that was waiting when this replica last blamed a leader, or saw one replaced. */
+    /**
+ * True if work still waits that was owed when this replica last blamed a leader, or saw one replaced. A checkpoint within its margin
+ * is not. No timer would end its view for minutes, and for so long no member could rejoin, nor a stuck leader renew its view.
+ */
     boolean hasBlamedWork(long oldestSliceSince) {
         long blame = Math.max(leaderSince, blamedAt);
-        return isFrom(oldestSliceSince, blame) || isFrom(unfinishedSince, blame) || isFrom(checkpointDueSince, blame);
+        return isFrom(oldestSliceSince, blame) || isFrom(unfinishedSince, blame) || isFrom(checkpointDueSince, blame - checkpointMarginMicros);
     }
 
     private static boolean isFrom(long since, long orBefore) {
