@@ -2,14 +2,11 @@ package org.tallystick.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import java.util.HashSet;
-import java.util.stream.LongStream;
-import org.tallystick.ledger.roster.LeaderSchedule;
-import org.tallystick.ledger.wire.Standing;
-
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,6 +22,8 @@ import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.LeafSet;
 import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.roster.LeaderSchedule;
+import org.tallystick.ledger.wire.Standing;
 
 /**
  * One liar leads the governance log, and never proposes the checkpoint without which a new topic cannot be used. It logs a record of
@@ -33,7 +32,7 @@ import org.tallystick.ledger.proof.Phase;
 class WithheldCheckpointTest {
     private static final long SECOND = 1_000_000;
     private static final int MEMBERS = 7;
-private static final int TOPIC = 1;
+    private static final int TOPIC = 1;
     private static final int LOG = Catalog.GOVERNANCE_PARTITION;
 
     private final MemoryGroup group = new MemoryGroup(MEMBERS);
@@ -92,57 +91,69 @@ private static final int TOPIC = 1;
     }
 
     /** Nobody is blamed for a checkpoint until its margin of two minutes is over, so until then it must hold up no planned change. */
-@Test
-void aWipedMemberRejoinsWhileACheckpointIsDueButNotYetOwed() {
-    withholdCheckpointsInViews(0, 1);
-    group.runFor(35 * SECOND);
-group.runFor(30 * SECOND);
-    group.submit(0, 0, 1, List.of(TOPIC), new byte[1]);
-    group.runFor(10 * SECOND);
-    assertThat(witness().replica.views()).as("the first liar has been replaced by the second").containsEntry(TOPIC, 1L);
-    assertThat(hasCheckpoint(TOPIC)).isFalse();
+    @Test
+    void aWipedMemberRejoinsWhileACheckpointIsDueButNotYetOwed() {
+        withholdCheckpointsInViews(0, 1);
+        group.runFor(35 * SECOND);
+        group.runFor(30 * SECOND);
+        group.submit(0, 0, 1, List.of(TOPIC), new byte[1]);
+        group.runFor(10 * SECOND);
+        assertThat(witness().replica.views())
+                .as("the first liar has been replaced by the second")
+                .containsEntry(TOPIC, 1L);
+        assertThat(hasCheckpoint(TOPIC)).isFalse();
 
-    group.wipeAndRestart(0);
-    group.runFor(5 * SECOND);
+        group.wipeAndRestart(0);
+        group.runFor(5 * SECOND);
 
-    assertThat(group.hosts.getFirst().replica.status())
-        .extracting(ReplicaStatus::standing, ReplicaStatus::abstaining)
-        .containsExactly(Standing.CURRENT, 0);
-}
-
-@Test
-void twoLiarsCannotPassAPartitionBackAndForthToPutItsCheckpointOff() {
-    List<MemoryGroup.Host> liars = withholdCheckpointsInViews(0, 1);
-    var viewsSeen = new HashSet<Long>();
-
-    while (!hasCheckpoint(TOPIC) && group.now < 600 * SECOND) {
-        long view = Objects.requireNonNull(witness().replica.views().get(TOPIC));
-        viewsSeen.add(view);
-        if (view % MEMBERS == 1) {
-            liars.forEach(host -> host.lie(new Statement.AskView(TOPIC, view + MEMBERS - 1, false)));
-        }
-        group.runFor(2 * SECOND);
+        assertThat(group.hosts.getFirst().replica.status())
+                .extracting(ReplicaStatus::standing, ReplicaStatus::abstaining)
+                .containsExactly(Standing.CURRENT, 0);
     }
 
-    assertThat(viewsSeen).as("the second liar has had its turn").anyMatch(view -> view % MEMBERS == 1);
-    assertThat(hasCheckpoint(TOPIC)).as("a checkpoint, after the views %s", viewsSeen).isTrue();
-}
+    @Test
+    void twoLiarsCannotPassAPartitionBackAndForthToPutItsCheckpointOff() {
+        List<MemoryGroup.Host> liars = withholdCheckpointsInViews(0, 1);
+        var viewsSeen = new HashSet<Long>();
 
-/** Logs one record, whose checkpoint is due a minute later. Returns the leaders of those views, who propose none. */
-private List<MemoryGroup.Host> withholdCheckpointsInViews(long... views) {
-    group.createPartitions(1);
-    List<MemoryGroup.Host> liars = LongStream.of(views).mapToObj(view -> group.hosts.get(LeaderSchedule.leader(TOPIC, view, MEMBERS))).toList();
-    liars.forEach(host -> host.sends = message -> !(message instanceof Proposal proposal
-        && proposal.entries().stream().anyMatch(entry -> entry.batch().partition() == TOPIC && entry.batch().checkpoint() != null)));
-    group.submit(0, 0, 0, List.of(TOPIC), new byte[1]);
-    return liars;
-}
+        while (!hasCheckpoint(TOPIC) && group.now < 600 * SECOND) {
+            long view = Objects.requireNonNull(witness().replica.views().get(TOPIC));
+            viewsSeen.add(view);
+            if (view % MEMBERS == 1) {
+                liars.forEach(host -> host.lie(new Statement.AskView(TOPIC, view + MEMBERS - 1, false)));
+            }
+            group.runFor(2 * SECOND);
+        }
 
-private MemoryGroup.Host witness() { return group.hosts.getLast(); }
+        assertThat(viewsSeen).as("the second liar has had its turn").anyMatch(view -> view % MEMBERS == 1);
+        assertThat(hasCheckpoint(TOPIC))
+                .as("a checkpoint, after the views %s", viewsSeen)
+                .isTrue();
+    }
 
-private boolean hasCheckpoint(int partition) { return log(partition).stream().anyMatch(batch -> batch.checkpoint() != null); }
+    /** Logs one record, whose checkpoint is due a minute later. Returns the leaders of those views, who propose none. */
+    private List<MemoryGroup.Host> withholdCheckpointsInViews(long... views) {
+        group.createPartitions(1);
+        List<MemoryGroup.Host> liars = LongStream.of(views)
+                .mapToObj(view -> group.hosts.get(LeaderSchedule.leader(TOPIC, view, MEMBERS)))
+                .toList();
+        liars.forEach(host -> host.sends = message -> !(message instanceof Proposal proposal
+                && proposal.entries().stream()
+                        .anyMatch(entry -> entry.batch().partition() == TOPIC
+                                && entry.batch().checkpoint() != null)));
+        group.submit(0, 0, 0, List.of(TOPIC), new byte[1]);
+        return liars;
+    }
 
-private void propose(int turn, byte[] record) {
+    private MemoryGroup.Host witness() {
+        return group.hosts.getLast();
+    }
+
+    private boolean hasCheckpoint(int partition) {
+        return log(partition).stream().anyMatch(batch -> batch.checkpoint() != null);
+    }
+
+    private void propose(int turn, byte[] record) {
         ChainHead head = log().isEmpty()
                 ? ChainHead.genesis(group.roster.exchange(), LOG)
                 : log().getLast().head();
@@ -157,9 +168,12 @@ private void propose(int turn, byte[] record) {
         liar.sends = message -> message instanceof Heartbeat;
     }
 
-    private List<Batch> log() { return log(LOG); }
+    private List<Batch> log() {
+        return log(LOG);
+    }
 
-private List<Batch> log(int partition) { return Objects.requireNonNullElse(witness().log.get(partition), List.<CertifiedRange>of()).stream()
+    private List<Batch> log(int partition) {
+        return Objects.requireNonNullElse(witness().log.get(partition), List.<CertifiedRange>of()).stream()
                 .flatMap(range -> range.batches().stream())
                 .toList();
     }

@@ -66,7 +66,7 @@ public final class CheckpointSchedule {
                 times.checkpointDueSince = isDue ? env.now() : Clock.NEVER;
             }
             times.checkpointMarginMicros = isDue ? marginMicros(partition) : 0;
-if (isDue != wasDue || (isDue && partition.mayPropose())) {
+            if (isDue != wasDue || (isDue && partition.mayPropose())) {
                 partition.markChanged();
             }
         }

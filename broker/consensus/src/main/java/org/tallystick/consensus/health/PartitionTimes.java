@@ -26,9 +26,9 @@ public final class PartitionTimes {
     long checkpointDueSince = Clock.NEVER;
 
     /** How long it may be due before it is owed. */
-long checkpointMarginMicros;
+    long checkpointMarginMicros;
 
-long certifiedAt = Clock.NEVER;
+    long certifiedAt = Clock.NEVER;
 
     /** This replica's own latest ask for a later view. The core counts it only once it is durable. */
     ViewVotes.@Nullable Ask ownAsk;
@@ -80,12 +80,14 @@ long certifiedAt = Clock.NEVER;
     }
 
     /**
- * True if work still waits that was owed when this replica last blamed a leader, or saw one replaced. A checkpoint within its margin
- * is not. No timer would end its view for minutes, and for so long no member could rejoin, nor a stuck leader renew its view.
- */
+     * True if work still waits that was owed when this replica last blamed a leader, or saw one replaced. A checkpoint within its margin
+     * is not. No timer would end its view for minutes, and for so long no member could rejoin, nor a stuck leader renew its view.
+     */
     boolean hasBlamedWork(long oldestSliceSince) {
         long blame = Math.max(leaderSince, blamedAt);
-        return isFrom(oldestSliceSince, blame) || isFrom(unfinishedSince, blame) || isFrom(checkpointDueSince, blame - checkpointMarginMicros);
+        return isFrom(oldestSliceSince, blame)
+                || isFrom(unfinishedSince, blame)
+                || isFrom(checkpointDueSince, blame - checkpointMarginMicros);
     }
 
     private static boolean isFrom(long since, long orBefore) {
