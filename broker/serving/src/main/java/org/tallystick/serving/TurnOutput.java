@@ -31,7 +31,10 @@ final class TurnOutput {
     /** What it keeps alive. */
     long sizeBytes;
 
-    /** How many messages it certifies. */
+    /** What it certifies, without checkpoints. */
+    int slices;
+
+    long sliceBytes;
     long records;
 
     void add(Announcement announcement) {
@@ -50,7 +53,9 @@ final class TurnOutput {
                 : SEVERAL_PUBLISHERS;
         sizeBytes += announcement.sizeBytes;
         for (Batch batch : announcement.batches) {
+            slices += batch.slices().size();
             records += batch.header().recordCount();
+            sliceBytes += batch.slices().isEmpty() ? 0 : batch.sizeBytes();
         }
     }
 
