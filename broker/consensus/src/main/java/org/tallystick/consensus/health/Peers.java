@@ -1,6 +1,7 @@
 package org.tallystick.consensus.health;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Environment;
 import org.tallystick.ledger.wire.Standing;
@@ -24,6 +25,7 @@ public final class Peers {
     private long startedAt = Clock.NEVER;
 
     private boolean isSelfFit;
+    private boolean isQuorumVoting;
 
     private long updatedAt = Clock.NEVER;
 
@@ -107,6 +109,11 @@ public final class Peers {
         return member == env.self() ? isSelfFit : isAlive(member) && get(member).saysFit;
     }
 
+    /** While it is not, every slice is late whoever leads, and the member that the others wait for has no time to spare. */
+    public boolean isQuorumVoting() {
+        return isQuorumVoting;
+    }
+
     /** Whether the member should lead, as far as this replica can tell. */
     public boolean isFit(int member) {
         return !isShunned(member) && (member == env.self() ? isSelfFit : seemsFit(get(member)));
@@ -186,6 +193,7 @@ public final class Peers {
         }
         lateness.update(elapsedMicros, standing == Standing.CURRENT);
         countAccusers();
+        isQuorumVoting = IntStream.range(0, env.seat().size()).filter(member -> isVoting(member) && !isQuiet(member)).count() >= env.seat().quorum();
         long absentBefore = absent;
         absent = 0;
         unfit = 0;

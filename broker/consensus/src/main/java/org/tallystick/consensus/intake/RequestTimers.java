@@ -130,7 +130,7 @@ public final class RequestTimers {
             long waited = timeout.waitedInAll(queue.countsSince);
             if (queue.byFirstSequence.isEmpty() || !requests.isLoggable(queue) || queue.wasHeldBack) {
                 queues.remove();
-            } else if (waited <= lateness.allowanceMicros(leader) || !peers.isCaughtUp()) {
+            } else if (waited <= lateness.allowanceMicros(leader) || !peers.isCaughtUp() || !peers.isQuorumVoting()) {
                 // This age can only raise the allowance, which another member's app must not do with a bad signature.
                 boolean isSound = queue.first().isSigned() || queue.first().issuer() == env.self();
                 return Math.max(oldest, isSound ? waited : 0);
@@ -240,7 +240,8 @@ public final class RequestTimers {
                 || !isNotOwnDelay(partition, queue.since, period)) {
             return NONE;
         }
-        if (!isAboutToBeReplaced(leader) || waited >= 2 * period || isLongOverdue) {
+        boolean mayHelp = (peers.isQuorumVoting() || isLeaderUnfit) && (!isAboutToBeReplaced(leader) || waited >= 2 * period);
+        if (mayHelp || isLongOverdue) {
             if (env.since(queue.resentAt) >= period) {
                 requests.resendToLeader(queue);
             }
