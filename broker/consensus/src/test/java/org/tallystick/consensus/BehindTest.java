@@ -11,6 +11,7 @@ import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Proposal;
+import org.tallystick.consensus.message.Relay;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.roster.LeaderSchedule;
@@ -89,6 +90,28 @@ class BehindTest {
         runWhileProposalsWait(400 * MILLISECOND);
 
         assertThat(behind.height(PARTITION)).isEqualTo(2);
+    }
+
+    /** Each would cost every member a signature check, and the one that they wait for can least afford it. */
+    @Test
+    void whileTheQuorumWaitsForItOnlyLongOverdueSlicesAreShownAsLate() {
+        behind.isUp = false;
+        publish(1);
+        group.runFor(2_000 * MILLISECOND);
+        behind.sends = message -> !(message instanceof HistoryQuery);
+        behind.isUp = true;
+        behind.submit(List.of());
+        group.runFor(500 * MILLISECOND);
+        group.hosts.subList(5, MEMBERS).forEach(host -> host.isUp = false);
+        group.runFor(500 * MILLISECOND);
+        var shown = new ArrayList<Relay>();
+        group.hosts.get(2).sends = message -> !(message instanceof Relay relay && relay.isLate()) || shown.add(relay);
+
+        group.submit(2, 0, 1, List.of(PARTITION), new byte[1]);
+        group.runFor(2_000 * MILLISECOND);
+        assertThat(shown).isEmpty();
+
+        group.runUntil(() -> !shown.isEmpty());
     }
 
     private void publish(int batches) {

@@ -193,7 +193,10 @@ public final class Peers {
         }
         lateness.update(elapsedMicros, standing == Standing.CURRENT);
         countAccusers();
-        isQuorumVoting = IntStream.range(0, env.seat().size()).filter(member -> isVoting(member) && !isQuiet(member)).count() >= env.seat().quorum();
+        isQuorumVoting = IntStream.range(0, env.seat().size())
+                        .filter(member -> isVoting(member) && !isQuiet(member))
+                        .count()
+                >= env.seat().quorum();
         long absentBefore = absent;
         absent = 0;
         unfit = 0;

@@ -240,7 +240,8 @@ public final class RequestTimers {
                 || !isNotOwnDelay(partition, queue.since, period)) {
             return NONE;
         }
-        boolean mayHelp = (peers.isQuorumVoting() || isLeaderUnfit) && (!isAboutToBeReplaced(leader) || waited >= 2 * period);
+        boolean mayHelp =
+                (peers.isQuorumVoting() || isLeaderUnfit) && (!isAboutToBeReplaced(leader) || waited >= 2 * period);
         if (mayHelp || isLongOverdue) {
             if (env.since(queue.resentAt) >= period) {
                 requests.resendToLeader(queue);

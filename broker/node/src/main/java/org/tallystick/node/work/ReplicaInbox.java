@@ -4,7 +4,9 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.Replica;
+import org.tallystick.consensus.message.Lane;
 
 /**
  * What one source has waiting for the replica's thread. Any thread may add to it. It does not bound itself: its source
@@ -17,15 +19,17 @@ public final class ReplicaInbox implements ReplicaQueue {
     /** An inbox owes at most this, because a collector's pause is charged to whichever input was running. */
     private static final long MAX_DEBT_NANOS = 8 * SHARE_NANOS;
 
+    /** Null unless its source is a peer. */
+    final @Nullable Lane lane;
+
     private final Queue<Consumer<Replica>> inputs = new ConcurrentLinkedQueue<>();
     private final Runnable wakeReplica;
     private final Runnable whenEmpty;
     private final LongSupplier nanos;
-    private final long shareNanos;
     private long creditNanos;
 
-    ReplicaInbox(int shares, Runnable wakeReplica, Runnable whenEmpty, LongSupplier nanos) {
-        shareNanos = shares * SHARE_NANOS;
+    ReplicaInbox(@Nullable Lane lane, Runnable wakeReplica, Runnable whenEmpty, LongSupplier nanos) {
+        this.lane = lane;
         this.nanos = nanos;
         this.wakeReplica = wakeReplica;
         this.whenEmpty = whenEmpty;
@@ -42,8 +46,8 @@ public final class ReplicaInbox implements ReplicaQueue {
     }
 
     /** Deficit round robin by time, so that a source gains nothing by sending costlier messages. Returns true if its share did not suffice. */
-    boolean takeShare(Replica replica) {
-        creditNanos = Math.min(shareNanos, creditNanos + shareNanos);
+    boolean takeShare(Replica replica, long shareNanos) {
+        creditNanos = Math.min(SHARE_NANOS, creditNanos + shareNanos);
         if (inputs.isEmpty()) {
             return false;
         }

@@ -24,12 +24,6 @@ public final class ReplicaThread implements AutoCloseable {
     /** So many turns in a row may begin at once, which is about what a lone message takes from publish to delivery. */
     private static final int BURST_TURNS = 24;
 
-    /**
-     * Votes cause three times as much work as proposals. With a larger share it is the proposals that wait when this thread is behind.
-     * Each then finds its certificate complete, and its batches are handled once instead of four times.
-     */
-    private static final int SHARES_FOR_VOTES = 6;
-
     /** See {@code NodeAssembly.turn}. */
     public interface Turn {
         long take(Consumer<Replica> inputs);
@@ -46,6 +40,8 @@ public final class ReplicaThread implements AutoCloseable {
     private volatile boolean isAsleep;
     private volatile boolean isStopping;
     private boolean isBehind;
+    private int voters;
+    private int votersWaiting;
 
     public ReplicaThread(MeterRegistry meters, Thread.UncaughtExceptionHandler onFailure, LongSupplier nanos) {
         this.nanos = nanos;
@@ -57,16 +53,17 @@ public final class ReplicaThread implements AutoCloseable {
 
     /** Only before {@link #start}. Inboxes are served in the order of their making. */
     public ReplicaInbox newInbox() {
-        return newInbox(1, () -> {});
+        return add(null, () -> {});
     }
 
     /** @param whenEmpty runs on the replica's thread each time that it has emptied the inbox */
     public ReplicaInbox newInbox(Lane lane, Runnable whenEmpty) {
-        return newInbox(lane == Lane.VOTES ? SHARES_FOR_VOTES : 1, whenEmpty);
+        voters += lane == Lane.VOTES ? 1 : 0;
+        return add(lane, whenEmpty);
     }
 
-    private ReplicaInbox newInbox(int shares, Runnable whenEmpty) {
-        var inbox = new ReplicaInbox(shares, this::wake, whenEmpty, nanos);
+    private ReplicaInbox add(@Nullable Lane lane, Runnable whenEmpty) {
+        var inbox = new ReplicaInbox(lane, this::wake, whenEmpty, nanos);
         inboxes.add(inbox);
         return inbox;
     }
@@ -108,10 +105,19 @@ public final class ReplicaThread implements AutoCloseable {
         }
     }
 
+    /**
+     * While the votes of more than f peers wait, proposals get a small share, so that it is they that wait instead. Each then finds its
+     * certificate complete, and its batches are handled once and not four times. A larger share for votes would be one for liars too.
+     */
     public void takeShares(Replica replica) {
+        long forProposals = ReplicaInbox.SHARE_NANOS / (votersWaiting > voters / 3 ? 8 : 1);
         isBehind = false;
+        votersWaiting = 0;
         for (ReplicaInbox inbox : inboxes) {
-            isBehind |= inbox.takeShare(replica);
+            if (inbox.takeShare(replica, inbox.lane == Lane.PROPOSALS ? forProposals : ReplicaInbox.SHARE_NANOS)) {
+                isBehind = true;
+                votersWaiting += inbox.lane == Lane.VOTES ? 1 : 0;
+            }
         }
     }
 

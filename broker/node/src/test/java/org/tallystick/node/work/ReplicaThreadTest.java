@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.consensus.Replica;
@@ -53,22 +55,33 @@ class ReplicaThreadTest {
     }
 
     @Test
-    void whenItIsBehindTheProposalsWaitAndNotTheVotes(@TempDir Path folder) throws Exception {
+    void whenItIsBehindTheProposalsWaitAndNotTheVotes(@TempDir Path folder) {
+        assertThat(proposalsLeftOnceTheVotesAreRead(folder, 3)).isTrue();
+    }
+
+    @Test
+    void twoLiarsVotesDoNotHoldProposalsBack(@TempDir Path folder) {
+        assertThat(proposalsLeftOnceTheVotesAreRead(folder, 2)).isFalse();
+    }
+
+    /** Some of six peers have a backlog of votes, each three times as costly as that of one leader's proposals. */
+    private static boolean proposalsLeftOnceTheVotesAreRead(Path folder, int busyVoters) {
         var nanos = new AtomicLong();
         var thread = new ReplicaThread(new SimpleMeterRegistry(), (_, _) -> {}, nanos::get);
         ReplicaInbox proposals = thread.newInbox(Lane.PROPOSALS, () -> {});
-        ReplicaInbox votes = thread.newInbox(Lane.VOTES, () -> {});
+        List<ReplicaInbox> votes = Stream.generate(() -> thread.newInbox(Lane.VOTES, () -> {}))
+                .limit(6)
+                .toList();
         for (int round = 0; round < 1000; round++) {
             proposals.add(_ -> nanos.addAndGet(50_000));
-            votes.add(_ -> nanos.addAndGet(150_000));
+            votes.subList(0, busyVoters).forEach(inbox -> inbox.add(_ -> nanos.addAndGet(150_000)));
         }
 
         Replica replica = idleReplica(Founding.onLoopback(folder, 4).roster());
-        while (!votes.isEmpty()) {
+        while (!votes.getFirst().isEmpty()) {
             thread.takeShares(replica);
         }
-
-        assertThat(proposals.isEmpty()).isFalse();
+        return !proposals.isEmpty();
     }
 
     private static Replica idleReplica(Roster roster) {
