@@ -97,17 +97,19 @@ final class AdmissionController {
         long nowMicros = host.nowMicros();
         for (MemberAdmission member : members) {
             member.advanceTo(nowMicros);
-            member.onGroupCertified(turn.slices, turn.sliceBytes);
         }
+        long groupBytes = 0;
         for (Announcement announcement : turn.announcements) {
             for (Batch batch : announcement.batches) {
                 for (Slice slice : batch.slices()) {
                     issuerOf(slice.header()).onCertified(slice.header());
+                    groupBytes += slice.sizeBytes() + MemberAdmission.SLICE_OVERHEAD_BYTES;
                 }
             }
         }
         turn.declined.forEach(slice -> issuerOf(slice).onDeclined(slice));
         for (MemberAdmission member : members) {
+            member.onGroupCertified(groupBytes);
             member.admitWaiting();
         }
         queueMicros = own.targets.delayMicros() - own.targets.usualMicros();

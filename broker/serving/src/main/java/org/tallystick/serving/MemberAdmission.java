@@ -23,7 +23,7 @@ import org.tallystick.serving.AdmissionQueue.Loan;
  */
 final class MemberAdmission {
     /** Added to the size of each slice, because it costs the exchange some work however small it is. */
-    private static final int SLICE_OVERHEAD_BYTES = 2 * Limits.KIB;
+    static final int SLICE_OVERHEAD_BYTES = 2 * Limits.KIB;
 
     /** Only one slice can be logged under these, so one answer settles every copy and rival. */
     private record Position(PublisherId publisher, int partition, long firstSequence) {
@@ -82,9 +82,9 @@ final class MemberAdmission {
         }
     }
 
-    /** What one turn has certified, whoever admitted it. */
-    void onGroupCertified(int slices, long bytes) {
-        groupBytes.add((double) bytes + slices * SLICE_OVERHEAD_BYTES, nowMicros, targets.memoryMicros());
+    /** The cost of all that one turn has certified, whoever admitted it. */
+    void onGroupCertified(long costBytes) {
+        groupBytes.add((double) costBytes, nowMicros, targets.memoryMicros());
     }
 
     /** They shrink, and at last are none, while the store is behind. */
