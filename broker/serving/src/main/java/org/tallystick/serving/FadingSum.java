@@ -20,7 +20,7 @@ final class FadingSum {
     }
 
     /** The share of a term that is left at this age. Strict arithmetic lets a simulation repeat on any machine. */
-    static double remainderAfter(long ageMicros, double memoryMicros) {
-        return ageMicros == 0 ? 1 : StrictMath.exp(-ageMicros / memoryMicros);
+    static double remainderAfter(long ageMicros, long memoryMicros) {
+        return ageMicros == 0 ? 1 : StrictMath.exp((double) -ageMicros / memoryMicros);
     }
 }
