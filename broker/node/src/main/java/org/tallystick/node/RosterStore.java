@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.concurrent.CountDownLatch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,6 +16,7 @@ import org.tallystick.ledger.roster.Seat;
 import org.tallystick.ledger.trust.LatestRoster;
 import org.tallystick.node.work.ReplicaInbox;
 import org.tallystick.node.work.Worker;
+import org.tallystick.serving.NodeDurations;
 import org.tallystick.storage.device.StorageException;
 
 /** Stores each new roster in the data folder before the node acts on it, and notices when the node's own keys are retired. */
@@ -61,7 +63,7 @@ final class RosterStore {
                     return last.epoch < latest.get().epoch() ? Math.max(1, last.awaiting) : last.awaiting;
                 })
                 .register(meters);
-        inbox.poll(timer, Duration.ofMillis(500), replica -> {
+        inbox.poll(timer, Duration.of(NodeDurations.UPKEEP_MICROS, ChronoUnit.MICROS), replica -> {
             if (latest.get().epoch() > 0) {
                 count = new Count(replica.epoch(), replica.partitionsAwaitingRekeyCheckpoint());
             }

@@ -16,10 +16,10 @@ final class DiskReads {
     static final int MAX_WAITING_PER_CONNECTION = 16_384;
     static final int MAX_WAITING = 262_144;
 
-    private static final long FIRST_RETRY_MICROS = 1_000;
-    private static final long MAX_RETRY_MICROS = 64_000;
-    /** A read fails after about ten seconds of retries, because its client is then better served by another member. */
-    private static final int MAX_RETRIES = 160;
+    /** The wait between two tries starts at one turn of the replica, and doubles this many times. */
+    private static final int MAX_DOUBLINGS = 6;
+
+    private static final long MAX_RETRIES = NodeDurations.GIVE_UP_MICROS / (NodeDurations.TURN_MICROS << MAX_DOUBLINGS);
 
     /** @param work runs on a reader, and returns what to do with its result on the shard's thread */
     private record Read(
@@ -175,7 +175,7 @@ final class DiskReads {
 
     private void retryLater(Queue queue, Read read) {
         queue.count(1);
-        long delayMicros = Math.min(FIRST_RETRY_MICROS << Math.min(read.retries(), 16), MAX_RETRY_MICROS);
+        long delayMicros = NodeDurations.TURN_MICROS << Math.min(read.retries(), MAX_DOUBLINGS);
         var again = new Read(read.partition(), read.height(), read.work(), read.onFailure(), read.retries() + 1);
         shard.thread.schedule(delayMicros, () -> queue.enqueue(again));
     }

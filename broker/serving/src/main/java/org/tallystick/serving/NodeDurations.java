@@ -1,27 +1,57 @@
 package org.tallystick.serving;
 
-/** Every duration by which a node serves its clients, in microseconds. None of them bears on safety. */
+/**
+ * Every fixed duration by which a node treats its clients and its links, shortest first. None of them bears on safety. The
+ * periods of metrics, logs and the console are not here, since no message waits for them.
+ */
 public final class NodeDurations {
-    /** The queue that a flood may put in front of everyone else. It is about three beats of voting, which chance alone can cost. */
+    /**
+     * Under load the replica's thread begins a turn at most this often, because waking costs more than most inputs do. Nothing
+     * changes sooner, so it is also the unit of the shortest waits.
+     */
+    public static final long TURN_MICROS = 1_000;
+
+    /** How long deliveries gather once a shard writes more often than its budget allows. The next beat of votes is this far off. */
+    static final long MIN_GATHER_MICROS = 3_000;
+
+    /** The queue that a flood may put in front of everyone else. It is about three beats of votes, which chance alone can cost. */
     static final long FLOOD_QUEUE_MICROS = 10_000;
 
+    /** One step of what should be prompt but need not be instant: a first redial, or a stopping node's hand-over. */
+    public static final long STEP_MICROS = 20_000;
+
+    /** How long deliveries gather at most, while slices queue. A longer wait saves hardly any more writes. */
+    static final long MAX_GATHER_MICROS = 40_000;
+
+    /** A connection that is not being read is answered unasked this often, so that its client does not take the node for frozen. */
+    static final long PAUSED_MICROS = 100_000;
+
     /**
-     * The further queue that ordinary traffic may build inside consensus. It is long enough for full batches, and well short of
-     * the time after which a leader is blamed. Rates are means over about this long.
+     * The further queue that ordinary traffic may build inside consensus. It is long enough for full batches, and short beside
+     * the time after which a leader is blamed.
      */
     static final long OVERLOAD_QUEUE_MICROS = 200_000;
+
+    /** How often a node looks for what changes slowly: the disk's room, damage to repair, a new roster, or a peer that was down. */
+    public static final long UPKEEP_MICROS = 500_000;
+
+    /** What is stuck or keeps failing is tried again this often: one more slice while no credits come back, or a link that ends at once. */
+    public static final long PROBE_MICROS = 1_000_000;
+
+    /**
+     * A client needs less than this to change member. So a stopping node waits no longer for one, and a batch counts as live
+     * traffic for between once and twice this, and then as history.
+     */
+    static final long MOVE_MICROS = 2_000_000;
 
     /** What is usual is judged over this long, so the least delay of a path that has changed is forgotten within twice that. */
     static final long USUAL_MICROS = 5_000_000;
 
-    /** A batch counts as live traffic for between once and twice this, and then as history. It outlasts any change of member. */
-    static final long RECENT_MICROS = 2_000_000;
+    /** A peer's handshake must end within this time. A client's gets four times as long, because thousands may come at once. */
+    public static final long HANDSHAKE_MICROS = 5_000_000;
 
-    /** While all of a member's credits are stuck, one more slice goes in this often, to show whether the exchange has stalled. */
-    static final long PROBE_MICROS = 1_000_000;
-
-    /** A connection that is not being read is answered unasked this often, so that its client does not take the node for frozen. */
-    static final long PAUSED_MICROS = 100_000;
+    /** After this long another member would do better: a read or a repair is given up, a revoked app sent off, or a lying parent asked again. */
+    public static final long GIVE_UP_MICROS = 10_000_000;
 
     private NodeDurations() {}
 }

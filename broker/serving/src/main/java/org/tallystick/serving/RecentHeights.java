@@ -16,9 +16,9 @@ final class RecentHeights {
 
     /** Call it before the heights rise, and before {@link #isRecentAfter}. */
     void age(PartitionHeights present, long nowMicros) {
-        if (nowMicros - takenAtMicros >= NodeDurations.RECENT_MICROS) {
+        if (nowMicros - takenAtMicros >= NodeDurations.MOVE_MICROS) {
             PartitionHeights taken = present.copy();
-            older = nowMicros - takenAtMicros >= 2 * NodeDurations.RECENT_MICROS ? taken : newer;
+            older = nowMicros - takenAtMicros >= 2 * NodeDurations.MOVE_MICROS ? taken : newer;
             newer = taken;
             takenAtMicros = nowMicros;
         }

@@ -6,7 +6,6 @@ import org.tallystick.ledger.wire.ToClient;
 
 /** Tells a shard's clients that the node is leaving, a few at a time, so that their handshakes do not swamp the others. */
 final class ShutdownNotice {
-    private static final long STEP_MICROS = 20_000;
     private static final int MOST_STEPS = 200;
 
     private final Shard shard;
@@ -21,7 +20,7 @@ final class ShutdownNotice {
 
     /** The longest that it takes to tell so many. */
     static long microsFor(long connections) {
-        return STEP_MICROS * Math.min(connections, MOST_STEPS);
+        return NodeDurations.STEP_MICROS * Math.min(connections, MOST_STEPS);
     }
 
     void step() {
@@ -30,7 +29,7 @@ final class ShutdownNotice {
         }
         shard.settle();
         if (!untold.isEmpty()) {
-            shard.thread.schedule(STEP_MICROS, this::step);
+            shard.thread.schedule(NodeDurations.STEP_MICROS, this::step);
         }
     }
 }

@@ -8,14 +8,6 @@ import org.tallystick.consensus.health.ShutdownProgress;
  * being killed at any point of this is no worse than being killed before it. For the replica's thread.
  */
 public final class ShutdownSequence {
-    /** How often to call {@link #isOver}. */
-    public static final long STEP_MICROS = 50_000;
-
-    /**
-     * How long the last client that is told has to move. The wait needs an end, because a client of this member alone
-     * never goes.
-     */
-    private static final long TIME_TO_MOVE_MICROS = 2_000_000;
 
     private final Serving serving;
     private boolean hasToldClients;
@@ -25,7 +17,7 @@ public final class ShutdownSequence {
         this.serving = serving;
     }
 
-    /** The first call begins it. True once the node may stop. */
+    /** The first call begins it. True once the node may stop, which must not wait for a client of this member alone. */
     public boolean isOver(Replica replica, long nowMicros) {
         ShutdownProgress shutdownProgress = replica.leave();
         if (shutdownProgress == ShutdownProgress.POINTLESS) {
@@ -33,7 +25,7 @@ public final class ShutdownSequence {
         }
         if (!hasToldClients && shutdownProgress == ShutdownProgress.HANDED_OVER) {
             hasToldClients = true;
-            givesUpAtMicros = nowMicros + ShutdownNotice.microsFor(serving.connections()) + TIME_TO_MOVE_MICROS;
+            givesUpAtMicros = nowMicros + ShutdownNotice.microsFor(serving.connections()) + NodeDurations.MOVE_MICROS;
             serving.sendClientsAway();
         }
         return hasToldClients && (serving.connections() == 0 || nowMicros >= givesUpAtMicros);

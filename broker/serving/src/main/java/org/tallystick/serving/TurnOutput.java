@@ -31,10 +31,6 @@ final class TurnOutput {
     /** What it keeps alive. */
     long sizeBytes;
 
-    /** What it certifies, without checkpoints. */
-    int slices;
-
-    long sliceBytes;
     long records;
 
     void add(Announcement announcement) {
@@ -53,9 +49,7 @@ final class TurnOutput {
                 : SEVERAL_PUBLISHERS;
         sizeBytes += announcement.sizeBytes;
         for (Batch batch : announcement.batches) {
-            slices += batch.slices().size();
             records += batch.header().recordCount();
-            sliceBytes += batch.slices().isEmpty() ? 0 : batch.sizeBytes();
         }
     }
 

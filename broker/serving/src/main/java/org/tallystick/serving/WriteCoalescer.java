@@ -10,20 +10,18 @@ import org.tallystick.ledger.rate.TokenBucket;
  * writes saved win back more time than the wait costs.
  */
 final class WriteCoalescer {
-    static final long MIN_HOLD_MICROS = 3_000;
-    static final long MAX_HOLD_MICROS = 40_000;
     /** The budget, which is a few percent of a core. */
-    static final long MICROS_PER_WRITE = 500;
+    private static final int WRITES_PER_SECOND = 2_000;
     /** Enough for one message to reach many subscribers at once. */
     static final int BURST_WRITES = 256;
 
     /** Those that fall due within this time share one waking of the thread. */
-    private static final long TICK_MICROS = 2_000;
+    private static final long TICK_MICROS = 2 * NodeDurations.TURN_MICROS;
 
     private final Shard shard;
     private final ArrayDeque<Session> waiting = new ArrayDeque<>();
     private final Runnable tick = this::onTick;
-    private final TokenBucket budget = new TokenBucket(() -> MICROS_PER_WRITE, BURST_WRITES);
+    private final TokenBucket budget = new TokenBucket(() -> 1_000_000 / WRITES_PER_SECOND, BURST_WRITES);
     private boolean isTickSet;
 
     WriteCoalescer(Shard shard) {
@@ -45,7 +43,8 @@ final class WriteCoalescer {
         }
         long now = shard.nowMicros;
 
-        long holdMicros = Math.min(MIN_HOLD_MICROS + shard.admission.queueMicros() / 3, MAX_HOLD_MICROS);
+        long holdMicros = Math.min(
+                NodeDurations.MIN_GATHER_MICROS + shard.admission.queueMicros() / 3, NodeDurations.MAX_GATHER_MICROS);
         for (Session next; (next = waiting.peek()) != null; waiting.remove()) {
             if (!budget.trySpend(now) && next.awaitsWriteSinceMicros + holdMicros >= now + TICK_MICROS) {
                 setTick();

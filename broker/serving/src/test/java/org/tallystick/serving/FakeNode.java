@@ -362,7 +362,7 @@ final class FakeNode implements ServingHost, ShardThread {
     /** What has been certified so far becomes old history. */
     void age() {
         syncAndRun();
-        nowMicros += 2 * NodeDurations.RECENT_MICROS;
+        nowMicros += 2 * NodeDurations.MOVE_MICROS;
     }
 
     void syncAndRun() {

@@ -153,7 +153,7 @@ class ServingBoundsTest {
         node.age();
         node.certifyRange(1, 200, 10);
         node.syncAndRun();
-        node.nowMicros += NodeDurations.RECENT_MICROS;
+        node.nowMicros += NodeDurations.MOVE_MICROS;
 
         modest.withCredit().subscribe(1, 0);
         assertThat(node.reads).hasSize(1);

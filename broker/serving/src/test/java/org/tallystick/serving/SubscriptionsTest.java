@@ -188,7 +188,7 @@ class SubscriptionsTest {
         var starts = new HashMap<List<Integer>, Long>();
         boolean isCatchingUp = false;
         for (int step = 0; step < 600; step++) {
-            node.nowMicros += NodeDurations.RECENT_MICROS / 50;
+            node.nowMicros += NodeDurations.MOVE_MICROS / 50;
             int who = random.nextInt(clients.size());
             int partition = 1 + random.nextInt(8);
             switch (random.nextInt(10)) {

@@ -30,7 +30,7 @@ class WriteCoalescerTest {
         certifyOne();
         assertThat(last.heightsDelivered(1)).containsExactly(1L);
 
-        node.runFor(WriteCoalescer.MIN_HOLD_MICROS);
+        node.runFor(NodeDurations.MIN_GATHER_MICROS);
 
         assertThat(crowd).allMatch(client -> client.heightsDelivered(1).equals(List.of(1L, 2L, 3L)));
         assertThat(last.writes).isEqualTo(writes + 1);
@@ -44,9 +44,9 @@ class WriteCoalescerTest {
         certifyOne();
         certifyOne();
 
-        node.runFor(2 * WriteCoalescer.MIN_HOLD_MICROS);
+        node.runFor(2 * NodeDurations.MIN_GATHER_MICROS);
         assertThat(last.heightsDelivered(1)).containsExactly(1L);
-        node.runFor(WriteCoalescer.MAX_HOLD_MICROS);
+        node.runFor(NodeDurations.MAX_GATHER_MICROS);
         assertThat(last.heightsDelivered(1)).containsExactly(1L, 2L);
     }
 

@@ -3,12 +3,13 @@ package org.tallystick.node.assembly;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import org.tallystick.consensus.env.DiskSpace;
 import org.tallystick.node.work.ReplicaQueue;
+import org.tallystick.serving.NodeDurations;
 
 /** Tells the replica and the operator when the disk is nearly full, and when it has room again. */
 public final class DiskSpaceMonitor {
-    private static final Duration GAP = Duration.ofMillis(500);
 
     private final Platform platform;
     private final NodeObserver observer;
@@ -29,7 +30,8 @@ public final class DiskSpaceMonitor {
 
     void start() {
         look();
-        platform.worker(Platform.Job.MONITORING).every(GAP, this::look);
+        platform.worker(Platform.Job.MONITORING)
+                .every(Duration.of(NodeDurations.UPKEEP_MICROS, ChronoUnit.MICROS), this::look);
     }
 
     /** Only for the monitoring thread, once that has been started. */

@@ -44,6 +44,7 @@ import org.tallystick.node.stages.StageTimes;
 import org.tallystick.node.work.Meters;
 import org.tallystick.node.work.ReplicaQueue;
 import org.tallystick.serving.AdmissionSizes;
+import org.tallystick.serving.NodeDurations;
 import org.tallystick.serving.Serving;
 import org.tallystick.serving.ServingHost;
 import org.tallystick.serving.ShutdownSequence;
@@ -184,7 +185,7 @@ public final class NodeAssembly {
                 whenOver.run();
             } else {
                 platform.worker(Platform.Job.MONITORING)
-                        .after(ShutdownSequence.STEP_MICROS, () -> stepTowardsLeaving(sequence, whenOver));
+                        .after(NodeDurations.STEP_MICROS, () -> stepTowardsLeaving(sequence, whenOver));
             }
         });
     }

@@ -15,13 +15,13 @@ import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.roster.Seat;
+import org.tallystick.serving.NodeDurations;
 
 /**
  * Fetches good copies of damaged batches. It asks one peer after another without waiting for the last, so one that is
  * dead, slow, lying or damaged too costs a single step. One thread drives it, except for {@link #takesReply}.
  */
 final class RepairFetcher {
-    private static final long GIVE_UP_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     /** The part of the store that it needs. */
     interface Damaged {
@@ -56,7 +56,9 @@ final class RepairFetcher {
     /** Asks the next peer, if anything is damaged. The query's ID is negative, unlike the replica's. */
     void step(long nowNanos) {
         List<Height> places = store.places();
-        askedNanos.values().removeIf(asked -> nowNanos - asked > GIVE_UP_NANOS);
+        askedNanos
+                .values()
+                .removeIf(asked -> nowNanos - asked > TimeUnit.MICROSECONDS.toNanos(NodeDurations.GIVE_UP_MICROS));
         for (int tried = 0; tried < seat.size() && !places.isEmpty(); tried++) {
             lastAsked = (lastAsked + 1) % seat.size();
             if (lastAsked != seat.member() && askedNanos.putIfAbsent(lastAsked, nowNanos) == null) {

@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -14,12 +15,12 @@ import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.node.work.Worker;
+import org.tallystick.serving.NodeDurations;
 import org.tallystick.storage.Store;
 import org.tallystick.storage.history.ScrubProgress;
 
 /** Reads the whole log again and again, slowly, and has what is damaged replaced from peers. It has one thread. */
 public final class Scrubber implements RepairFetcher.Damaged {
-    private static final Duration ASKING_GAP = Duration.ofMillis(500);
 
     /**
      * @param stepBytes how much is read at a time
@@ -55,7 +56,7 @@ public final class Scrubber implements RepairFetcher.Damaged {
 
     void start() {
         rest();
-        worker.every(ASKING_GAP, this::askForRepairs);
+        worker.every(Duration.of(NodeDurations.UPKEEP_MICROS, ChronoUnit.MICROS), this::askForRepairs);
     }
 
     /** Takes an inspected reply to a query for repairs. Any thread may call this. */

@@ -9,6 +9,7 @@ import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 import org.tallystick.serving.ClientLink;
+import org.tallystick.serving.NodeDurations;
 import org.tallystick.serving.Reply;
 import org.tallystick.serving.Session;
 import org.tallystick.serving.Shard;
@@ -22,7 +23,7 @@ import org.tallystick.transport.WireFrame;
 /** Joins one app's connection to its session. Runs on the connection's loop. */
 final class ClientConnection implements ConnectionHandler {
     /** A client believes no node's word, so a revoked app gets this long to read its revocation in the governance log. */
-    private static final long REVOKED_STAY_MICROS = 10_000_000;
+    private static final long REVOKED_STAY_MICROS = NodeDurations.GIVE_UP_MICROS;
 
     private final ClientPort port;
     private final Connection connection;

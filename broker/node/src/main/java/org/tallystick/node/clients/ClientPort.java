@@ -5,12 +5,14 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.ledger.wire.ToNode;
 import org.tallystick.node.work.RejectedConnections;
+import org.tallystick.serving.NodeDurations;
 import org.tallystick.serving.Serving;
 import org.tallystick.serving.ShardThread;
 import org.tallystick.transport.Acceptor;
@@ -28,8 +30,11 @@ import org.tallystick.transport.TransportException.Reason;
 /** Accepts apps' connections, and gives each to the shard on its loop. */
 public final class ClientPort implements Acceptor {
     /** Serving bounds what waits for a client, and drops the client rather than a frame. */
-    private static final LinkLimits LIMITS =
-            new LinkLimits(ToNode.MAX_FRAME_BYTES, 256 * Limits.KIB, Integer.MAX_VALUE, Duration.ofSeconds(20));
+    private static final LinkLimits LIMITS = new LinkLimits(
+            ToNode.MAX_FRAME_BYTES,
+            256 * Limits.KIB,
+            Integer.MAX_VALUE,
+            Duration.of(4 * NodeDurations.HANDSHAKE_MICROS, ChronoUnit.MICROS));
 
     final ClientInterceptors interceptors;
     final ConnectionQuotas shares;

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.tallystick.consensus.env.Tuning;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.node.assembly.NodeAssembly;
 import org.tallystick.node.work.TaskScheduler;
@@ -16,8 +17,8 @@ import org.tallystick.transport.TransportException;
 
 /** Serves the governance log to the nodes of this group's children. It is the other end of {@link ParentLinks}. */
 public final class ChildLinks implements AutoCloseable {
-    /** A child is not read for this long after each question, so it cannot flood the node. An honest one waits twice as long. */
-    private static final long REST_MICROS = 50_000;
+    /** A child is not read for this long after each question, so it cannot flood the node. An honest one asks once a heartbeat. */
+    private static final long REST_MICROS = Tuning.DEFAULT.heartbeatMicros() / 2;
 
     private final NodeAssembly node;
     private final TaskScheduler reads = TaskScheduler.forReads("child-reads", 1, "another group");

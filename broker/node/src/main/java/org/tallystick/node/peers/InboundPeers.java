@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,7 @@ import org.tallystick.node.logs.LogLimiter;
 import org.tallystick.node.work.Meters;
 import org.tallystick.node.work.RejectedConnections;
 import org.tallystick.node.work.ReplicaThread;
+import org.tallystick.serving.NodeDurations;
 import org.tallystick.transport.Acceptor;
 import org.tallystick.transport.Connection;
 import org.tallystick.transport.ConnectionHandler;
@@ -49,7 +51,8 @@ import org.tallystick.transport.TransportException.Reason;
 public final class InboundPeers implements Acceptor {
     private static final Logger LOG = LoggerFactory.getLogger(InboundPeers.class);
 
-    private static final LinkLimits LIMITS = new LinkLimits(Limits.MAX_FRAME_BYTES, 0, 0, Duration.ofSeconds(5));
+    private static final LinkLimits LIMITS = new LinkLimits(
+            Limits.MAX_FRAME_BYTES, 0, 0, Duration.of(NodeDurations.HANDSHAKE_MICROS, ChronoUnit.MICROS));
 
     /** Proposals come first in a turn, so that votes find the bundles that they are for. */
     private static final List<Lane> LANES_IN_TURN =

@@ -11,6 +11,7 @@ import org.slf4j.LoggerFactory;
 import org.tallystick.consensus.message.Lane;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.node.logs.LogLimiter;
+import org.tallystick.serving.NodeDurations;
 import org.tallystick.transport.Connection;
 import org.tallystick.transport.ConnectionHandler;
 import org.tallystick.transport.Loop;
@@ -21,11 +22,9 @@ import org.tallystick.transport.WireFrame;
 /** Keeps up the connection that carries one lane to one peer. Its state belongs to the lane's sending loop. */
 final class OutboundLink implements ConnectionHandler {
     private static final Logger LOG = LoggerFactory.getLogger(OutboundLink.class);
-    private static final long FIRST_RETRY_MICROS = 20_000;
-    private static final long LONGEST_RETRY_MICROS = 500_000;
 
     /** A connection that ends sooner than this does not reset the wait, or a liar could make us redial without pause. */
-    private static final long SETTLED_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long SETTLED_NANOS = TimeUnit.MICROSECONDS.toNanos(NodeDurations.PROBE_MICROS);
 
     private final Lane lane;
     private final Supplier<String> peerName;
@@ -33,7 +32,7 @@ final class OutboundLink implements ConnectionHandler {
     private final Consumer<ConnectionHandler> dial;
     private @Nullable Connection connection;
     private @Nullable Future<?> retry;
-    private long retryMicros = FIRST_RETRY_MICROS;
+    private long retryMicros = NodeDurations.STEP_MICROS;
     private long openedNanos;
 
     OutboundLink(Lane lane, Supplier<String> peerName, Loop loop, Consumer<ConnectionHandler> dial) {
@@ -95,7 +94,7 @@ final class OutboundLink implements ConnectionHandler {
         if (connection != null) {
             connection = null;
             if (System.nanoTime() - openedNanos > SETTLED_NANOS) {
-                retryMicros = FIRST_RETRY_MICROS;
+                retryMicros = NodeDurations.STEP_MICROS;
                 if (lane == Lane.VOTES) {
                     LOG.info("Lost the connection to {}: {}.", peerName.get(), cause.getMessage());
                 }
@@ -108,7 +107,7 @@ final class OutboundLink implements ConnectionHandler {
                     cause.getMessage());
         }
         retry = loop.schedule(this::connect, retryMicros);
-        retryMicros = Math.min(2 * retryMicros, LONGEST_RETRY_MICROS);
+        retryMicros = Math.min(2 * retryMicros, NodeDurations.UPKEEP_MICROS);
     }
 
     private void connect() {

@@ -3,6 +3,7 @@ package org.tallystick.node.peers;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,7 @@ import org.tallystick.node.assembly.PeerSender;
 import org.tallystick.node.stages.Sampler;
 import org.tallystick.node.stages.Stage;
 import org.tallystick.node.stages.StageTimes;
+import org.tallystick.serving.NodeDurations;
 import org.tallystick.transport.ConnectionHandler;
 import org.tallystick.transport.LinkLimits;
 import org.tallystick.transport.LocalIdentity;
@@ -33,7 +35,7 @@ import org.tallystick.transport.WireFrame;
 public final class OutboundPeers implements PeerSender {
     private static final int EVERYONE = -1;
     private static final int MAX_UNENCODED_MESSAGES = 16_384;
-    private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration HANDSHAKE_TIMEOUT = Duration.of(NodeDurations.HANDSHAKE_MICROS, ChronoUnit.MICROS);
 
     /** @param unencoded how many messages wait for the loop */
     private record Route(Loop loop, Map<Integer, OutboundLink> links, AtomicInteger unencoded) {}

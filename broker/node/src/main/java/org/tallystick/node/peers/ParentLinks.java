@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -21,6 +22,7 @@ import org.tallystick.ledger.roster.GroupTree;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.node.assembly.Platform;
 import org.tallystick.node.logs.LogLimiter;
+import org.tallystick.serving.NodeDurations;
 import org.tallystick.transport.Connection;
 import org.tallystick.transport.ConnectionHandler;
 import org.tallystick.transport.LinkLimits;
@@ -38,10 +40,10 @@ import org.tallystick.transport.TransportException.Reason;
 public final class ParentLinks {
     private static final Logger LOG = LoggerFactory.getLogger(ParentLinks.class);
 
-    private static final LinkLimits LIMITS = new LinkLimits(Limits.MAX_FRAME_BYTES, 0, 0, Duration.ofSeconds(5));
-    private static final long REDIAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final LinkLimits LIMITS = new LinkLimits(
+            Limits.MAX_FRAME_BYTES, 0, 0, Duration.of(NodeDurations.HANDSHAKE_MICROS, ChronoUnit.MICROS));
     /** A node whose answer was invalid is not asked for this long, so a liar wastes few checks. */
-    private static final long PENALTY_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final long PENALTY_NANOS = TimeUnit.MICROSECONDS.toNanos(NodeDurations.GIVE_UP_MICROS);
 
     private final Seat seat;
     private final LocalIdentity self;
@@ -87,7 +89,7 @@ public final class ParentLinks {
                 connection.setReading(true);
                 connection.send(out -> out.i64(afterHeight));
             } else if (System.nanoTime() - redialAtNanos >= 0) {
-                redialAtNanos = System.nanoTime() + REDIAL_NANOS;
+                redialAtNanos = System.nanoTime() + TimeUnit.MICROSECONDS.toNanos(NodeDurations.PROBE_MICROS);
                 var node = new RemoteIdentity.Node(GroupTree.parentOf(seat.groupId()), member);
                 Address address = self.roster().group(node.group()).node(member).peerAddress();
                 connection = transport.connect(loop, self, node, address, Lane.HISTORY.ordinal(), LIMITS, this);

@@ -5,6 +5,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.tallystick.consensus.Replica;
+import org.tallystick.serving.NodeDurations;
 
 /**
  * What one source has waiting for the replica's thread. Any thread may add to it. It does not bound itself: its source
@@ -12,7 +13,7 @@ import org.tallystick.consensus.Replica;
  */
 public final class ReplicaInbox implements ReplicaQueue {
     /** What each inbox may use of one turn, on average. */
-    static final long SHARE_NANOS = 250_000;
+    static final long SHARE_NANOS = 1_000 * NodeDurations.TURN_MICROS / 4;
 
     /** An inbox owes at most this, because a collector's pause is charged to whichever input was running. */
     private static final long MAX_DEBT_NANOS = 8 * SHARE_NANOS;

@@ -11,14 +11,13 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.Replica;
 import org.tallystick.ledger.rate.TokenBucket;
+import org.tallystick.serving.NodeDurations;
 
 /**
  * The one thread that touches the replica. It takes a fair share from each inbox in turn, and sleeps when all are empty.
  * A simulation never starts it, and calls the steps of its loop by its own clock instead.
  */
 public final class ReplicaThread implements AutoCloseable {
-    /** Under load a turn begins at most this often, because waking costs more than most inputs do, and sending is paced anyway. */
-    private static final long TURN_MICROS = 1_000;
 
     /** So many turns in a row may begin at once, which is about what a lone message takes from publish to delivery. */
     private static final int BURST_TURNS = 24;
@@ -28,7 +27,7 @@ public final class ReplicaThread implements AutoCloseable {
         long take(Consumer<Replica> inputs);
     }
 
-    private final TokenBucket tokenBucket = new TokenBucket(() -> TURN_MICROS, BURST_TURNS);
+    private final TokenBucket tokenBucket = new TokenBucket(() -> NodeDurations.TURN_MICROS, BURST_TURNS);
     private final LongSupplier nanos;
     private final long startNanos;
     private final List<ReplicaInbox> inboxes = new ArrayList<>();
@@ -113,7 +112,7 @@ public final class ReplicaThread implements AutoCloseable {
         long now = nowMicros();
         long restMicros = Math.min(tokenBucket.nextAt(), dueMicros) - now;
         // A turn that a timer cut short must not run up a debt.
-        if (tokenBucket.nextAt() <= now + TURN_MICROS) {
+        if (tokenBucket.nextAt() <= now + NodeDurations.TURN_MICROS) {
             tokenBucket.spend(now);
         }
         return restMicros;

@@ -34,10 +34,10 @@ import org.tallystick.node.stages.StageTimes;
 import org.tallystick.node.work.ReplicaQueue;
 import org.tallystick.node.work.Worker;
 import org.tallystick.serving.ClientLink;
+import org.tallystick.serving.NodeDurations;
 import org.tallystick.serving.Serving;
 import org.tallystick.serving.Session;
 import org.tallystick.serving.ShardThread;
-import org.tallystick.serving.ShutdownSequence;
 import org.tallystick.simulator.world.Keyring;
 import org.tallystick.simulator.world.World;
 import org.tallystick.storage.Store;
@@ -164,7 +164,7 @@ final class SimulatedNode implements Platform, PeerSender {
     void leave(Runnable exit) {
         if (!isLeaving) {
             isLeaving = true;
-            after(0, () -> assembly.leave(() -> after(ShutdownSequence.STEP_MICROS, exit)));
+            after(0, () -> assembly.leave(() -> after(NodeDurations.STEP_MICROS, exit)));
         }
     }
 
