@@ -237,6 +237,19 @@ class AdmissionControllerTest {
     }
 
     @Test
+    void aJobThatOutgrowsItsBurstKeepsItWhileItsSlicesAreOnTime() {
+        bytesPerMicro = 100;
+        distanceMicros = 40 * MILLIS;
+        new Sender(node.customs, 100, 10 * MILLIS, HEALTHY);
+        runFor(SECONDS);
+        node.certifyRange(ELSEWHERE, 4, 500_000);
+        var job = new Sender(node.bank, 56_000, 2 * MILLIS, HEALTHY);
+        runFor(400 * MILLIS);
+
+        assertThat(job.unanswered()).as("what it sends in one delay").isLessThan(24);
+    }
+
+    @Test
     void aQuietConnectionGoesAheadOfThoseThatHoldTheCredits() {
         for (FakeClient holder : useUpTheCredits()) {
             holder.publish(bulk(node.bank, FROZEN, 100));
