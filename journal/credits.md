@@ -11,7 +11,7 @@ tight target, and for a member with a patient one, so no slice has to be classed
 | | Before | Now |
 |---|---|---|
 | Controllers | members times threads, with two windows each | one |
-| Durations | 17 | 4 |
+| Durations | 17 | 5 |
 | Floors and burst of a node's own apps | 2.25 MiB | 1 MiB, and 256 KiB while a queue stands |
 | Gauges | none | 5 |
 
@@ -31,8 +31,8 @@ A *story* is [simulated](../docs/guides/stories.md) and repeats exactly. A *real
 | Real `storm` on two cores: leader changes in 10 s of overload alone | not run | 0 | met |
 | The same: the worst 10 s of the double freeze | not run | 4,300 a second, against 9,200 just before the faults | missed |
 
-**The flood's target is missed.** In the steady state the others' median doubles, from 18 to about 40 ms, by design: the target is 1.5 times the usual delay plus 10 ms. With 1.25 times
-plus 5 ms and half the floor, the story's flood cost the others 76 ms in place of 78, but the lone job's p99 rose from 85 to 650 ms. On real machines the p99 is made of the first ten seconds, in which
+**The flood's target is missed.** In the steady state the others' median doubles, from 18 to about 40 ms, by design: the target is 1.5 times the usual delay plus 10 ms. In a trial with 1.25 times
+plus 5 ms, the story's flood cost the others 76 ms in place of 78, but the lone job's p99 rose from 85 to 650 ms. On real machines the p99 is made of the first ten seconds, in which
 the JVMs compile the path for large slices, and of one slow leader.
 
 **The storm's target is missed, and not at admission.** When two members freeze, the quorum needs the one that came back three seconds earlier, and its processors decide how soon it has caught up. It
