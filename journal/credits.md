@@ -23,9 +23,9 @@ A *story* is [simulated](../docs/guides/stories.md) and repeats exactly. A *real
 |---|---|---|---|
 | Story `one-writer`: the job's worst p99 of a second | 87 ms | 69 ms; 74 and 50 with other seeds | met: 71, 78 and 62 |
 | Story `resends`: p99 | 57 ms | 53 ms | met: 56 |
-| Story `flood`: the others' p99 | 116 ms | 174 ms before the last rule below, and not run since | missed: 42 |
+| Story `flood`: the others' p99 | 116 ms | 126 ms. Its slices are four times too large | missed: 42 |
 | The same at `--thinning 5`, where slices have their true size | not run | 89 ms | missed: 39 |
-| Real `flood`: the others' worst p99 | 244 ms | 311 ms, before the last two rules below | missed: 50 to 58 |
+| Real `flood`: the others' worst p99 | 244 ms | 311 ms, before guesses 3 and 4 below were mended | missed: 50 to 58 |
 | Real `one-writer`: the job's p99 in its first second | 232 ms | 191 ms, with the first version | missed |
 | Real `retries`: the backlog of a 15 s split is gone after | 18 s | 13 s | |
 | Real `storm` on two cores: leader changes in 10 s of overload alone | not run | 0 | met |
