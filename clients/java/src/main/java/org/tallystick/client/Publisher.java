@@ -1,5 +1,6 @@
 package org.tallystick.client;
 
+import org.tallystick.client.model.ControlState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -134,6 +135,11 @@ public final class Publisher implements AutoCloseable {
     /** The sequence number that the log expects next from this publisher ID. It asks a quorum of members, and needs a fixed ID. */
     public CompletableFuture<Long> nextSequence(TopicPartition partition) {
         return client.call(() -> engine().nextSequence(partition));
+    }
+
+    /** The state of its send controllers, for an application's own metrics. */
+    public CompletableFuture<List<ControlState>> controls() {
+        return client.call(() -> CompletableFuture.completedFuture(engine().controls()));
     }
 
     CompletableFuture<Optional<Receipt>> takeOver(TopicPartition partition, Content ifNone) {

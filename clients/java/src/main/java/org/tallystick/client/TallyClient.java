@@ -1,5 +1,6 @@
 package org.tallystick.client;
 
+import org.tallystick.client.model.ControlState;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -189,6 +190,11 @@ public final class TallyClient implements AutoCloseable {
     /** Hands evidence to every member of its group, and says how many have taken it. */
     public CompletableFuture<Integer> report(ProvenOffence evidence) {
         return call(() -> driver.engine.report(evidence));
+    }
+
+    /** The state of each route's hedging, for an application's own metrics. */
+    public CompletableFuture<List<ControlState>> controls() {
+        return call(() -> CompletableFuture.completedFuture(driver.engine.controls()));
     }
 
     public Governance governance() {

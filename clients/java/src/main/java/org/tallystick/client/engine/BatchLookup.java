@@ -1,5 +1,6 @@
 package org.tallystick.client.engine;
 
+import static org.tallystick.client.engine.time.ClientTimings.ROUND_MICROS;
 import static org.tallystick.ledger.proof.InvalidProofException.check;
 
 import java.util.concurrent.CompletableFuture;
@@ -21,8 +22,6 @@ import org.tallystick.ledger.wire.ToNode;
 
 /** Fetches one batch that is known to be certified. The answer proves itself, so members are simply tried in turn. */
 final class BatchLookup {
-    /** A member that is slow stays in the race while the next is asked. */
-    private static final long NEXT_MEMBER_MICROS = 300 * Scheduler.MILLIS;
 
     private final Scheduler scheduler;
     private final TrustedRoster trusted;
@@ -76,7 +75,8 @@ final class BatchLookup {
                 .all()
                 .get((route.members.home() + tries++) % route.members.all().size());
         Link link = route.linkTo(member);
-        next.setIn(NEXT_MEMBER_MICROS);
+        // A member that is slow stays in the race while the next is asked.
+        next.setIn(ROUND_MICROS);
         link.ask(where, answer -> {
             if (!isDone && answer instanceof ToClient.Located located && located.height() > 0) {
                 long height = located.height();

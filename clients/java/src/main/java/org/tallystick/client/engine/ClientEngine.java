@@ -1,5 +1,6 @@
 package org.tallystick.client.engine;
 
+import org.tallystick.client.model.ControlState;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -149,6 +150,11 @@ public final class ClientEngine {
                 },
                 result::completeExceptionally);
         return result;
+    }
+
+    /** The state of each route's hedging. */
+    public List<ControlState> controls() {
+        return routes.states();
     }
 
     public LogQueries queries() {

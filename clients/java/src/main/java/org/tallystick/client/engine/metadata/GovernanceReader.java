@@ -1,5 +1,7 @@
 package org.tallystick.client.engine.metadata;
 
+import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -10,7 +12,6 @@ import org.tallystick.client.engine.route.Link;
 import org.tallystick.client.engine.route.QuorumQuery;
 import org.tallystick.client.engine.route.Route;
 import org.tallystick.client.engine.route.RouteUser;
-import org.tallystick.client.engine.time.DoublingTimeout;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.GovernanceLog;
 import org.tallystick.client.engine.verify.TrustedRoster;
@@ -33,10 +34,6 @@ import org.tallystick.ledger.wire.ToNode;
  */
 public final class GovernanceReader implements RouteUser {
     private static final int PARTITION = Catalog.GOVERNANCE_PARTITION;
-    private static final long CHECK_MICROS = 250 * Scheduler.MILLIS;
-    private static final long ASK_AGAIN_MICROS = 2 * Scheduler.SECONDS;
-    private static final long PATIENCE_MICROS = 2 * Scheduler.SECONDS;
-    private static final long FORGET_MICROS = 5 * Scheduler.SECONDS;
     private static final long UNKNOWN = Long.MAX_VALUE;
 
     /** How sure a wait must be that nothing more is coming before it gives up. */
@@ -85,7 +82,6 @@ public final class GovernanceReader implements RouteUser {
     private final Scheduler.DeferredTask advance;
     private final Scheduler.Alarm check;
     private final Scheduler.Alarm forget;
-    private final DoublingTimeout timeout;
     private GovernanceLog log;
     /** The ranges that the catalog was made from, once somebody has asked for them. */
     private @Nullable List<CertifiedRange> history;
@@ -112,7 +108,6 @@ public final class GovernanceReader implements RouteUser {
         this.advance = scheduler.deferred(this::advance);
         this.check = scheduler.alarm(this::advance);
         this.forget = scheduler.alarm(this::forget);
-        this.timeout = new DoublingTimeout(scheduler, PATIENCE_MICROS);
     }
 
     /** Reads all that the log holds, within the time that a request may take. */
@@ -176,7 +171,7 @@ public final class GovernanceReader implements RouteUser {
             stop();
             return;
         }
-        check.setIn(CHECK_MICROS);
+        check.setIn(route.delay.quietMicros());
         route.wake();
         Link reader = route.reader();
         if (!Objects.equals(reader, link)) {
@@ -187,10 +182,12 @@ public final class GovernanceReader implements RouteUser {
             if (route.group == GroupTree.ROOT) {
                 askAll();
             }
-        } else if (link != null && scheduler.now() - progressAtMicros > timeout.micros()) {
+        } else if (link != null && route.probe(progressAtMicros + route.delay.patienceMicros()) == 0) {
+            route.suspect(this, Reason.FROZEN, "it is silent, and the governance log is awaited");
+        } else if (link != null && scheduler.now() - progressAtMicros > SLOW_RETRY_MICROS + route.delay.patienceMicros()) {
             Reason reason = height < provenHeight ? Reason.STALE : Reason.SLOW;
             if (route.suspect(this, reason, "it does not serve the governance log beyond height " + height)) {
-                timeout.ranOut();
+                route.delay.backOffTo(2 * route.delay.patienceMicros());
             }
             subscribe(link);
         }
@@ -242,7 +239,7 @@ public final class GovernanceReader implements RouteUser {
     private void askAll() {
         // Those who wait for a batch that is yet to be certified need only find out, now and then, whether it is being
         // hidden.
-        long pauseMicros = waits.stream().allMatch(wait -> wait.isConfirmed) ? ASK_AGAIN_MICROS : 0;
+        long pauseMicros = waits.stream().allMatch(wait -> wait.isConfirmed) ? SLOW_RETRY_MICROS : 0;
         if (scheduler.now() - pauseMicros < nextQueryAtMicros) {
             return;
         }
@@ -257,7 +254,7 @@ public final class GovernanceReader implements RouteUser {
                 wait.wereAllAsked = true;
                 wait.isConfirmed |= isQuorum;
             }
-            nextQueryAtMicros = scheduler.now() + (isQuorum ? 0 : scheduler.jittered(ASK_AGAIN_MICROS));
+            nextQueryAtMicros = scheduler.now() + (isQuorum ? 0 : scheduler.jittered(SLOW_RETRY_MICROS));
             advance.request();
         });
     }
@@ -271,7 +268,7 @@ public final class GovernanceReader implements RouteUser {
         isOnRoute = false;
         route.remove(this);
         if ((!hasForgotten || hasSeveralGroups()) && !route.isOffline()) {
-            forget.setIn(FORGET_MICROS);
+            forget.setIn(TIMEOUT_MICROS / 2);
         }
     }
 

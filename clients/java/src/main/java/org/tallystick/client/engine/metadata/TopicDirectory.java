@@ -1,5 +1,6 @@
 package org.tallystick.client.engine.metadata;
 
+import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -28,8 +29,6 @@ import org.tallystick.ledger.roster.GroupTree;
  * group 0 only to create topics or to learn that one does not exist.
  */
 public final class TopicDirectory {
-    /** How long the group first asked has to itself. */
-    private static final long HEAD_START_MICROS = 3 * Scheduler.SECONDS;
 
     /** In place of an epoch, for a look-up that makes no receipts. Reading must not wait for anything but the topic. */
     private static final int NO_PROOF = -1;
@@ -179,7 +178,8 @@ public final class TopicDirectory {
         }
 
         void askFollower() {
-            headStart.setIn(HEAD_START_MICROS);
+            // The group first asked has this long to itself.
+            headStart.setIn(SLOW_RETRY_MICROS);
             follower()
                     .await(
                             this::isAnsweredBy,

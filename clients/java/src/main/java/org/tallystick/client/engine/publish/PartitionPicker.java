@@ -19,27 +19,18 @@ final class PartitionPicker {
 
     /** Partitions that may have a slice to cut. */
     private final Set<Sequencer<PendingMessage>> ready = new LinkedHashSet<>(2);
-    /** Those that may be able to go past {@link CongestionWindow}. */
-    private final Set<Sequencer<PendingMessage>> gathered = new LinkedHashSet<>(2);
 
     /** The partition has messages waiting. */
     void add(Sequencer<PendingMessage> sequencer) {
         ready.add(sequencer);
-        if (hasGathered(sequencer)) {
-            gathered.add(sequencer);
-        }
     }
 
     void remove(Sequencer<PendingMessage> sequencer) {
         ready.remove(sequencer);
-        if (!gathered.isEmpty()) {
-            gathered.remove(sequencer);
-        }
     }
 
     void clear() {
         ready.clear();
-        gathered.clear();
     }
 
     boolean isEmpty() {
@@ -51,26 +42,14 @@ final class PartitionPicker {
 
     @Nullable
     Sequencer<PendingMessage> next(boolean isRoomShort) {
-        return isRoomShort ? oldestOf(ready) : first();
+        return isRoomShort ? oldest() : first();
     }
 
-    @Nullable
-    Sequencer<PendingMessage> nextGathered() {
-        for (Sequencer<PendingMessage> sequencer;
-                (sequencer = oldestOf(gathered)) != null;
-                gathered.remove(sequencer)) {
-            if (hasGathered(sequencer)) {
-                return sequencer;
-            }
-        }
-        return null;
-    }
-
-    private static @Nullable Sequencer<PendingMessage> oldestOf(Iterable<Sequencer<PendingMessage>> sequencers) {
+    private @Nullable Sequencer<PendingMessage> oldest() {
         Sequencer<PendingMessage> oldest = null;
         long oldestMicros = Long.MAX_VALUE;
         int compared = 0;
-        for (Sequencer<PendingMessage> sequencer : sequencers) {
+        for (Sequencer<PendingMessage> sequencer : ready) {
             PendingMessage first = sequencer.firstQueued();
             long micros = first == null ? Long.MIN_VALUE : first.acceptedAtMicros;
             if (micros < oldestMicros) {
@@ -86,14 +65,5 @@ final class PartitionPicker {
 
     private @Nullable Sequencer<PendingMessage> first() {
         return ready.isEmpty() ? null : ready.iterator().next();
-    }
-
-    /** Whether enough messages wait for a slice of them to go past the {@link CongestionWindow}. */
-    private static boolean hasGathered(Sequencer<PendingMessage> sequencer) {
-        PendingMessage first = sequencer.firstQueued();
-        boolean mayFillASlice = first != null && (long) sequencer.queuedCount() * first.sizeBytes() >= SLICE_BYTES / 2;
-        return (mayFillASlice
-                        || sequencer.queuedCount() >= CongestionWindow.messagesToGather(sequencer.pipelinedCount()))
-                && !sequencer.hasResends();
     }
 }

@@ -1,5 +1,9 @@
 package org.tallystick.client.engine.publish;
 
+import static org.tallystick.client.engine.time.ClientTimings.REQUEST_GAP_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
+import java.util.List;
+import org.tallystick.client.model.ControlState;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
@@ -30,10 +34,6 @@ import org.tallystick.ledger.wire.ToNode;
 
 /** One publisher's messages. It takes all that it is given: bounding that is up to the caller. */
 public final class PublisherEngine {
-
-    private static final long STICKY_MICROS = Scheduler.MILLIS;
-    private static final long ASK_AGAIN_MICROS = Scheduler.SECONDS;
-
     private final Scheduler scheduler;
     private final TrustedRoster trusted;
     private final Routes routes;
@@ -79,6 +79,11 @@ public final class PublisherEngine {
     /** The one that new messages go under. */
     public PublisherId id() {
         return ids.current();
+    }
+
+    /** Its send controllers, one for each group that it has published to. */
+    public List<ControlState> controls() {
+        return sendersByGroup.values().stream().map(Sender::state).toList();
     }
 
     private static ClientException noFixedId() {
@@ -177,7 +182,7 @@ public final class PublisherEngine {
 
     /** Messages without a key that come together go to one partition, where they share a slice. */
     private int stickyChoice() {
-        if (scheduler.now() - stickySinceMicros >= STICKY_MICROS) {
+        if (scheduler.now() - stickySinceMicros >= REQUEST_GAP_MICROS) {
             stickySinceMicros = scheduler.now();
             stickyChoice = (stickyChoice + 1) & Integer.MAX_VALUE;
         }
@@ -235,7 +240,7 @@ public final class PublisherEngine {
                     } else {
                         scheduler
                                 .alarm(() -> askForSequence(group, partition, deadlineMicros, result))
-                                .setIn(scheduler.jittered(ASK_AGAIN_MICROS));
+                                .setIn(scheduler.jittered(RETRY_MICROS));
                     }
                 });
     }

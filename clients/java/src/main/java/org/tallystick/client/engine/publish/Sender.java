@@ -1,5 +1,11 @@
 package org.tallystick.client.engine.publish;
 
+import static org.tallystick.client.engine.time.ClientTimings.FIRST_PAUSE_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.PATIENCE_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
+import org.tallystick.client.engine.route.HomeAudition;
+import org.tallystick.client.model.ControlState;
+import org.tallystick.ledger.log.SliceHeader;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -33,12 +39,8 @@ import org.tallystick.ledger.wire.ToNode;
 final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
     private static final int MAX_REQUEST_BYTES = Limits.MIB;
 
-    private static final long FIRST_HOLD_MICROS = 10 * Scheduler.MILLIS;
-    private static final long DISPUTE_HOLD_MICROS = 500 * Scheduler.MILLIS;
-    /** A busy node must read whatever it refuses, from thousands of publishers. */
-    private static final long MAX_HOLD_MICROS = 4 * Scheduler.SECONDS;
-    /** A home saves up only one second of an agreed rate, so a publisher that waited longer would not get all of it. */
-    private static final long MAX_THROTTLED_HOLD_MICROS = 500 * Scheduler.MILLIS;
+    /** A member can stall a restarted publisher by revealing the earlier process's slices one at a time. */
+    private static final int RENUMBERINGS_TOLERATED = 8;
 
     private final Scheduler scheduler;
     private final TrustedRoster trusted;
@@ -59,23 +61,20 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
 
     private final Scheduler.DeferredTask pump;
     private final Scheduler.Alarm pumpLater;
-    private final AckTimeout ackTimeout;
-    private final RequestPacer pacer = new RequestPacer();
-    private final AdaptiveLinger linger = new AdaptiveLinger();
-    private final CongestionWindow congestion = new CongestionWindow();
+    private final PublishHedge hedge;
+    private final SendController controller = new SendController();
 
-    private final SendWindow window = new SendWindow();
     private @Nullable Link link;
     private @Nullable ClientException stoppedBy;
     private int inFlightBytes;
-    private int extraSlices;
+    private @Nullable SliceHeader lastLogged;
     private boolean hasUnsent;
     /** Whether the last request was cut short by the window, so that messages have gathered as it is. */
     private boolean isWindowTight;
 
     private long signedAtMicros;
     private long heldUntilMicros = Long.MIN_VALUE;
-    private long holdMicros = FIRST_HOLD_MICROS;
+    private long holdMicros = FIRST_PAUSE_MICROS;
 
     Sender(
             Scheduler scheduler,
@@ -97,7 +96,7 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
         this.onFatal = onFatal;
         this.pump = scheduler.deferred(this::pump);
         this.pumpLater = scheduler.alarm(this::pump);
-        this.ackTimeout = new AckTimeout(scheduler, route, this, unanswered.values(), this::sendAllAgain);
+        this.hedge = new PublishHedge(scheduler, route, unanswered.values(), this::transmit);
         route.add(this);
     }
 
@@ -131,13 +130,18 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
         if (!Objects.equals(writer, link)) {
             link = writer;
             heldUntilMicros = Long.MIN_VALUE;
-            ackTimeout.restart();
-            sendAllAgain();
+            for (Transmission sent : unanswered.values()) {
+                // A standby that has won need not get its hedges again.
+                sent.isSent = writer != null && writer.equals(sent.hedgedOn) && writer.changedAtMicros() < sent.cutAtMicros;
+                sent.hedgedOn = null;
+            }
+            hasUnsent = !unanswered.isEmpty();
+            signedAtMicros = Long.MIN_VALUE;
         }
         if (writer == null) {
             return;
         }
-        long gapMicros = Math.max(pacer.micros(), isWindowTight ? 0 : linger.micros());
+        long gapMicros = controller.gapMicros(isWindowTight || hasUnsent);
         long dueMicros = Math.max(heldUntilMicros, unanswered.isEmpty() ? scheduler.now() : signedAtMicros + gapMicros);
         if (scheduler.now() < dueMicros) {
             pumpLater.setIn(dueMicros - scheduler.now());
@@ -145,15 +149,21 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
         }
         if (hasUnsent) {
             hasUnsent = false;
-            transmit(
-                    writer,
-                    unanswered.values().stream().filter(sent -> !sent.isSent).toList());
+            send(writer, unanswered.values().stream().filter(sent -> !sent.isSent).toList());
         }
         List<Transmission> fresh = cut();
         if (!fresh.isEmpty()) {
             sign(fresh);
-            transmit(writer, fresh);
-            ackTimeout.watch();
+            send(writer, fresh);
+            controller.onRequest(scheduler.now(), unanswered.values().iterator().next().sentAtMicros);
+        }
+    }
+
+    private void send(Link writer, List<Transmission> toSend) {
+        toSend.forEach(sent -> sent.isSent = true);
+        transmit(writer, toSend);
+        if (!unanswered.isEmpty()) {
+            hedge.watch(writer);
         }
     }
 
@@ -161,35 +171,25 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
         var fresh = new ArrayList<Transmission>(1);
         boolean wasWindowTight = isWindowTight;
         isWindowTight = false;
-        for (Sequencer<PendingMessage> sequencer;
-                (sequencer = isCongested() ? picker.nextGathered() : picker.next(wasWindowTight)) != null; ) {
+        for (Sequencer<PendingMessage> sequencer; (sequencer = picker.next(wasWindowTight)) != null; ) {
             int neededBytes = sequencer.nextCostBytes();
-            if (inFlightBytes >= window.bytes() || neededBytes > SendWindow.MAX_BYTES - inFlightBytes) {
+            int roomBytes = SendController.MAX_WINDOW_BYTES - inFlightBytes;
+            if (inFlightBytes >= controller.windowBytes() || neededBytes > roomBytes) {
                 isWindowTight = true;
                 break;
             }
             picker.remove(sequencer);
             if (neededBytes > 0) {
-                boolean isExtra = isCongested();
-                var sent = new Transmission(
-                        sequencer.cut(SendWindow.MAX_BYTES - inFlightBytes, PartitionPicker.SLICE_BYTES),
-                        scheduler.now(),
-                        isExtra);
+                var sent = new Transmission(sequencer.cut(roomBytes, PartitionPicker.SLICE_BYTES), scheduler.now());
                 inFlightBytes += sent.slice.costBytes();
-                extraSlices += isExtra ? 1 : 0;
                 unanswered.put(sent.slice, sent);
                 fresh.add(sent);
-                congestion.onCut(scheduler.now());
                 if (sequencer.queuedCount() > 0) {
                     picker.add(sequencer);
                 }
             }
         }
         return fresh;
-    }
-
-    private boolean isCongested() {
-        return congestion.holdsBack(unanswered.size() - extraSlices, scheduler.now());
     }
 
     private void sign(List<Transmission> fresh) {
@@ -206,7 +206,6 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
         int bytes = 0;
         long oldestMicros = scheduler.now();
         for (Transmission sent : toSend) {
-            sent.isSent = true;
             if (sent.slice.proof() != null) {
                 continue;
             }
@@ -229,19 +228,17 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
         return (int) Math.min(Integer.MAX_VALUE, (scheduler.now() - micros) / Scheduler.MILLIS);
     }
 
-    private void sendAllAgain() {
-        unanswered.values().forEach(sent -> sent.isSent = false);
-        hasUnsent = !unanswered.isEmpty();
-        pump.request();
-    }
-
     @Override
     public void onMessage(Link from, ToClient message) throws InvalidProofException {
         if (message instanceof ToClient.Logged logged) {
             Sequencer<PendingMessage> sequencer =
                     sequencers.get(logged.proof().header().partition());
             if (sequencer != null) {
+                int before = unanswered.size();
                 sequencer.onLogged(logged);
+                if (unanswered.size() < before) {
+                    hedge.onProofFrom(from);
+                }
             }
         } else if (message instanceof ToClient.SliceTrimmed trimmed) {
             Sequencer<PendingMessage> sequencer =
@@ -267,6 +264,9 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
 
     private void onRefused(Link from, Sequencer<PendingMessage> sequencer, Transmission sent, Refusal reason) {
         PublisherId publisher = sent.slice.header.publisher();
+        if (from.equals(sent.hedgedOn)) {
+            sent.hedgedOn = null;
+        }
         if (reason == Refusal.DISK_FULL && route.uses(from)) {
             route.suspect(this, MemberChange.Reason.DISK_FULL, "its disk is nearly full, so it takes no publishes");
             results.blame(trusted.memberName(from.member) + " says that its disk is nearly full");
@@ -294,22 +294,22 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
         }
         if (sequencer.onRefused(sent.slice, from.member, reason, route.uses(from))) {
             heldUntilMicros = Long.MIN_VALUE;
-            holdMicros = FIRST_HOLD_MICROS;
+            holdMicros = FIRST_PAUSE_MICROS;
             return;
         }
         if (sequencer.couldBeRefused(sent.slice, reason)) {
             if (route.uses(from) && sent.isSent) {
                 askTheOthers(from, sent);
             }
-            holdMicros = DISPUTE_HOLD_MICROS;
+            holdMicros = PATIENCE_MICROS;
         }
         if (route.uses(from) && sent.isSent) {
             sequencer.slices().forEach(slice -> transmissionOf(slice).isSent = false);
             hasUnsent = true;
             if (scheduler.now() >= heldUntilMicros) {
                 heldUntilMicros = scheduler.now() + scheduler.jittered(holdMicros);
-                holdMicros = Math.min(
-                        2 * holdMicros, reason == Refusal.THROTTLED ? MAX_THROTTLED_HOLD_MICROS : MAX_HOLD_MICROS);
+                // A home saves up only one second of an agreed rate, so a longer pause would forfeit some of it.
+                holdMicros = Math.min(2 * holdMicros, reason == Refusal.THROTTLED ? PATIENCE_MICROS : SLOW_RETRY_MICROS);
             }
             pump.request();
         }
@@ -336,35 +336,54 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
     public void onSettled(InFlightSlice<PendingMessage> slice, boolean isNumberLogged) {
         Transmission sent = Objects.requireNonNull(unanswered.remove(slice));
         inFlightBytes -= sent.slice.costBytes();
-        extraSlices -= sent.isExtra ? 1 : 0;
+        hedge.onSettled(sent, isNumberLogged, controller.leastMicros());
         if (isNumberLogged) {
-            holdMicros = FIRST_HOLD_MICROS;
-            pacer.onAcknowledged(scheduler.now() - sent.waitingSinceMicros);
-            congestion.onAcknowledged(scheduler.now() - sent.waitingSinceMicros);
-            // A repeat is answered from the log, so its time says nothing of the queue.
-            if (!sent.slice.isPinned() || sent.slice.proof() != null) {
-                long tookMicros = scheduler.now() - sent.cutAtMicros;
-                linger.onAcknowledged(tookMicros);
-                // A wait that all members' clients share is not this publisher's doing.
-                boolean isShared = window.isQueued(tookMicros) && route.overload.excuses(tookMicros);
-                window.onAcknowledged(sent.slice.costBytes(), tookMicros, isShared);
+            holdMicros = FIRST_PAUSE_MICROS;
+            lastLogged = slice.header;
+            route.withdraw(this);
+            route.onProgress();
+            if (!slice.isPinned() || slice.proof() != null) {
+                long tookMicros = scheduler.now() - sent.sentAtMicros;
+                controller.onAcknowledged(scheduler.now(), slice.costBytes(), tookMicros, route.delay.patienceMicros());
             }
         }
-        ackTimeout.onSettled(sent, isNumberLogged);
         Sequencer<PendingMessage> sequencer = sequencer(slice.header.partition());
         if (sequencer.queuedCount() > 0) {
             picker.add(sequencer);
         }
         if (!picker.isEmpty()) {
             pump.request();
-        } else if (unanswered.isEmpty()) {
-            route.rest();
         }
     }
 
     @Override
     public void onRenumbered(int times) {
-        ackTimeout.onRenumbered(times);
+        if (times % RENUMBERINGS_TOLERATED == 0) {
+            route.suspect(this, MemberChange.Reason.SLOW, "it does not show the publisher's latest sequence number");
+        }
+    }
+
+    @Override
+    public @Nullable HomeAudition audition() {
+        SliceHeader last = lastLogged;
+        if (last == null) {
+            return null;
+        }
+        return new HomeAudition(
+                id -> new ToNode.SequenceQuery(id, last.publisher(), last.partition()),
+                answer -> answer instanceof ToClient.Latest latest
+                        && (latest.proof() == null
+                                ? latest.expired() != null
+                                : latest.proof().header().nextSequence() > last.firstSequence()));
+    }
+
+    ControlState state() {
+        return new ControlState.Sending(
+                route.group,
+                Scheduler.durationOf(controller.leastMicros()),
+                Scheduler.durationOf(controller.gapMicros(isWindowTight)),
+                controller.windowBytes(),
+                inFlightBytes);
     }
 
     @Override

@@ -1,16 +1,14 @@
 package org.tallystick.client.engine.publish;
 
 import org.jspecify.annotations.Nullable;
+import org.tallystick.client.engine.route.Link;
 import org.tallystick.client.engine.verify.InFlightSlice;
 import org.tallystick.ledger.log.Submission;
 
-/** A signed slice, and when it was sent. */
+/** A signed slice, and when and where it was sent. */
 final class Transmission {
     final InFlightSlice<PendingMessage> slice;
     final long cutAtMicros;
-
-    /** It went past the {@link CongestionWindow}, and takes no place in it. */
-    final boolean isExtra;
 
     /** Null until its request is signed. */
     @Nullable
@@ -19,12 +17,20 @@ final class Transmission {
     /** Whether the member in use has it, for all that the client knows. */
     boolean isSent;
 
-    long waitingSinceMicros;
+    /** When the member in use first got it. */
+    long sentAtMicros;
 
-    Transmission(InFlightSlice<PendingMessage> slice, long cutAtMicros, boolean isExtra) {
+    /** The standby that got it last, unless that has refused it. */
+    @Nullable
+    Link hedgedOn;
+
+    Transmission(InFlightSlice<PendingMessage> slice, long cutAtMicros) {
         this.slice = slice;
         this.cutAtMicros = cutAtMicros;
-        this.isExtra = isExtra;
-        this.waitingSinceMicros = cutAtMicros;
+        this.sentAtMicros = cutAtMicros;
+    }
+
+    int partition() {
+        return slice.header.partition();
     }
 }

@@ -1,5 +1,7 @@
 package org.tallystick.client.engine.route;
 
+import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -18,9 +20,6 @@ import org.tallystick.ledger.wire.ToNode;
 
 /** One connection to one member, and the questions that wait for its answer. */
 public final class Link implements Network.Receiver {
-    private static final long ANSWER_TIMEOUT_MICROS = 10 * Scheduler.SECONDS;
-    private static final long IDLE_MICROS = 4 * Scheduler.SECONDS;
-    private static final long CHECK_MICROS = Scheduler.SECONDS;
     private static final int MAX_OPEN_QUESTIONS = 64;
 
     /** A node still sends the few reads that it had begun when the credit ran out. */
@@ -41,8 +40,6 @@ public final class Link implements Network.Receiver {
     /** Ranges delivered since the credit ran out. */
     private int overdrafts;
 
-    int changesOfStanding;
-
     private String failure = "the connection was closed";
 
     private final Scheduler scheduler;
@@ -54,6 +51,9 @@ public final class Link implements Network.Receiver {
     private final ArrayDeque<Question> unasked = new ArrayDeque<>(1);
     private final List<ToNode> unsent = new ArrayList<>();
     private @Nullable Standing standing;
+    private long openedAtMicros;
+    private long changedAtMicros = Long.MIN_VALUE / 2;
+    private long pingedAtMicros = Scheduler.NEVER;
     private long heardAtMicros;
     private long usedAtMicros;
     private long answeredAtMicros;
@@ -68,7 +68,7 @@ public final class Link implements Network.Receiver {
         this.heardAtMicros = scheduler.now();
         this.usedAtMicros = scheduler.now();
         this.connection = network.connect(route.group, member, this);
-        check.setIn(CHECK_MICROS);
+        check.setIn(RETRY_MICROS);
     }
 
     /** Null until the connection is open. */
@@ -104,8 +104,31 @@ public final class Link implements Network.Receiver {
         return isClosed;
     }
 
-    public long silenceMicros() {
-        return scheduler.now() - heardAtMicros;
+    /** When its handshake ended, if it has. */
+    public long openedAtMicros() {
+        return openedAtMicros;
+    }
+
+    /** When the member last changed its standing, and so dropped the slices that it held. */
+    public long changedAtMicros() {
+        return changedAtMicros;
+    }
+
+    long heardAtMicros() {
+        return heardAtMicros;
+    }
+
+    /** Any message answers it, because a node that holds a publisher back has stopped reading, and sends pongs unasked. */
+    void ping() {
+        if (pingedAtMicros == Scheduler.NEVER) {
+            pingedAtMicros = scheduler.now();
+            send(new ToNode.Ping(0));
+            check.setIn(TIMEOUT_MICROS);
+        }
+    }
+
+    long unansweredPingMicros() {
+        return pingedAtMicros == Scheduler.NEVER ? 0 : scheduler.now() - pingedAtMicros;
     }
 
     public void send(ToNode message) {
@@ -124,7 +147,7 @@ public final class Link implements Network.Receiver {
             abandonQuestions();
         } else {
             askMore();
-            check.setIn(CHECK_MICROS);
+            check.setIn(RETRY_MICROS);
         }
     }
 
@@ -142,11 +165,14 @@ public final class Link implements Network.Receiver {
             return;
         }
         heardAtMicros = scheduler.now();
+        pingedAtMicros = Scheduler.NEVER;
         trusted.refresh();
         try {
             if (message instanceof ToClient.StandingIs news) {
-                if (standing != null && standing != news.standing()) {
-                    changesOfStanding++;
+                if (standing == null) {
+                    openedAtMicros = scheduler.now();
+                } else if (standing != news.standing()) {
+                    changedAtMicros = scheduler.now();
                 }
                 standing = news.standing();
                 unsent.forEach(this::send);
@@ -216,14 +242,16 @@ public final class Link implements Network.Receiver {
 
     /** Runs while the link is not the route's own or has questions open, so that an idle client has no timer. */
     private void check() {
-        if (standing == null && silenceMicros() > ANSWER_TIMEOUT_MICROS) {
+        if (standing == null && scheduler.now() - heardAtMicros > TIMEOUT_MICROS) {
             fail(Reason.FROZEN, "it did not answer the connection");
-        } else if (!open.isEmpty() && longestWaitMicros() > ANSWER_TIMEOUT_MICROS) {
+        } else if (unansweredPingMicros() >= TIMEOUT_MICROS) {
+            fail(Reason.FROZEN, "it has been silent for " + (scheduler.now() - heardAtMicros) / Scheduler.MILLIS + " ms");
+        } else if (!open.isEmpty() && longestWaitMicros() > TIMEOUT_MICROS) {
             fail(Reason.SLOW, "it left a question unanswered");
-        } else if (!route.uses(this) && standing != null && open.isEmpty() && idleMicros() > IDLE_MICROS) {
+        } else if (standing != null && open.isEmpty() && idleMicros() > TIMEOUT_MICROS && !route.keeps(this)) {
             close();
-        } else if (!route.uses(this) || !open.isEmpty()) {
-            check.setIn(CHECK_MICROS);
+        } else if (!route.uses(this) || !open.isEmpty() || pingedAtMicros != Scheduler.NEVER) {
+            check.setIn(RETRY_MICROS);
         }
     }
 

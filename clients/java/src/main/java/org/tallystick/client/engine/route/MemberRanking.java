@@ -1,23 +1,22 @@
 package org.tallystick.client.engine.route;
 
+import static org.tallystick.client.engine.time.ClientTimings.LIE_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.MEMORY_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.TrustedRoster;
 import org.tallystick.client.model.MemberChange.Reason;
 
-/** What the client holds against each member of a group, and until when. Only a lie is remembered for long. */
-public final class MemberRanking {
-    private static final long OUTAGE_MICROS = 10 * Scheduler.SECONDS;
-    private static final long SUSPICION_MICROS = 30 * Scheduler.SECONDS;
-    private static final long LIE_MICROS = 3600 * Scheduler.SECONDS;
-    private static final long FORGIVEN_AFTER_MICROS = 60 * Scheduler.SECONDS;
-    private static final int MAX_DOUBLINGS = 2;
-
-    private record Mark(String holder, Reason reason, long untilMicros, int doublings) {}
+/** Whose turn it is to be tried. A member that has failed goes to the back for a while, so every member's turn comes (P6). */
+final class MemberRanking {
+    private record Mark(String holder, Reason reason, long atMicros, long untilMicros) {}
 
     private final Scheduler scheduler;
     private final TrustedRoster trusted;
@@ -37,66 +36,48 @@ public final class MemberRanking {
         Collections.swap(preference, 0, preference.indexOf(trusted.members.home()));
     }
 
-    /** Returns false if this is no news. */
-    public boolean mark(int member, Reason reason) {
-        Mark last = markOf(member);
-        Reason held = heldAgainst(member);
-        if (held != null && durationOf(held) > durationOf(reason)) {
+    /** Sends the member to the back. Returns false if the reason is no news. */
+    boolean mark(int member, Reason reason) {
+        Mark held = markOf(member);
+        long now = scheduler.now();
+        if (held != null && durationOf(held.reason) > durationOf(reason)) {
+            marks[member] = new Mark(held.holder, held.reason, now, held.untilMicros);
             return false;
         }
-        int doublings = 0;
-        if (last != null && scheduler.now() < last.untilMicros + FORGIVEN_AFTER_MICROS) {
-            doublings = held != null ? last.doublings : Math.min(MAX_DOUBLINGS, last.doublings + 1);
-        }
-        marks[member] = new Mark(
-                trusted.memberName(member),
-                reason,
-                scheduler.now() + scheduler.jittered(durationOf(reason) << doublings),
-                doublings);
-        return held != reason;
+        marks[member] = new Mark(trusted.memberName(member), reason, now, now + scheduler.jittered(durationOf(reason)));
+        return held == null || held.reason != reason;
     }
 
     private static long durationOf(Reason reason) {
         return switch (reason) {
-            case DOWN, FROZEN, CATCHING_UP, CUT_OFF, STOPPING, RETURNING_HOME -> OUTAGE_MICROS;
-            case SLOW, STALE, CANNOT_SERVE, DISK_FULL -> SUSPICION_MICROS;
+            case DOWN, FROZEN, CATCHING_UP, CUT_OFF, STOPPING, RETURNING_HOME -> TIMEOUT_MICROS;
+            case SLOW, STALE, CANNOT_SERVE, DISK_FULL -> MEMORY_MICROS;
             case LYING -> LIE_MICROS;
         };
-    }
-
-    @Nullable
-    Reason heldAgainst(int member) {
-        Mark mark = markOf(member);
-        return mark != null && scheduler.now() < mark.untilMicros ? mark.reason : null;
     }
 
     /** A member that takes over a seat does not answer for the one before. */
     private @Nullable Mark markOf(int member) {
         Mark mark = marks[member];
-        return mark != null && mark.holder.equals(trusted.memberName(member)) ? mark : null;
+        return mark != null && scheduler.now() < mark.untilMicros && mark.holder.equals(trusted.memberName(member))
+                ? mark
+                : null;
     }
 
     boolean isClean(int member) {
-        return heldAgainst(member) == null;
+        return markOf(member) == null;
     }
 
-    public boolean isLiar(int member) {
-        return heldAgainst(member) == Reason.LYING;
+    boolean isLiar(int member) {
+        Mark mark = markOf(member);
+        return mark != null && mark.reason == Reason.LYING;
     }
 
-    /** True unless the member has been seen to serve readers badly. */
-    boolean servesReaders(int member) {
-        Reason held = heldAgainst(member);
-        return held != Reason.LYING && held != Reason.STALE && held != Reason.CANNOT_SERVE;
-    }
-
-    /** The best first: the clean in order of preference, then the rest by how soon they will be. */
-    public List<Integer> ranked() {
-        var ranked = new ArrayList<>(preference);
-        ranked.sort(Comparator.comparingLong(member -> {
+    /** The clean in order of preference, then the rest, beginning with the one that failed longest ago. */
+    Stream<Integer> inTurn() {
+        return preference.stream().sorted(Comparator.comparingLong(member -> {
             Mark mark = markOf(member);
-            return mark == null ? 0 : Math.max(0, mark.untilMicros - scheduler.now());
+            return mark == null ? Long.MIN_VALUE : mark.atMicros;
         }));
-        return ranked;
     }
 }

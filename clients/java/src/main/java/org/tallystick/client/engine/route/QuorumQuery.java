@@ -1,5 +1,6 @@
 package org.tallystick.client.engine.route;
 
+import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
 import java.util.function.IntConsumer;
 import java.util.function.LongFunction;
 import org.tallystick.client.engine.time.Scheduler;
@@ -11,9 +12,6 @@ import org.tallystick.ledger.wire.ToNode;
 
 /** Puts one question to every member, for when one member's "there is nothing more" cannot be believed. */
 public final class QuorumQuery {
-    /** How long the rest get once one member has answered. */
-    private static final long STRAGGLER_MICROS = 2 * Scheduler.SECONDS;
-
     public interface AnswerCheck {
         /** Checks an answer and takes what it proves. Returns false if it is not an answer to the question. */
         boolean accept(int member, ToClient answer) throws InvalidProofException;
@@ -52,7 +50,8 @@ public final class QuorumQuery {
                             && (link.standing() != Standing.CATCHING_UP || answer instanceof ToClient.Status);
                     if (counts && answer != null && check.accept(member, answer)) {
                         query.answers++;
-                        query.timeout.setIn(STRAGGLER_MICROS);
+                        // The rest get only so long once one member has answered.
+                        query.timeout.setIn(SLOW_RETRY_MICROS);
                     }
                 } finally {
                     if (--query.outstanding == 0 || query.answers >= enough) {

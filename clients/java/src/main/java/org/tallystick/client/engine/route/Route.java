@@ -1,5 +1,10 @@
 package org.tallystick.client.engine.route;
 
+import static org.tallystick.client.engine.time.ClientTimings.FIRST_PAUSE_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.PATIENCE_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
+import java.util.Comparator;
+import org.tallystick.client.model.ControlState;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -18,10 +23,11 @@ import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
 /**
- * The way to one group: the member in use, and any side links to others.
+ * The way to one group: the member in use, the {@link Standbys} that hedge against it, and any other side links.
  *
- * <p>A member that is only suspected stays in use until a better one has answered, and the suspicion can be withdrawn
- * meanwhile. So when all members are equally bad, the client keeps the connection that it has.
+ * <p>A member that seems to be well is left only for one that has beaten it with a proof, or for the client's own. One that has
+ * closed, lied or said that it cannot help is left for the first standby that says it can. Until then it stays in use, so when
+ * all members are equally bad, the client keeps the connection that it has.
  */
 public final class Route {
     private record Suspicion(Object accuser, Reason reason, String detail) {
@@ -30,25 +36,24 @@ public final class Route {
         }
     }
 
-    /** Each change restarts the clocks that judge a member, so a liar must not have an endless supply. An outage takes 3. */
-    private static final int CHANGES_OF_STANDING_TOLERATED = 8;
-
     public final int group;
     public final MemberSet members;
-    public final MemberRanking ranking;
-    public final OverloadAllowance overload;
+    public final HedgeDelay delay;
+    public final Standbys standbys;
+    final MemberRanking ranking;
     final Scheduler scheduler;
 
     private final Routes routes;
     private final TrustedRoster trusted;
     private final @Nullable Link[] links;
-    private final MemberSearch search;
-    private final FreezeDetector freezeDetector;
+    private final Scheduler.Alarm search;
     private final Scheduler.DeferredTask announce;
     private List<RouteUser> users = List.of();
     private @Nullable Link current;
     private @Nullable Suspicion suspicion;
-    private long suspectedAtMicros;
+    private long adoptedAtMicros;
+    private long hedges;
+    private long moves;
 
     Route(Routes routes, int group, MemberRanking ranking) {
         this.routes = routes;
@@ -57,10 +62,10 @@ public final class Route {
         this.members = trusted.members;
         this.group = group;
         this.ranking = ranking;
-        this.overload = new OverloadAllowance(scheduler, trusted, group);
+        this.delay = new HedgeDelay(scheduler);
+        this.standbys = new Standbys(scheduler, this);
         this.links = new Link[trusted.roster().members().size()];
-        this.search = new MemberSearch(scheduler, this);
-        this.freezeDetector = new FreezeDetector(scheduler, this, search::considerGoingHome);
+        this.search = scheduler.alarm(this::search);
         this.announce = scheduler.deferred(() -> users.forEach(RouteUser::onRouteChanged));
     }
 
@@ -96,23 +101,67 @@ public final class Route {
         return false;
     }
 
-    boolean isReadFrom() {
-        return users.stream().anyMatch(RouteUser::isSubscriber);
-    }
-
-    /** Call when a user starts waiting. */
+    /** Call whenever a user has work. A client that has none neither looks for a member nor goes home. */
     public void wake() {
-        freezeDetector.start();
         if (isUnsatisfied()) {
-            search.proceed();
+            search();
+        } else if (current != null && current.member != members.home() && ranking.isClean(members.home())) {
+            HomeAudition.begin(scheduler, this);
         }
     }
 
-    /** Call when a user stops waiting. Away from home the timer runs on, to lead the client back. */
-    public void rest() {
-        if (!isWaitedOn()) {
-            freezeDetector.rest(current == null || current.member != members.home());
+    /** Call when something verified has come. A member that soon fails again must not restore the pace of connections. */
+    public void onProgress() {
+        if (scheduler.now() - adoptedAtMicros > PATIENCE_MICROS) {
+            standbys.onProgress();
         }
+    }
+
+    /**
+     * Pings the member in use if nothing has come from it for a while. That is the cheapest hedge: a pong shows that the delay
+     * is probably a leader's, and spares the client a handshake.
+     *
+     * @param sinceMicros since when something has been expected
+     * @return how long until it is worth calling again, or 0 if the member is silent
+     */
+    public long probe(long sinceMicros) {
+        Link link = current;
+        if (link == null) {
+            return delay.pongMicros();
+        }
+        long leftMicros = Math.max(sinceMicros, link.heardAtMicros()) + delay.quietMicros() - scheduler.now();
+        if (leftMicros > 0) {
+            return leftMicros;
+        }
+        link.ping();
+        return Math.max(0, delay.pongMicros() - link.unansweredPingMicros());
+    }
+
+    /** Whether the member in use has sent nothing since a ping that it should have answered by now. */
+    public boolean isSilent() {
+        return current != null && current.unansweredPingMicros() >= delay.pongMicros();
+    }
+
+    public void countHedge() {
+        hedges++;
+    }
+
+    ControlState state() {
+        return new ControlState.Hedging(
+                group,
+                current == null ? null : current.member,
+                standbys.links().size(),
+                Scheduler.durationOf(delay.quietMicros()),
+                Scheduler.durationOf(delay.patienceMicros()),
+                hedges,
+                moves);
+    }
+
+    HomeAudition audition() {
+        return users.stream()
+                .flatMap(user -> Stream.ofNullable(user.audition()))
+                .findFirst()
+                .orElse(HomeAudition.ANY_ANSWER);
     }
 
     @Nullable
@@ -132,15 +181,6 @@ public final class Route {
     /** The link to publish on, if there is one. */
     public @Nullable Link writer() {
         return current != null && current.standing() == Standing.CURRENT ? current : null;
-    }
-
-    /** Sends it on each side link that is open, if there is any. */
-    void sendAside(ToNode message) {
-        for (Link link : links) {
-            if (link != null && !uses(link) && link.standing() == Standing.CURRENT) {
-                link.send(message);
-            }
-        }
     }
 
     /** Every open link whose member answers readers. */
@@ -176,11 +216,10 @@ public final class Route {
             return false;
         }
         suspicion = new Suspicion(accuser, reason, detail);
-        suspectedAtMicros = scheduler.now();
         if (members.isHomeOnly()) {
             report(current.member, reason, detail);
         }
-        search.proceed();
+        search();
         return true;
     }
 
@@ -190,74 +229,94 @@ public final class Route {
         }
     }
 
-    boolean isSuspectedForLessThan(long micros) {
-        return suspicion != null && scheduler.now() - suspectedAtMicros < micros;
-    }
-
-    public int patienceFactor() {
-        return search.patienceFactor();
-    }
-
-    /** True while everything waits for another member to be found. */
-    boolean seemsFrozen() {
-        return suspicion != null && suspicion.reason == Reason.FROZEN;
-    }
-
-    long answerMicros() {
-        return freezeDetector.answerMicros();
-    }
-
-    boolean isUnsatisfied() {
+    private boolean isUnsatisfied() {
         return writer() == null || suspicion != null;
     }
 
-    /** True if the member in use can at least be read from, for all that the client knows. */
-    boolean servesReaders() {
-        return reader() != null && (suspicion == null || suspicion.sparesReaders());
+    /** Whether the route needs the link, although nothing may have been sent on it for long. */
+    boolean keeps(Link link) {
+        return uses(link) || (isUnsatisfied() && isWaitedOn() && standbys.links().contains(link));
     }
 
-    /** Whether the client would be better off with this link than it is now. */
-    boolean wouldPrefer(Link link) {
+    /** While the member in use is of no use, takes a standby that is, or else connects to one more. */
+    private void search() {
+        if (isUnsatisfied() && isWaitedOn()) {
+            standbys.links().stream()
+                    .filter(this::wouldPrefer)
+                    // The one last heard from, since another may have frozen.
+                    .max(Comparator.comparing((Link link) -> link.standing() == Standing.CURRENT)
+                            .thenComparing(Link::heardAtMicros))
+                    .ifPresent(this::replaceWith);
+        }
+        if (isUnsatisfied() && isWaitedOn()) {
+            Link recruited = standbys.recruit();
+            boolean isOpenAlready = recruited != null && recruited.standing() != null;
+            long waitMicros = standbys.waitMicros();
+            search.setIn(isOpenAlready ? 0 : waitMicros > 0 ? waitMicros : RETRY_MICROS);
+        } else {
+            search.cancel();
+        }
+    }
+
+    private boolean wouldPrefer(Link link) {
         Standing offered = link.standing();
-        if (offered == null || uses(link)) {
+        if (offered == null || current == null) {
+            return offered != null;
+        }
+        // When a split ends, all members recover within moments. The one in use gets that long to follow.
+        long settlingMicros = link.changedAtMicros() + PATIENCE_MICROS - scheduler.now();
+        if (settlingMicros > 0) {
+            search.setIn(settlingMicros);
             return false;
         }
-        if (current == null) {
-            return true;
-        }
-        return offered == Standing.CURRENT ? isUnsatisfied() : offered == Standing.CUT_OFF && !servesReaders();
+        boolean servesReaders = reader() != null && (suspicion == null || suspicion.sparesReaders());
+        return !ranking.isLiar(link.member)
+                && (offered == Standing.CURRENT || (offered == Standing.CUT_OFF && !servesReaders));
     }
 
-    void adopt(Link link) {
-        Link former = current;
-        if (former != null) {
-            // A liar that was a last resort may have lost its seat since, and the blame would fall on its successor.
-            if (suspicion != null && (suspicion.reason != Reason.LYING || ranking.isLiar(former.member))) {
-                blame(former.member, suspicion.reason, suspicion.detail, true);
-            } else if (former.standing() != Standing.CURRENT) {
-                blameForStanding(former, true);
-            } else {
-                report(former.member, Reason.RETURNING_HOME, trusted.memberName(link.member) + " is well again");
-            }
-            former.close();
+    private void replaceWith(Link link) {
+        Link home = existingLink(members.home());
+        if (home != null && home.standing() == null && standbys.links().contains(home)) {
+            blame(home.member, Reason.FROZEN, "it did not answer the connection in time", false);
+            home.close();
+        }
+        if (current == null) {
+            adopt(link);
+        } else if (suspicion != null && suspicion.reason == Reason.LYING && !ranking.isLiar(current.member)) {
+            // A liar that was a last resort has lost its seat since, and the blame would fall on its successor.
+            adopt(link);
+        } else if (suspicion != null) {
+            moveTo(link, suspicion.reason, suspicion.detail);
+        } else if (current.standing() == Standing.CUT_OFF) {
+            moveTo(link, Reason.CUT_OFF, "it cannot reach a quorum of members");
+        } else {
+            moveTo(link, Reason.CATCHING_UP, "it is fetching what it missed");
+        }
+    }
+
+    /** Leaves the member in use, for the reason given, in favour of a link that has answered. */
+    public void moveTo(Link winner, Reason reason, String detail) {
+        if (current != null && !uses(winner) && !winner.isClosed()) {
+            moves++;
+            blame(current.member, reason, detail, true);
+            adopt(winner);
+        }
+    }
+
+    private void adopt(Link link) {
+        if (current != null) {
+            current.close();
         }
         current = link;
+        adoptedAtMicros = scheduler.now();
         suspicion = ranking.isLiar(link.member) && !members.isHomeOnly()
                 ? new Suspicion(this, Reason.LYING, "it lied earlier, and was only a last resort")
                 : null;
         onStanding(link);
     }
 
-    void blameForStanding(Link link, boolean wasInUse) {
-        if (link.standing() == Standing.CUT_OFF) {
-            blame(link.member, Reason.CUT_OFF, "it cannot reach a quorum of members", wasInUse);
-        } else {
-            blame(link.member, Reason.CATCHING_UP, "it is fetching what it missed", wasInUse);
-        }
-    }
-
     /** The application hears of each member left, and once of each that could not be had. */
-    void blame(int member, Reason reason, String detail, boolean wasInUse) {
+    private void blame(int member, Reason reason, String detail, boolean wasInUse) {
         if (ranking.mark(member, reason) || wasInUse) {
             report(member, reason, detail);
         }
@@ -273,13 +332,8 @@ public final class Route {
         if (uses(link)) {
             scheduler.later(() -> routes.listener.onUsing(group, link.member, standing));
             announce.request();
-            if (link.changesOfStanding > CHANGES_OF_STANDING_TOLERATED && !members.isHomeOnly()) {
-                suspect(this, Reason.CANNOT_SERVE, "its standing keeps changing");
-            }
-            wake();
-        } else {
-            search.onAnswer(link);
         }
+        search();
     }
 
     /** A link that is being waited on stays in use until another member has answered, so nothing is held up. */
@@ -289,9 +343,6 @@ public final class Route {
         }
         String detail = "its node is about to stop";
         if (uses(link) && isWaitedOn()) {
-            if (suspicion == null) {
-                search.hurry();
-            }
             suspect(link, Reason.STOPPING, detail);
         } else {
             link.fail(Reason.STOPPING, detail);
@@ -299,20 +350,13 @@ public final class Route {
     }
 
     void onMessage(Link link, ToClient message) throws InvalidProofException {
-        if (uses(link)) {
-            withdraw(freezeDetector);
-            freezeDetector.onHeard(message);
-            if (message instanceof ToClient.Overloaded notice) {
-                overload.onNotice(link, notice);
-            }
-        }
         for (RouteUser user : users) {
             user.onMessage(link, message);
         }
     }
 
     void onFailed(Link link, Reason reason, String detail) {
-        if (uses(link) || search.isTrying(link) || reason == Reason.LYING) {
+        if (uses(link) || (isUnsatisfied() && link.standing() == null) || reason == Reason.LYING) {
             blame(link.member, reason, detail, uses(link));
         } else {
             ranking.mark(link.member, reason);
@@ -327,7 +371,10 @@ public final class Route {
         if (uses(link)) {
             dropCurrent();
         }
-        search.onGone(link);
+        if (isUnsatisfied()) {
+            // All of a member's clients lose it at the same moment.
+            search.setIn(scheduler.random().nextLong(FIRST_PAUSE_MICROS));
+        }
     }
 
     public void disconnectIfUnused() {

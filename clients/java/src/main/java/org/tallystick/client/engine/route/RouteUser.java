@@ -1,5 +1,6 @@
 package org.tallystick.client.engine.route;
 
+import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.wire.ToClient;
@@ -18,8 +19,8 @@ public interface RouteUser {
     /** The only member that the client may use has lied. */
     default void onBadData(ClientException error) {}
 
-    /** True if it reads partitions, and so may rightly hear nothing for hours. */
-    default boolean isSubscriber() {
-        return false;
+    /** What a member must have to be level with this user now, or null if it has verified nothing. */
+    default @Nullable HomeAudition audition() {
+        return null;
     }
 }

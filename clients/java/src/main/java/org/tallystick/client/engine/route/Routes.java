@@ -1,5 +1,6 @@
 package org.tallystick.client.engine.route;
 
+import org.tallystick.client.model.ControlState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -71,6 +72,10 @@ public final class Routes {
         var route = new Route(this, group, ranking);
         all.add(route);
         return route;
+    }
+
+    public List<ControlState> states() {
+        return all.stream().map(Route::state).toList();
     }
 
     public void disconnect() {

@@ -1,5 +1,8 @@
 package org.tallystick.client.engine.subscribe;
 
+import static org.tallystick.client.engine.time.ClientTimings.QUIET_MICROS;
+import java.util.stream.IntStream;
+import org.tallystick.client.engine.route.HomeAudition;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -35,14 +38,10 @@ import org.tallystick.ledger.wire.ToNode;
 /** One subscriber's subscriptions in one group, kept up through every change of member. */
 final class Fetcher implements RouteUser {
     /** Bounds what a member may have on its way, plus what waits for a paused application. */
-    private static final int MIN_WINDOW_BYTES = 4 * Limits.MIB;
+    static final int MIN_WINDOW_BYTES = 4 * Limits.MIB;
 
-    /** The window doubles up to this while half of it is used within {@link #FAST_MICROS}, and halves otherwise. */
+    /** The window doubles up to this while half of it is used within a moment, and halves otherwise. */
     private static final int MAX_WINDOW_BYTES = 16 * Limits.MIB;
-
-    private static final long FAST_MICROS = 100 * Scheduler.MILLIS;
-
-    private static final long RETRY_MICROS = 200 * Scheduler.MILLIS;
 
     /** A member may lag a moment behind the one that a new topic was learnt from. */
     private static final int REFUSALS_TOLERATED = 8;
@@ -63,7 +62,7 @@ final class Fetcher implements RouteUser {
     private final Map<Long, List<Assignment>> unconfirmed = new HashMap<>(2);
     private final Scheduler.DeferredTask subscribe;
     private final Scheduler.Alarm retry;
-    private final WithholdingDetector watch;
+    private final ReadHedge hedge;
     private final StripedReader stripedReader;
     private @Nullable Link link;
     private int windowBytes = MIN_WINDOW_BYTES;
@@ -79,7 +78,7 @@ final class Fetcher implements RouteUser {
         this.subscriber = subscriber;
         this.subscribe = scheduler.deferred(this::subscribe);
         this.retry = scheduler.alarm(this::retry);
-        this.watch = new WithholdingDetector(scheduler, trusted, this);
+        this.hedge = new ReadHedge(scheduler, trusted, this);
         this.stripedReader = new StripedReader(scheduler, trusted, this);
         route.add(this);
     }
@@ -90,6 +89,10 @@ final class Fetcher implements RouteUser {
 
     long receivedBytes() {
         return receivedBytes;
+    }
+
+    long deliveredAtMicros() {
+        return hedge.deliveredAtMicros();
     }
 
     /** Whether one member has been in use, and free to deliver, ever since. Only then does it answer for a delay. */
@@ -115,7 +118,7 @@ final class Fetcher implements RouteUser {
         assignmentIndex.put(assignment.cursor.partition, assignment);
         unsubscribed.add(assignment);
         subscribe.request();
-        watch.start();
+        hedge.start();
     }
 
     void remove(Assignment assignment) {
@@ -216,7 +219,7 @@ final class Fetcher implements RouteUser {
             route.suspect(this, Reason.CANNOT_SERVE, "it cannot serve " + assignment.cursor.name + ": " + problem);
         }
         refused.add(assignment);
-        retry.setIn(scheduler.jittered(RETRY_MICROS));
+        retry.setIn(scheduler.jittered(2 * QUIET_MICROS));
     }
 
     private void retry() {
@@ -227,7 +230,7 @@ final class Fetcher implements RouteUser {
 
     private void grantCredit() {
         if (link != null && !subscriber.isPaused() && link.creditBytes() <= windowBytes / 2) {
-            boolean isFast = receivedBytes > 0 && scheduler.now() - grantedAtMicros < FAST_MICROS;
+            boolean isFast = receivedBytes > 0 && scheduler.now() - grantedAtMicros < QUIET_MICROS;
             windowBytes =
                     isFast ? Math.min(2 * windowBytes, MAX_WINDOW_BYTES) : Math.max(windowBytes / 2, MIN_WINDOW_BYTES);
             grantedAtMicros = scheduler.now();
@@ -302,6 +305,7 @@ final class Fetcher implements RouteUser {
     private void enqueue(Assignment assignment, @Nullable MessageIterator wanted, int bytes) {
         assignment.refusals = 0;
         receivedBytes += bytes;
+        hedge.onDelivery();
         if (wanted != null) {
             subscriber.enqueue(assignment, wanted);
         }
@@ -321,8 +325,20 @@ final class Fetcher implements RouteUser {
     }
 
     @Override
-    public boolean isSubscriber() {
-        return true;
+    public @Nullable HomeAudition audition() {
+        List<PartitionHeight> reached = assignments.values().stream()
+                .limit(ToNode.MAX_ITEMS)
+                .map(assignment -> new PartitionHeight(assignment.cursor.partition, Math.max(0, assignment.cursor.height())))
+                .toList();
+        if (reached.isEmpty()) {
+            return null;
+        }
+        return new HomeAudition(
+                id -> new ToNode.HeadQuery(id, reached.stream().map(PartitionHeight::partition).toList()),
+                answer -> answer instanceof ToClient.Heads heads
+                        && heads.heights().size() == reached.size()
+                        && IntStream.range(0, reached.size())
+                                .allMatch(i -> heads.heights().get(i).height() >= reached.get(i).height()));
     }
 
     @Override

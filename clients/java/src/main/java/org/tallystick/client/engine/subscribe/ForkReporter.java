@@ -1,5 +1,6 @@
 package org.tallystick.client.engine.subscribe;
 
+import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -21,7 +22,6 @@ import org.tallystick.ledger.wire.ToNode;
  * so it asks every member for theirs: each branch of a fork was attested by honest members, who still serve it.
  */
 public final class ForkReporter {
-    private static final long PAUSE_MICROS = 2 * Scheduler.SECONDS;
 
     private final Scheduler scheduler;
     private final TrustedRoster trusted;
@@ -45,7 +45,7 @@ public final class ForkReporter {
         } catch (InvalidProofException forgery) {
             return;
         }
-        nextAtMicros = scheduler.now() + PAUSE_MICROS;
+        nextAtMicros = scheduler.now() + SLOW_RETRY_MICROS;
         var seen = new ArrayList<>(List.of(LeafVotes.of(stranger)));
         QuorumQuery.run(
                 route,

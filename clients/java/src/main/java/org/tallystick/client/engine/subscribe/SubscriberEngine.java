@@ -1,5 +1,6 @@
 package org.tallystick.client.engine.subscribe;
 
+import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -39,8 +40,6 @@ import org.tallystick.ledger.wire.ToClient;
 
 /** One reader of any number of partitions. The handler gets verified messages only, in order within each partition. */
 public final class SubscriberEngine {
-    private static final long ASK_AGAIN_MICROS = Scheduler.SECONDS;
-
     /** One of some messages, a gap, and the error that follows the partition's last message. */
     private record Item(
             Assignment assignment,
@@ -189,7 +188,7 @@ public final class SubscriberEngine {
                 assignment.resumeAt = assignment.cursor.startAtLandmark(end, checkpoint);
                 activate(assignment, fixed);
             } else {
-                scheduler.alarm(() -> findLandmark(assignment, fixed)).setIn(scheduler.jittered(ASK_AGAIN_MICROS));
+                scheduler.alarm(() -> findLandmark(assignment, fixed)).setIn(scheduler.jittered(RETRY_MICROS));
             }
         });
     }

@@ -1,5 +1,6 @@
 package org.tallystick.client.engine.time;
 
+import java.time.temporal.ChronoUnit;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.NavigableSet;
@@ -15,9 +16,6 @@ public final class Scheduler {
     public static final long MILLIS = 1_000;
     public static final long SECONDS = 1_000_000;
     public static final long NEVER = Long.MAX_VALUE;
-
-    /** An alarm that is later than this shows that the process was paused, or is short of CPU. */
-    public static final long OWN_PAUSE_MICROS = 20 * MILLIS;
 
     private final RandomGenerator random;
     private final NavigableSet<Alarm> alarms = new TreeSet<>((one, other) -> one.dueMicros != other.dueMicros
@@ -65,11 +63,6 @@ public final class Scheduler {
                 isSet = false;
                 alarms.remove(this);
             }
-        }
-
-        /** While it rings: how late it is, because this process was paused or overloaded. */
-        public long overdueMicros() {
-            return nowMicros - dueMicros;
         }
     }
 
@@ -141,6 +134,10 @@ public final class Scheduler {
         return Math.max(1, Math.min(TimeUnit.MICROSECONDS.convert(duration), Long.MAX_VALUE / 4));
     }
 
+    public static Duration durationOf(long micros) {
+        return Duration.of(micros, ChronoUnit.MICROS);
+    }
+
     public void advanceTo(long monotonicMicros, long wallMillis) {
         this.nowMicros = monotonicMicros;
         this.wallMillis = wallMillis;
@@ -160,7 +157,7 @@ public final class Scheduler {
                 return next.dueMicros;
             }
             next.cancel();
-            lateMicros = Math.max(lateMicros / 2, next.overdueMicros() - OWN_PAUSE_MICROS);
+            lateMicros = Math.max(lateMicros / 2, nowMicros - next.dueMicros - ClientTimings.OWN_PAUSE_MICROS);
             next.task.run();
         }
     }

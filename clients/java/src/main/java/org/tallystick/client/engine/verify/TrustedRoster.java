@@ -15,7 +15,6 @@ import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.ProofCache;
 import org.tallystick.ledger.proof.Verifier;
-import org.tallystick.ledger.proof.WaitReport;
 import org.tallystick.ledger.roster.Roster;
 
 /** The keys that every proof is checked against. They change only by a proven change of a seat, or when a group is added. */
@@ -104,10 +103,6 @@ public final class TrustedRoster {
     public VerifiedRange verify(CertifiedRange range) throws InvalidProofException {
         verifier.verify(range);
         return new VerifiedRange(range);
-    }
-
-    public void verify(int group, WaitReport report) throws InvalidProofException {
-        verifier.verify(group, report);
     }
 
     /** What two sets of votes for one height prove against their signers, if anything. */

@@ -28,7 +28,7 @@ class CongestionWindowTest {
         assertThat(exchange.loggedTexts(FIRST_ID))
                 .isEqualTo(
                         IntStream.rangeClosed(0, 30).mapToObj(String::valueOf).toList());
-        assertThat(exchange.log.of(FIRST_ID)).hasSize(1 + CongestionWindow.WINDOW_SLICES + 1);
+        assertThat(exchange.log.of(FIRST_ID)).hasSize(1 + 4 + 1);
     }
 
     @Test
@@ -38,17 +38,17 @@ class CongestionWindowTest {
                         && publish.submissions().get(0).header().partition() == FIRST_ID
                 ? null
                 : message;
-        for (int i = 0; i < CongestionWindow.WINDOW_SLICES; i++) {
+        for (int i = 0; i < 4; i++) {
             publisher.send(text("stuck"));
             exchange.runFor(200);
         }
-        for (int i = 0; i < CongestionWindow.GATHERED_MESSAGES; i++) {
+        for (int i = 0; i < 4; i++) {
             assertThat(exchange.loggedTexts(SECOND_ID)).isEmpty();
             publisher.send(text("gathers").withPartition(1));
             exchange.runFor(50);
         }
 
-        assertThat(exchange.loggedTexts(SECOND_ID)).hasSize(CongestionWindow.GATHERED_MESSAGES);
+        assertThat(exchange.loggedTexts(SECOND_ID)).hasSize(4);
         assertThat(exchange.log.of(SECOND_ID)).hasSize(1);
     }
 

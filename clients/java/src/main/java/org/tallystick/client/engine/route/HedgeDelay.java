@@ -1,0 +1,83 @@
+package org.tallystick.client.engine.route;
+
+import static org.tallystick.client.engine.time.ClientTimings.MEMORY_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.PATIENCE_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.QUIET_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
+
+import org.tallystick.client.engine.time.Scheduler;
+
+/**
+ * How long a route waits before it pings the member in use, and before it asks a second one.
+ *
+ * <p>The patience is also the budget for hedges: there is one for each patience, and each that does not help doubles it. So an
+ * overload costs a client a few hedges in all. Slow answers alone never lengthen it, or a liar could slow down by degrees.
+ */
+public final class HedgeDelay {
+    /** The weight of the past in the usual delay, as in TCP's smoothed round trip. */
+    private static final int SAMPLES_REMEMBERED = 8;
+
+    /** A ping and its pong take two of the client's own turns, and so do a slice and its acknowledgement. */
+    private static final int TIMES_OWN_LATENESS = 4;
+
+    private final Scheduler scheduler;
+    private long usualMicros;
+    private long patienceMicros = PATIENCE_MICROS;
+    private long raisedAtMicros;
+
+    HedgeDelay(Scheduler scheduler) {
+        this.scheduler = scheduler;
+    }
+
+    /** Takes the time that an acknowledgement took, or the gap between two deliveries. */
+    public void onSample(long micros) {
+        usualMicros += (Math.min(micros, PATIENCE_MICROS / 4) - usualMicros) / SAMPLES_REMEMBERED;
+    }
+
+    /** Something was awaited for this long, and turned out to be in time. */
+    public void onTimely(long tookMicros) {
+        if (tookMicros < patienceMicros / 4) {
+            patienceMicros = Math.max(PATIENCE_MICROS, patienceMicros / 2);
+        }
+    }
+
+    /** Waits at least this long from now on. Call it only when a second member did no better. */
+    public void backOffTo(long micros) {
+        if (micros > rememberedMicros()) {
+            patienceMicros = Math.min(micros, TIMEOUT_MICROS);
+            raisedAtMicros = scheduler.now();
+        }
+    }
+
+    /** The wait was the fault of a member that has now been left. */
+    public void reset() {
+        patienceMicros = PATIENCE_MICROS;
+    }
+
+    /** The silence after which to ping: twice the usual delay. */
+    public long quietMicros() {
+        return Math.max(2 * usualMicros, pongMicros());
+    }
+
+    /** How long a ping may go unanswered before the member counts as silent. */
+    public long pongMicros() {
+        return rememberedMicros() * QUIET_MICROS / PATIENCE_MICROS + ownDelayMicros();
+    }
+
+    /** How long a member that is not silent gets. */
+    public long patienceMicros() {
+        return rememberedMicros() + ownDelayMicros();
+    }
+
+    private long rememberedMicros() {
+        if (scheduler.now() - raisedAtMicros > MEMORY_MICROS) {
+            reset();
+        }
+        return patienceMicros;
+    }
+
+    /** To a client that is short of CPU every member seems slow, and handshakes would take the little that it has. */
+    long ownDelayMicros() {
+        return TIMES_OWN_LATENESS * scheduler.lateMicros();
+    }
+}

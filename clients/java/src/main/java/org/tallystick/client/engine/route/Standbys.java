@@ -1,0 +1,146 @@
+package org.tallystick.client.engine.route;
+
+import static org.tallystick.client.engine.time.ClientTimings.FIRST_PAUSE_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.PATIENCE_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.engine.time.Scheduler;
+import org.tallystick.client.model.MemberChange.Reason;
+import org.tallystick.ledger.wire.Standing;
+
+/**
+ * A route's links to second members, at most f of them, and the pace at which it makes new ones.
+ *
+ * <p>If the group can work at all, one of any f + 1 members is well. So the first standbys come quickly, and they are kept:
+ * one that is catching up says when it is done, which no polling could find out as soon. Beyond f the trouble is probably
+ * everywhere, and the oldest makes way for the next member ever more slowly.
+ */
+public final class Standbys {
+    /** Enough for the shortest pause to reach the longest. */
+    private static final int MAX_DOUBLINGS = 10;
+
+    private final Scheduler scheduler;
+    private final Route route;
+
+    /** Oldest first. */
+    private final List<Link> links = new ArrayList<>(1);
+
+    /** The connections made since the route last got something done. */
+    private int fruitless;
+
+    private long connectedAtMicros = Long.MIN_VALUE / 2;
+    private double jitter = 1;
+    private boolean isHomesTurn;
+
+    Standbys(Scheduler scheduler, Route route) {
+        this.scheduler = scheduler;
+        this.route = route;
+    }
+
+    /** Those that are open or being opened, oldest first. */
+    public List<Link> links() {
+        links.removeIf(link -> link.isClosed() || route.uses(link));
+        return links;
+    }
+
+    /** Whether there are f, none of which has said that it is out of step. */
+    public boolean areEnough() {
+        return isFull() && links.stream().allMatch(Standbys::isHopeful);
+    }
+
+    private boolean isFull() {
+        return links().size() >= route.members.maxFaulty() + (route.current() == null ? 1 : 0);
+    }
+
+    private static boolean isHopeful(Link link) {
+        return link.standing() == null || link.standing() == Standing.CURRENT;
+    }
+
+    /** A standby to hedge with, and if possible not the one that has failed to help. It connects if need be, and if it may. */
+    public @Nullable Link next(@Nullable Link fruitless) {
+        List<Link> all = links();
+        for (Link link : all.subList(all.indexOf(fruitless) + 1, all.size())) {
+            if (isHopeful(link)) {
+                return link;
+            }
+        }
+        Link recruited = recruit();
+        return recruited != null || !isFull()
+                ? recruited
+                : links.stream().filter(Standbys::isHopeful).findFirst().orElse(null);
+    }
+
+    /** Connects to the member whose turn it is, unless it is too soon for that. */
+    public @Nullable Link recruit() {
+        Integer member = waitMicros() > 0 ? null : nextMember();
+        if (member == null) {
+            return null;
+        }
+        if (isFull()) {
+            Link dismissed =
+                    links.stream().filter(link -> !isHopeful(link)).findFirst().orElse(links.get(0));
+            route.ranking.mark(dismissed.member, dismissed.standing() == null ? Reason.FROZEN : Reason.CUT_OFF);
+            dismissed.close();
+        }
+        fruitless = Math.min(fruitless + 1, MAX_DOUBLINGS);
+        connectedAtMicros = scheduler.now();
+        jitter = 1 + scheduler.random().nextDouble() / 2;
+        Link link = route.linkTo(member);
+        links.add(link);
+        return link;
+    }
+
+    /** How long until it may connect again. */
+    long waitMicros() {
+        return connectedAtMicros + pauseMicros() - scheduler.now();
+    }
+
+    private long pauseMicros() {
+        if (isFull()) {
+            return backOff(PATIENCE_MICROS, TIMEOUT_MICROS);
+        }
+        if (!links.isEmpty() && links.get(links.size() - 1).standing() == null) {
+            // Members may freeze together, so a handshake gets little time to itself, unless nothing is known yet.
+            return route.current() == null
+                    ? RETRY_MICROS + route.delay.ownDelayMicros()
+                    : route.delay.patienceMicros() / 2;
+        }
+        // With a member that takes publishes there is less hurry: all may have the same complaint.
+        return isHomesTurn
+                ? FIRST_PAUSE_MICROS
+                : backOff(FIRST_PAUSE_MICROS, route.writer() == null ? RETRY_MICROS : TIMEOUT_MICROS);
+    }
+
+    private long backOff(long firstMicros, long longestMicros) {
+        return (long) (jitter * Math.min(firstMicros << fruitless, longestMicros));
+    }
+
+    private @Nullable Integer nextMember() {
+        // When all are down, home gets the first word each time, or most clients would have to move again afterwards.
+        int home = route.members.home();
+        isHomesTurn = !isHomesTurn
+                && route.current() == null
+                && !route.members.isHomeOnly()
+                && fruitless >= route.members.all().size()
+                && isCandidate(home)
+                && !route.ranking.isLiar(home);
+        return isHomesTurn
+                ? Integer.valueOf(home)
+                : route.ranking.inTurn().filter(this::isCandidate).findFirst().orElse(null);
+    }
+
+    /** Even a liar cannot forge, so with nobody else to read from it is better than nothing (P5). */
+    private boolean isCandidate(int member) {
+        Link link = route.existingLink(member);
+        boolean isTaken = link != null && (route.uses(link) || links.contains(link));
+        return !isTaken && (route.current() == null || !route.ranking.isLiar(member));
+    }
+
+    void onProgress() {
+        fruitless = 0;
+    }
+}

@@ -1,0 +1,172 @@
+package org.tallystick.client.engine.subscribe;
+
+import static org.tallystick.client.engine.time.ClientTimings.MEMORY_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.engine.route.Link;
+import org.tallystick.client.engine.route.Route;
+import org.tallystick.client.engine.time.Scheduler;
+import org.tallystick.client.engine.verify.ProvenHead;
+import org.tallystick.client.engine.verify.TrustedRoster;
+import org.tallystick.client.model.MemberChange.Reason;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.wire.PartitionHeight;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
+
+/**
+ * One standby's race with the member that a subscriber reads from. It wins by proving a batch that the member in use then
+ * fails to deliver. Each standby has its own race, so that a lying one cannot occupy the only one.
+ *
+ * <p>A claim is cheap, and only makes the client ask for a proof. The time runs from the proof, or a liar could claim a batch
+ * before it exists.
+ */
+final class Witness {
+    /** A subscriber that is this many batches behind, and far behind in time, has been away. */
+    private static final int BACKLOG_BATCHES = 16;
+
+    /** A member that has used up a grant of credit meanwhile may be waiting for the client, and gets this much longer. */
+    private static final int BUSY_FACTOR = 4;
+
+    private record Race(Assignment assignment, long height, boolean isBacklog, long atMicros, long receivedBytes) {}
+
+    final Link link;
+
+    private final Scheduler scheduler;
+    private final TrustedRoster trusted;
+    private final Fetcher fetcher;
+    private final Route route;
+    private final Scheduler.Alarm check;
+    private boolean isAsking;
+    private @Nullable Race race;
+    private boolean isOverdue;
+
+    Witness(Scheduler scheduler, TrustedRoster trusted, Fetcher fetcher, Link link) {
+        this.scheduler = scheduler;
+        this.trusted = trusted;
+        this.fetcher = fetcher;
+        this.route = fetcher.route;
+        this.link = link;
+        this.check = scheduler.alarm(this::check);
+    }
+
+    void ask(List<Integer> partitions) {
+        if (!isAsking) {
+            isAsking = true;
+            link.ask(id -> new ToNode.HeadQuery(id, partitions), this::onHeads);
+        }
+    }
+
+    /** Members learn of a batch at slightly different times, so a claim has to stand for as long as a pong may take. */
+    private void onHeads(@Nullable ToClient answer) {
+        List<PartitionHeight> ahead = answer instanceof ToClient.Heads heads ? unreached(heads.heights()) : List.of();
+        isAsking = !ahead.isEmpty() && race == null;
+        if (isAsking) {
+            route.probe(Long.MIN_VALUE);
+            scheduler.alarm(() -> askForProof(unreached(ahead))).setIn(route.delay.pongMicros());
+        }
+    }
+
+    private List<PartitionHeight> unreached(List<PartitionHeight> claims) {
+        return claims.stream()
+                .filter(claim -> {
+                    Assignment assignment = fetcher.assignments().get(claim.partition());
+                    return assignment != null && assignment.cursor.height() < claim.height();
+                })
+                .toList();
+    }
+
+    /** One proof at a time, so false claims cost the client little. It is of any partition, so that none can be hidden. */
+    private void askForProof(List<PartitionHeight> claims) {
+        if (claims.isEmpty()) {
+            isAsking = false;
+            return;
+        }
+        int partition = claims.get(scheduler.random().nextInt(claims.size())).partition();
+        var newest = new ProvenHead(trusted, partition);
+        route.countHedge();
+        link.ask(newest::question, answer -> {
+            isAsking = false;
+            Assignment assignment = fetcher.assignments().get(partition);
+            if (answer != null && assignment != null && newest.accept(answer)) {
+                begin(assignment, newest.head());
+            }
+        });
+    }
+
+    private void begin(Assignment assignment, ChainHead proven) {
+        boolean isBacklog = !assignment.cursor.isLocated()
+                || (proven.height() - assignment.cursor.height() > BACKLOG_BATCHES
+                        && (proven.timeMillis() - assignment.cursor.timeMillis()) * Scheduler.MILLIS > TIMEOUT_MICROS);
+        race = new Race(assignment, proven.height(), isBacklog, scheduler.now(), fetcher.receivedBytes());
+        isOverdue = false;
+        check();
+    }
+
+    private void check() {
+        Race running = race;
+        Link reader = route.reader();
+        if (running == null || reader == null || !isOpen(running)) {
+            race = null;
+            return;
+        }
+        long leftMicros = deadlineMicros(running) - scheduler.now();
+        if (route.probe(Long.MIN_VALUE) == 0) {
+            win(running, Reason.FROZEN);
+        } else if (leftMicros > 0) {
+            check.setIn(Math.min(leftMicros, route.delay.pongMicros()));
+        } else if (!isOverdue) {
+            // A pong comes after all that the member had sent, so a client that is slow to read does not blame it.
+            isOverdue = true;
+            reader.ask(ToNode.Ping::new, pong -> win(running, Reason.STALE));
+            check.setIn(route.delay.patienceMicros());
+        } else {
+            win(running, Reason.STALE);
+        }
+    }
+
+    private boolean isOpen(Race running) {
+        return !link.isClosed()
+                && fetcher.holds(running.assignment)
+                && running.assignment.cursor.height() < running.height
+                && fetcher.hasBeenFreeSince(running.atMicros);
+    }
+
+    /**
+     * Returning subscribers take turns behind the live ones at every member, so moving helps them only if nothing comes. But a
+     * liar could trickle for ever, so in the end another member gets a turn anyway.
+     */
+    private long deadlineMicros(Race running) {
+        if (running.isBacklog) {
+            long progressAtMicros = Math.max(running.atMicros, fetcher.deliveredAtMicros());
+            return Math.min(progressAtMicros + TIMEOUT_MICROS, running.atMicros + MEMORY_MICROS);
+        }
+        return running.atMicros + (isBusy(running) ? BUSY_FACTOR : 1) * route.delay.patienceMicros();
+    }
+
+    private boolean isBusy(Race running) {
+        return fetcher.receivedBytes() - running.receivedBytes >= Fetcher.MIN_WINDOW_BYTES / 2;
+    }
+
+    private void win(Race ended, Reason reason) {
+        if (!ended.equals(race)) {
+            return;
+        }
+        race = null;
+        check.cancel();
+        if (isOpen(ended)) {
+            if (isBusy(ended)) {
+                // If the client itself is too slow, no member will do better, so it moves ever more rarely.
+                route.delay.backOffTo(2 * route.delay.patienceMicros());
+            }
+            route.moveTo(
+                    link,
+                    reason,
+                    trusted.memberName(link.member) + " proved that " + ended.assignment.cursor.name
+                            + " has reached height " + ended.height + ", but it has delivered only up to height "
+                            + ended.assignment.cursor.height());
+        }
+    }
+}
