@@ -1,6 +1,5 @@
 package org.tallystick.client;
 
-import org.tallystick.client.model.ControlState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +11,7 @@ import org.tallystick.client.engine.publish.PendingMessage;
 import org.tallystick.client.engine.publish.PublisherEngine;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Content;
+import org.tallystick.client.model.ControlState;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;

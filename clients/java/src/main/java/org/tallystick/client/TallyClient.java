@@ -1,6 +1,5 @@
 package org.tallystick.client;
 
-import org.tallystick.client.model.ControlState;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -12,6 +11,7 @@ import java.util.function.Supplier;
 import org.tallystick.client.audit.Auditor;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.ControlState;
 import org.tallystick.client.model.ExtensionProof;
 import org.tallystick.client.model.Identity;
 import org.tallystick.client.model.LogSpan;

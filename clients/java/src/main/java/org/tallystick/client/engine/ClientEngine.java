@@ -1,6 +1,5 @@
 package org.tallystick.client.engine;
 
-import org.tallystick.client.model.ControlState;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +25,7 @@ import org.tallystick.client.engine.verify.ProvenCheckpoint;
 import org.tallystick.client.engine.verify.TrustedRoster;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.ControlState;
 import org.tallystick.client.model.ExtensionProof;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Identity;

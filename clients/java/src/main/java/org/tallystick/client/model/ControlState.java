@@ -15,7 +15,13 @@ public sealed interface ControlState {
      * @param moves how often it has left one member for another that had answered
      */
     record Hedging(
-            int group, @Nullable Integer member, int standbys, Duration quiet, Duration patience, long hedges, long moves)
+            int group,
+            @Nullable Integer member,
+            int standbys,
+            Duration quiet,
+            Duration patience,
+            long hedges,
+            long moves)
             implements ControlState {}
 
     /**

@@ -2,6 +2,7 @@ package org.tallystick.client.engine.metadata;
 
 import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -182,14 +183,18 @@ public final class GovernanceReader implements RouteUser {
             if (route.group == GroupTree.ROOT) {
                 askAll();
             }
-        } else if (link != null && route.probe(progressAtMicros + route.delay.patienceMicros()) == 0) {
-            route.suspect(this, Reason.FROZEN, "it is silent, and the governance log is awaited");
-        } else if (link != null && scheduler.now() - progressAtMicros > SLOW_RETRY_MICROS + route.delay.patienceMicros()) {
-            Reason reason = height < provenHeight ? Reason.STALE : Reason.SLOW;
-            if (route.suspect(this, reason, "it does not serve the governance log beyond height " + height)) {
-                route.delay.backOffTo(2 * route.delay.patienceMicros());
-            }
+        } else if (link != null && route.probe(progressAtMicros) == 0) {
+            suspect(Reason.FROZEN, height);
+        } else if (link != null
+                && scheduler.now() - progressAtMicros > SLOW_RETRY_MICROS + route.delay.patienceMicros()) {
+            suspect(height < provenHeight ? Reason.STALE : Reason.SLOW, height);
             subscribe(link);
+        }
+    }
+
+    private void suspect(Reason reason, long height) {
+        if (route.suspect(this, reason, "it does not serve the governance log beyond height " + height)) {
+            route.delay.backOffTo(2 * route.delay.patienceMicros());
         }
     }
 

@@ -1,6 +1,7 @@
 package org.tallystick.client.engine.metadata;
 
 import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
+
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;

@@ -117,7 +117,8 @@ final class PublishHedge {
         for (Transmission sent : unanswered) {
             boolean isLate = sent.sentAtMicros <= youngest.sentAtMicros;
             if (isSilent
-                    || (isLate && (sent.partition() == oldest.partition() || sent.partition() == youngest.partition()))) {
+                    || (isLate
+                            && (sent.partition() == oldest.partition() || sent.partition() == youngest.partition()))) {
                 sent.hedgedOn = standby;
                 chosen.add(sent);
             }

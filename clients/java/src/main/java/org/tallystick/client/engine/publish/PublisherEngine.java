@@ -2,10 +2,10 @@ package org.tallystick.client.engine.publish;
 
 import static org.tallystick.client.engine.time.ClientTimings.REQUEST_GAP_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
-import java.util.List;
-import org.tallystick.client.model.ControlState;
+
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +20,7 @@ import org.tallystick.client.engine.verify.Sequencer;
 import org.tallystick.client.engine.verify.TrustedRoster;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Compression;
+import org.tallystick.client.model.ControlState;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;

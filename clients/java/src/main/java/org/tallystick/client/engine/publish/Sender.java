@@ -3,9 +3,7 @@ package org.tallystick.client.engine.publish;
 import static org.tallystick.client.engine.time.ClientTimings.FIRST_PAUSE_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.PATIENCE_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
-import org.tallystick.client.engine.route.HomeAudition;
-import org.tallystick.client.model.ControlState;
-import org.tallystick.ledger.log.SliceHeader;
+
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -17,6 +15,7 @@ import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.metadata.DenialChecker;
+import org.tallystick.client.engine.route.HomeAudition;
 import org.tallystick.client.engine.route.Link;
 import org.tallystick.client.engine.route.Route;
 import org.tallystick.client.engine.route.RouteUser;
@@ -25,10 +24,12 @@ import org.tallystick.client.engine.verify.InFlightSlice;
 import org.tallystick.client.engine.verify.Sequencer;
 import org.tallystick.client.engine.verify.TrustedRoster;
 import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.ControlState;
 import org.tallystick.client.model.MemberChange;
 import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.wire.Refusal;
@@ -132,7 +133,8 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
             heldUntilMicros = Long.MIN_VALUE;
             for (Transmission sent : unanswered.values()) {
                 // A standby that has won need not get its hedges again.
-                sent.isSent = writer != null && writer.equals(sent.hedgedOn) && writer.changedAtMicros() < sent.cutAtMicros;
+                sent.isSent =
+                        writer != null && writer.equals(sent.hedgedOn) && writer.changedAtMicros() < sent.cutAtMicros;
                 sent.hedgedOn = null;
             }
             hasUnsent = !unanswered.isEmpty();
@@ -149,7 +151,9 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
         }
         if (hasUnsent) {
             hasUnsent = false;
-            send(writer, unanswered.values().stream().filter(sent -> !sent.isSent).toList());
+            send(
+                    writer,
+                    unanswered.values().stream().filter(sent -> !sent.isSent).toList());
         }
         List<Transmission> fresh = cut();
         if (!fresh.isEmpty()) {
@@ -309,7 +313,8 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
             if (scheduler.now() >= heldUntilMicros) {
                 heldUntilMicros = scheduler.now() + scheduler.jittered(holdMicros);
                 // A home saves up only one second of an agreed rate, so a longer pause would forfeit some of it.
-                holdMicros = Math.min(2 * holdMicros, reason == Refusal.THROTTLED ? PATIENCE_MICROS : SLOW_RETRY_MICROS);
+                holdMicros =
+                        Math.min(2 * holdMicros, reason == Refusal.THROTTLED ? PATIENCE_MICROS : SLOW_RETRY_MICROS);
             }
             pump.request();
         }

@@ -69,6 +69,10 @@ public final class HedgeDelay {
         return rememberedMicros() + ownDelayMicros();
     }
 
+    boolean isCalm() {
+        return rememberedMicros() == PATIENCE_MICROS;
+    }
+
     private long rememberedMicros() {
         if (scheduler.now() - raisedAtMicros > MEMORY_MICROS) {
             reset();

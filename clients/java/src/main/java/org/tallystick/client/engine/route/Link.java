@@ -2,6 +2,7 @@ package org.tallystick.client.engine.route;
 
 import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -47,6 +48,7 @@ public final class Link implements Network.Receiver {
     private final Route route;
     private final Network.Connection connection;
     private final Scheduler.Alarm check;
+    private final long madeAtMicros;
     private final Map<Long, Question> open = new LinkedHashMap<>(2);
     private final ArrayDeque<Question> unasked = new ArrayDeque<>(1);
     private final List<ToNode> unsent = new ArrayList<>();
@@ -65,6 +67,7 @@ public final class Link implements Network.Receiver {
         this.route = route;
         this.member = member;
         this.check = scheduler.alarm(this::check);
+        this.madeAtMicros = scheduler.now();
         this.heardAtMicros = scheduler.now();
         this.usedAtMicros = scheduler.now();
         this.connection = network.connect(route.group, member, this);
@@ -107,6 +110,10 @@ public final class Link implements Network.Receiver {
     /** When its handshake ended, if it has. */
     public long openedAtMicros() {
         return openedAtMicros;
+    }
+
+    long handshakeMicros() {
+        return openedAtMicros - madeAtMicros;
     }
 
     /** When the member last changed its standing, and so dropped the slices that it held. */
@@ -242,10 +249,12 @@ public final class Link implements Network.Receiver {
 
     /** Runs while the link is not the route's own or has questions open, so that an idle client has no timer. */
     private void check() {
-        if (standing == null && scheduler.now() - heardAtMicros > TIMEOUT_MICROS) {
+        if (standing == null && scheduler.now() - madeAtMicros > TIMEOUT_MICROS) {
             fail(Reason.FROZEN, "it did not answer the connection");
         } else if (unansweredPingMicros() >= TIMEOUT_MICROS) {
-            fail(Reason.FROZEN, "it has been silent for " + (scheduler.now() - heardAtMicros) / Scheduler.MILLIS + " ms");
+            fail(
+                    Reason.FROZEN,
+                    "it has been silent for " + (scheduler.now() - heardAtMicros) / Scheduler.MILLIS + " ms");
         } else if (!open.isEmpty() && longestWaitMicros() > TIMEOUT_MICROS) {
             fail(Reason.SLOW, "it left a question unanswered");
         } else if (standing != null && open.isEmpty() && idleMicros() > TIMEOUT_MICROS && !route.keeps(this)) {

@@ -1,6 +1,7 @@
 package org.tallystick.client.engine.route;
 
 import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
+
 import java.util.function.IntConsumer;
 import java.util.function.LongFunction;
 import org.tallystick.client.engine.time.Scheduler;

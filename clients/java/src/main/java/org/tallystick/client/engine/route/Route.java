@@ -3,9 +3,9 @@ package org.tallystick.client.engine.route;
 import static org.tallystick.client.engine.time.ClientTimings.FIRST_PAUSE_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.PATIENCE_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
-import java.util.Comparator;
-import org.tallystick.client.model.ControlState;
+
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -14,13 +14,13 @@ import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.MemberSet;
 import org.tallystick.client.engine.verify.TrustedRoster;
 import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.ControlState;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.MemberChange;
 import org.tallystick.client.model.MemberChange.Reason;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.ledger.wire.ToClient;
-import org.tallystick.ledger.wire.ToNode;
 
 /**
  * The way to one group: the member in use, the {@link Standbys} that hedge against it, and any other side links.
@@ -35,6 +35,8 @@ public final class Route {
             return reason == Reason.SLOW || reason == Reason.DISK_FULL || reason == Reason.STOPPING;
         }
     }
+
+    private static final int PATIENCE_PER_HANDSHAKE = 4;
 
     public final int group;
     public final MemberSet members;
@@ -101,11 +103,12 @@ public final class Route {
         return false;
     }
 
-    /** Call whenever a user has work. A client that has none neither looks for a member nor goes home. */
+    /** Call whenever a user has work. A client that has none neither looks for a member nor goes home. Nor does it go home
+     * during an overload, as that takes a handshake. */
     public void wake() {
         if (isUnsatisfied()) {
             search();
-        } else if (current != null && current.member != members.home() && ranking.isClean(members.home())) {
+        } else if (current != null && current.member != members.home() && delay.isCalm() && ranking.isClean(members.home())) {
             HomeAudition.begin(scheduler, this);
         }
     }
@@ -235,7 +238,8 @@ public final class Route {
 
     /** Whether the route needs the link, although nothing may have been sent on it for long. */
     boolean keeps(Link link) {
-        return uses(link) || (isUnsatisfied() && isWaitedOn() && standbys.links().contains(link));
+        return uses(link)
+                || (isUnsatisfied() && isWaitedOn() && standbys.links().contains(link));
     }
 
     /** While the member in use is of no use, takes a standby that is, or else connects to one more. */
@@ -275,12 +279,9 @@ public final class Route {
     }
 
     private void replaceWith(Link link) {
-        Link home = existingLink(members.home());
-        if (home != null && home.standing() == null && standbys.links().contains(home)) {
-            blame(home.member, Reason.FROZEN, "it did not answer the connection in time", false);
-            home.close();
-        }
         if (current == null) {
+            // Before any other sample, a slow handshake shows that members are far away or busy.
+            delay.backOffTo(PATIENCE_PER_HANDSHAKE * link.handshakeMicros());
             adopt(link);
         } else if (suspicion != null && suspicion.reason == Reason.LYING && !ranking.isLiar(current.member)) {
             // A liar that was a last resort has lost its seat since, and the blame would fall on its successor.
@@ -306,6 +307,10 @@ public final class Route {
     private void adopt(Link link) {
         if (current != null) {
             current.close();
+        }
+        for (Link loser : standbys.unopened()) {
+            blame(loser.member, Reason.FROZEN, "it did not answer the connection in time", false);
+            loser.close();
         }
         current = link;
         adoptedAtMicros = scheduler.now();

@@ -1,6 +1,5 @@
 package org.tallystick.client.engine.route;
 
-import org.tallystick.client.model.ControlState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +7,7 @@ import java.util.TreeMap;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.TrustedRoster;
 import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.ControlState;
 import org.tallystick.client.model.MemberListener;
 
 /** The client's routes. Each group has a main one, and a further one for each subscriber after the first. */

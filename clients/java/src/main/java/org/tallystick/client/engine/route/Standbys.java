@@ -100,19 +100,18 @@ public final class Standbys {
     }
 
     private long pauseMicros() {
-        if (isFull()) {
+        // With a member that takes publishes there is no hurry once liars alone cannot explain the failures.
+        if (isFull() || (route.writer() != null && fruitless > 2 * route.members.maxFaulty())) {
             return backOff(PATIENCE_MICROS, TIMEOUT_MICROS);
         }
         if (!links.isEmpty() && links.get(links.size() - 1).standing() == null) {
-            // Members may freeze together, so a handshake gets little time to itself, unless nothing is known yet.
+            // Members may freeze together, so a handshake gets little time to itself. But a client that has no member yet
+            // may be one of thousands that start at once, and then each further handshake slows them all.
             return route.current() == null
-                    ? RETRY_MICROS + route.delay.ownDelayMicros()
+                    ? Math.min(RETRY_MICROS << fruitless >> 1, TIMEOUT_MICROS) + route.delay.ownDelayMicros()
                     : route.delay.patienceMicros() / 2;
         }
-        // With a member that takes publishes there is less hurry: all may have the same complaint.
-        return isHomesTurn
-                ? FIRST_PAUSE_MICROS
-                : backOff(FIRST_PAUSE_MICROS, route.writer() == null ? RETRY_MICROS : TIMEOUT_MICROS);
+        return isHomesTurn && route.current() == null ? FIRST_PAUSE_MICROS : backOff(FIRST_PAUSE_MICROS, RETRY_MICROS);
     }
 
     private long backOff(long firstMicros, long longestMicros) {
@@ -138,6 +137,11 @@ public final class Standbys {
         Link link = route.existingLink(member);
         boolean isTaken = link != null && (route.uses(link) || links.contains(link));
         return !isTaken && (route.current() == null || !route.ranking.isLiar(member));
+    }
+
+    /** Those that have not answered by the time that another has would only hold up the next hedge. */
+    List<Link> unopened() {
+        return links().stream().filter(link -> link.standing() == null).toList();
     }
 
     void onProgress() {

@@ -1,8 +1,7 @@
 package org.tallystick.client.engine.subscribe;
 
 import static org.tallystick.client.engine.time.ClientTimings.QUIET_MICROS;
-import java.util.stream.IntStream;
-import org.tallystick.client.engine.route.HomeAudition;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -12,8 +11,10 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.client.engine.route.HomeAudition;
 import org.tallystick.client.engine.route.Link;
 import org.tallystick.client.engine.route.Route;
 import org.tallystick.client.engine.route.RouteUser;
@@ -328,17 +329,20 @@ final class Fetcher implements RouteUser {
     public @Nullable HomeAudition audition() {
         List<PartitionHeight> reached = assignments.values().stream()
                 .limit(ToNode.MAX_ITEMS)
-                .map(assignment -> new PartitionHeight(assignment.cursor.partition, Math.max(0, assignment.cursor.height())))
+                .map(assignment ->
+                        new PartitionHeight(assignment.cursor.partition, Math.max(0, assignment.cursor.height())))
                 .toList();
         if (reached.isEmpty()) {
             return null;
         }
         return new HomeAudition(
-                id -> new ToNode.HeadQuery(id, reached.stream().map(PartitionHeight::partition).toList()),
+                id -> new ToNode.HeadQuery(
+                        id, reached.stream().map(PartitionHeight::partition).toList()),
                 answer -> answer instanceof ToClient.Heads heads
                         && heads.heights().size() == reached.size()
                         && IntStream.range(0, reached.size())
-                                .allMatch(i -> heads.heights().get(i).height() >= reached.get(i).height()));
+                                .allMatch(i -> heads.heights().get(i).height()
+                                        >= reached.get(i).height()));
     }
 
     @Override

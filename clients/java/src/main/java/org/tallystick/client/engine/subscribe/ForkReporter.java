@@ -1,6 +1,7 @@
 package org.tallystick.client.engine.subscribe;
 
 import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;

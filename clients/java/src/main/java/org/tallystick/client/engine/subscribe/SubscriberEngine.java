@@ -1,6 +1,7 @@
 package org.tallystick.client.engine.subscribe;
 
 import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -40,6 +40,7 @@ final class Witness {
     private final Route route;
     private final Scheduler.Alarm check;
     private boolean isAsking;
+    private long askedAtMicros;
     private @Nullable Race race;
     private boolean isOverdue;
 
@@ -55,6 +56,7 @@ final class Witness {
     void ask(List<Integer> partitions) {
         if (!isAsking) {
             isAsking = true;
+            askedAtMicros = scheduler.now();
             link.ask(id -> new ToNode.HeadQuery(id, partitions), this::onHeads);
         }
     }
@@ -66,6 +68,8 @@ final class Witness {
         if (isAsking) {
             route.probe(Long.MIN_VALUE);
             scheduler.alarm(() -> askForProof(unreached(ahead))).setIn(route.delay.pongMicros());
+        } else if (ahead.isEmpty() && answer != null) {
+            route.delay.onTimely(scheduler.now() - askedAtMicros);
         }
     }
 
@@ -97,7 +101,8 @@ final class Witness {
     }
 
     private void begin(Assignment assignment, ChainHead proven) {
-        boolean isBacklog = !assignment.cursor.isLocated()
+        // Without a subscription the partition is being located or read in stripes, which takes as long.
+        boolean isBacklog = assignment.subscriptionId == 0
                 || (proven.height() - assignment.cursor.height() > BACKLOG_BATCHES
                         && (proven.timeMillis() - assignment.cursor.timeMillis()) * Scheduler.MILLIS > TIMEOUT_MICROS);
         race = new Race(assignment, proven.height(), isBacklog, scheduler.now(), fetcher.receivedBytes());

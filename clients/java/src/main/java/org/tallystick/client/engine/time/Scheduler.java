@@ -1,7 +1,7 @@
 package org.tallystick.client.engine.time;
 
-import java.time.temporal.ChronoUnit;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
 import java.util.NavigableSet;
 import java.util.TreeSet;

@@ -173,13 +173,13 @@ class ChangingMemberTest {
         exchange.nodes.forEach(node -> node.handshakeHops = 4);
         var censored = publisher.send(text("second"));
         for (int i = 0; i < 10 && !censored.isDone(); i++) {
-            exchange.runFor(1_000);
+            exchange.runFor(100);
             exchange.home().becomes(Standing.CUT_OFF);
             exchange.afterOneHop(() -> exchange.home().becomes(Standing.CURRENT));
         }
 
         assertThat(censored).isCompleted();
-        assertThat(app.reasons()).containsExactly("0 CANNOT_SERVE");
+        assertThat(app.changes).singleElement().matches(left -> left.member() == HOME);
     }
 
     @Test
@@ -352,10 +352,13 @@ class ChangingMemberTest {
         PublisherEngine publisher = connectedPublisher();
         exchange.isOrdering = false;
         var waiting = publisher.send(text("second"));
-        exchange.runFor(1_900);
-        assertThat(exchange.connectionsAccepted()).isEqualTo(1);
+        exchange.runFor(490);
+        assertThat(exchange.connectionsAccepted()).as("within a leader change").isEqualTo(1);
+        exchange.runFor(1_410);
+        assertThat(exchange.connectionsAccepted()).as("f hedges").isEqualTo(3);
         exchange.runFor(58_000);
         assertThat(exchange.connectionsAccepted()).isLessThan(10);
+        assertThat(app.changes).isEmpty();
 
         exchange.isOrdering = true;
         assertThat(exchange.await(waiting).offset()).isEqualTo(1);
