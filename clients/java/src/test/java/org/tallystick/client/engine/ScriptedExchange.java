@@ -13,6 +13,7 @@ import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntToLongFunction;
 import org.tallystick.client.engine.publish.PublisherEngine;
 import org.tallystick.client.engine.route.Network;
 import org.tallystick.client.engine.subscribe.SubscriberEngine;
@@ -62,6 +63,9 @@ public final class ScriptedExchange {
 
     /** False while the leaders order nothing, through no fault of the members that clients talk to. */
     public boolean isOrdering = true;
+
+    /** How long each partition's leader takes to order a slice. */
+    public IntToLongFunction orderingMillis = partition -> 0;
 
     /** False while no checkpoint follows the creation of a topic. */
     public boolean statesPlacements = true;
@@ -257,8 +261,20 @@ public final class ScriptedExchange {
         return nodes.stream().mapToInt(node -> node.connectionsAccepted).sum();
     }
 
+    public int slicesReceived() {
+        return nodes.stream().mapToInt(node -> node.received.size()).sum();
+    }
+
     public void afterOneHop(Runnable task) {
         events.add(new Event(nowMicros + HOP_MICROS, eventsMade++, task));
+    }
+
+    void after(long millis, Runnable task) {
+        if (millis == 0) {
+            task.run();
+        } else {
+            events.add(new Event(nowMicros + millis * Scheduler.MILLIS, eventsMade++, task));
+        }
     }
 
     public long wallMillis() {

@@ -47,6 +47,9 @@ public final class ScriptedNode {
     public int fetches;
     public int handshakeHops;
 
+    /** How long it holds each slice before it relays it. */
+    public long relayMillis;
+
     private final ScriptedExchange exchange;
     private final CertifiedLog log;
     private final Map<Integer, Integer> pretendedHeights = new TreeMap<>();
@@ -152,7 +155,12 @@ public final class ScriptedNode {
         private void answer(ToNode request) {
             if (request instanceof ToNode.Publish publish) {
                 received.addAll(publish.submissions());
-                publish.submissions().forEach(submission -> take(submission.slice()));
+                for (Submission submission : publish.submissions()) {
+                    SliceHeader header = submission.header();
+                    publishers.add(header.publisher());
+                    long millis = relayMillis + exchange.orderingMillis.applyAsLong(header.partition());
+                    exchange.after(millis, () -> take(submission.slice()));
+                }
             } else if (request instanceof ToNode.Subscribe subscribe) {
                 say(new ToClient.Subscribed(subscribe.id()));
                 subscribe.after().forEach(after -> heights.put(after.partition(), (int) after.height()));
@@ -231,7 +239,6 @@ public final class ScriptedNode {
 
         private void take(Slice slice) {
             SliceHeader header = slice.header();
-            publishers.add(header.publisher());
             ToClient lie = answersInstead.apply(slice);
             Optional<ToClient.Logged> latest = log.lastLogged(header, any -> true);
             if (lie != null) {

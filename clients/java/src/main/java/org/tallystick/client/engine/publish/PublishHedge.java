@@ -31,7 +31,8 @@ final class PublishHedge {
     /** A hedge that is under way, and the slice by which it is judged. */
     private record Race(Transmission judged, Link standby, long waitedMicros) {}
 
-    private record Win(int partition, long atMicros) {}
+    /** @param isAlone whether other partitions have been prompt since, so that only this one can confirm the win */
+    private record Win(int partition, long atMicros, boolean isAlone) {}
 
     private final Scheduler scheduler;
     private final Route route;
@@ -148,8 +149,8 @@ final class PublishHedge {
         } else if (isNumberLogged && sent.hedgedOn == null) {
             route.delay.onSample(tookMicros);
             route.delay.onTimely(tookMicros);
-            if (win != null && win.partition == sent.partition() && tookMicros < CONFIRM_MICROS) {
-                win = null;
+            if (win != null && tookMicros < CONFIRM_MICROS) {
+                win = win.partition == sent.partition() ? null : new Win(win.partition, win.atMicros, true);
             }
         }
         if (unanswered.isEmpty()) {
@@ -166,13 +167,15 @@ final class PublishHedge {
                 && !isOut(standby)
                 && !route.uses(standby)
                 && 2 * tookMicros < ended.waitedMicros;
-        boolean isConfirmed = win != null && 2 * tookMicros < CONFIRM_MICROS;
+        boolean isConfirmed = win != null
+                && (!win.isAlone || win.partition == ended.judged.partition())
+                && 2 * tookMicros < CONFIRM_MICROS;
         if (isWon && !route.isSilent() && (isConfirmed || tookMicros < PATIENCE_MICROS / DECISIVE_DIVISOR)) {
             route.delay.reset();
             route.moveTo(standby, Reason.SLOW, "its publishes were acknowledged only once another member had them");
             return;
         }
-        win = isWon ? new Win(ended.judged.partition(), now) : null;
+        win = isWon ? new Win(ended.judged.partition(), now, false) : null;
         route.delay.backOffTo(2 * (now - ended.judged.sentAtMicros));
         hedgedAtMicros = now;
         check.setIn(CONFIRM_MICROS);

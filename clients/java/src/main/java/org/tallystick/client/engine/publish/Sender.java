@@ -423,6 +423,11 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
     }
 
     @Override
+    public boolean isReader() {
+        return false;
+    }
+
+    @Override
     public void onRouteChanged() {
         if (route.writer() == null) {
             // A member that lost its quorum for a moment has dropped what it held.

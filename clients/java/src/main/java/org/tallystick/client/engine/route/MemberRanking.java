@@ -14,37 +14,40 @@ import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.TrustedRoster;
 import org.tallystick.client.model.MemberChange.Reason;
 
-/** Whose turn it is to be tried. A member that has failed goes to the back for a while, so every member's turn comes (P6). */
+/** Whose turn it is to be tried. Each goes to the back once it has been, so every member's turn comes (P6). */
 final class MemberRanking {
-    private record Mark(String holder, Reason reason, long atMicros, long untilMicros) {}
+    private record Mark(String holder, Reason reason, long untilMicros) {}
 
     private final Scheduler scheduler;
     private final TrustedRoster trusted;
     private final @Nullable Mark[] marks;
 
-    /** Home first, then an order of this client's own, so that a failed member's clients spread over the rest. */
-    private final List<Integer> preference;
+    /** It starts in an order of this client's own, so that a failed member's clients spread over the rest. */
+    private final List<Integer> queue;
 
     MemberRanking(Scheduler scheduler, TrustedRoster trusted) {
         this.scheduler = scheduler;
         this.trusted = trusted;
         this.marks = new Mark[trusted.roster().members().size()];
-        this.preference = new ArrayList<>(trusted.members.all());
-        for (int i = preference.size() - 1; i > 0; i--) {
-            Collections.swap(preference, i, scheduler.random().nextInt(i + 1));
+        this.queue = new ArrayList<>(trusted.members.all());
+        for (int i = queue.size() - 1; i > 0; i--) {
+            Collections.swap(queue, i, scheduler.random().nextInt(i + 1));
         }
-        Collections.swap(preference, 0, preference.indexOf(trusted.members.home()));
     }
 
-    /** Sends the member to the back. Returns false if the reason is no news. */
+    void onTried(Integer member) {
+        queue.remove(member);
+        queue.add(member);
+    }
+
+    /** For a while the member comes after all that are not marked. Returns false if the reason is no news. */
     boolean mark(int member, Reason reason) {
         Mark held = markOf(member);
         long now = scheduler.now();
         if (held != null && durationOf(held.reason) > durationOf(reason)) {
-            marks[member] = new Mark(held.holder, held.reason, now, held.untilMicros);
             return false;
         }
-        marks[member] = new Mark(trusted.memberName(member), reason, now, now + scheduler.jittered(durationOf(reason)));
+        marks[member] = new Mark(trusted.memberName(member), reason, now + scheduler.jittered(durationOf(reason)));
         return held == null || held.reason != reason;
     }
 
@@ -73,11 +76,7 @@ final class MemberRanking {
         return mark != null && mark.reason == Reason.LYING;
     }
 
-    /** The clean in order of preference, then the rest, beginning with the one that failed longest ago. */
     Stream<Integer> inTurn() {
-        return preference.stream().sorted(Comparator.comparingLong(member -> {
-            Mark mark = markOf(member);
-            return mark == null ? Long.MIN_VALUE : mark.atMicros;
-        }));
+        return queue.stream().sorted(Comparator.comparing(member -> !isClean(member)));
     }
 }

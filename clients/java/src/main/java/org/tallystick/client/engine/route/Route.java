@@ -108,7 +108,10 @@ public final class Route {
     public void wake() {
         if (isUnsatisfied()) {
             search();
-        } else if (current != null && current.member != members.home() && delay.isCalm() && ranking.isClean(members.home())) {
+        } else if (current != null
+                && current.member != members.home()
+                && delay.isCalm()
+                && ranking.isClean(members.home())) {
             HomeAudition.begin(scheduler, this);
         }
     }
@@ -273,7 +276,8 @@ public final class Route {
             search.setIn(settlingMicros);
             return false;
         }
-        boolean servesReaders = reader() != null && (suspicion == null || suspicion.sparesReaders());
+        boolean servesReaders = (reader() != null && (suspicion == null || suspicion.sparesReaders()))
+                || users.stream().noneMatch(RouteUser::isReader);
         return !ranking.isLiar(link.member)
                 && (offered == Standing.CURRENT || (offered == Standing.CUT_OFF && !servesReaders));
     }

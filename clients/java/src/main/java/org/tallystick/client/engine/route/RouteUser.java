@@ -19,6 +19,11 @@ public interface RouteUser {
     /** The only member that the client may use has lied. */
     default void onBadData(ClientException error) {}
 
+    /** Whether a member that is cut off is of any use to it (P5). */
+    default boolean isReader() {
+        return true;
+    }
+
     /** What a member must have to be level with this user now, or null if it has verified nothing. */
     default @Nullable HomeAudition audition() {
         return null;

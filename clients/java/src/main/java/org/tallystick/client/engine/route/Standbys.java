@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.time.Scheduler;
-import org.tallystick.client.model.MemberChange.Reason;
 import org.tallystick.ledger.wire.Standing;
 
 /**
@@ -83,9 +82,9 @@ public final class Standbys {
         if (isFull()) {
             Link dismissed =
                     links.stream().filter(link -> !isHopeful(link)).findFirst().orElse(links.get(0));
-            route.ranking.mark(dismissed.member, dismissed.standing() == null ? Reason.FROZEN : Reason.CUT_OFF);
             dismissed.close();
         }
+        route.ranking.onTried(member);
         fruitless = Math.min(fruitless + 1, MAX_DOUBLINGS);
         connectedAtMicros = scheduler.now();
         jitter = 1 + scheduler.random().nextDouble() / 2;
@@ -105,7 +104,8 @@ public final class Standbys {
             return backOff(PATIENCE_MICROS, TIMEOUT_MICROS);
         }
         if (!links.isEmpty() && links.get(links.size() - 1).standing() == null) {
-            // Members may freeze together, so a handshake gets little time to itself. But a client that has no member yet
+            // Members may freeze together, so a handshake gets little time to itself. But a client that has no member
+            // yet
             // may be one of thousands that start at once, and then each further handshake slows them all.
             return route.current() == null
                     ? Math.min(RETRY_MICROS << fruitless >> 1, TIMEOUT_MICROS) + route.delay.ownDelayMicros()
@@ -127,7 +127,7 @@ public final class Standbys {
                 && fruitless >= route.members.all().size()
                 && isCandidate(home)
                 && !route.ranking.isLiar(home);
-        return isHomesTurn
+        return isHomesTurn || (route.current() == null && route.ranking.isClean(home) && isCandidate(home))
                 ? Integer.valueOf(home)
                 : route.ranking.inTurn().filter(this::isCandidate).findFirst().orElse(null);
     }
