@@ -70,7 +70,7 @@ public final class Link implements Network.Receiver {
         this.madeAtMicros = scheduler.now();
         this.heardAtMicros = scheduler.now();
         this.usedAtMicros = scheduler.now();
-        this.connection = network.connect(route.group, member, this);
+        this.connection = network.connect(route.group, member, new DeliveryJoiner(scheduler, this));
         check.setIn(RETRY_MICROS);
     }
 
