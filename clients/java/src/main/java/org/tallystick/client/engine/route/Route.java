@@ -252,7 +252,7 @@ public final class Route {
                     .filter(this::wouldPrefer)
                     // The one last heard from, since another may have frozen.
                     .max(Comparator.comparing((Link link) -> link.standing() == Standing.CURRENT)
-                            .thenComparing(Link::heardAtMicros))
+                            .thenComparingLong(Link::heardAtMicros))
                     .ifPresent(this::replaceWith);
         }
         if (isUnsatisfied() && isWaitedOn()) {
