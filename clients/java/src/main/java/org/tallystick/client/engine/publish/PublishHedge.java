@@ -25,6 +25,9 @@ final class PublishHedge {
     /** One win is enough if it comes within this part of the patience, which chance hardly ever brings about. */
     private static final int DECISIVE_DIVISOR = 64;
 
+    /** After a hedge in vain, the next waits this many times as long as that slice did. */
+    private static final int BACK_OFF_FACTOR = 4;
+
     /** How late a slice is when it is hedged to confirm a win. */
     private static final long CONFIRM_MICROS = PATIENCE_MICROS / 2;
 
@@ -32,7 +35,7 @@ final class PublishHedge {
     private record Race(Transmission judged, Link standby, long waitedMicros) {}
 
     /** @param isAlone whether other partitions have been prompt since, so that only this one can confirm the win */
-    private record Win(int partition, long atMicros, boolean isAlone) {}
+    private record Win(int partition, long waitedMicros, long atMicros, boolean isAlone) {}
 
     private final Scheduler scheduler;
     private final Route route;
@@ -110,7 +113,7 @@ final class PublishHedge {
         Transmission oldest = oldest();
         Transmission youngest = oldest;
         for (Transmission sent : unanswered) {
-            youngest = scheduler.now() - sent.sentAtMicros >= lateMicros ? sent : youngest;
+            youngest = race == null && scheduler.now() - sent.sentAtMicros >= lateMicros ? sent : youngest;
         }
         // A member that answers may be blameless, so only two partitions go: one for P6, and one to judge by. In a
         // queue the oldest slice is about to be acknowledged anyway, and would always seem to win.
@@ -126,7 +129,8 @@ final class PublishHedge {
         }
         transmit.accept(target, chosen);
         route.countHedge();
-        route.delay.backOffTo(scheduler.now() - oldest.sentAtMicros);
+        // The first two come quickly, because one liar may be the member in use and the other its standby.
+        route.delay.backOffTo((race == null || isSilent || isOut(race.standby) ? 1 : BACK_OFF_FACTOR) * (scheduler.now() - oldest.sentAtMicros));
         race = new Race(youngest, target, scheduler.now() - youngest.sentAtMicros);
         hedgedAtMicros = scheduler.now();
     }
@@ -150,7 +154,7 @@ final class PublishHedge {
             route.delay.onSample(tookMicros);
             route.delay.onTimely(tookMicros);
             if (win != null && tookMicros < CONFIRM_MICROS) {
-                win = win.partition == sent.partition() ? null : new Win(win.partition, win.atMicros, true);
+                win = win.partition == sent.partition() ? null : new Win(win.partition, win.waitedMicros, win.atMicros, true);
             }
         }
         if (unanswered.isEmpty()) {
@@ -167,16 +171,18 @@ final class PublishHedge {
                 && !isOut(standby)
                 && !route.uses(standby)
                 && 2 * tookMicros < ended.waitedMicros;
+        boolean isDecisive = tookMicros < PATIENCE_MICROS / DECISIVE_DIVISOR && ended.waitedMicros < 2 * PATIENCE_MICROS;
         boolean isConfirmed = win != null
                 && (!win.isAlone || win.partition == ended.judged.partition())
-                && 2 * tookMicros < CONFIRM_MICROS;
-        if (isWon && !route.isSilent() && (isConfirmed || tookMicros < PATIENCE_MICROS / DECISIVE_DIVISOR)) {
+                && 2 * tookMicros < CONFIRM_MICROS
+                && ended.waitedMicros + tookMicros < win.waitedMicros;
+        if (isWon && !route.isSilent() && (isDecisive || isConfirmed)) {
             route.delay.reset();
             route.moveTo(standby, Reason.SLOW, "its publishes were acknowledged only once another member had them");
             return;
         }
-        win = isWon ? new Win(ended.judged.partition(), now, false) : null;
-        route.delay.backOffTo(2 * (now - ended.judged.sentAtMicros));
+        win = isWon ? new Win(ended.judged.partition(), ended.waitedMicros, now, false) : null;
+        route.delay.backOffTo(BACK_OFF_FACTOR * (now - ended.judged.sentAtMicros));
         hedgedAtMicros = now;
         check.setIn(CONFIRM_MICROS);
     }

@@ -10,7 +10,7 @@ import org.tallystick.client.engine.time.Scheduler;
 /**
  * How long a route waits before it pings the member in use, and before it asks a second one.
  *
- * <p>The patience is also the budget for hedges: there is one for each patience, and each that does not help doubles it. So an
+ * <p>The patience is also the budget for hedges: there is one for each patience, and each that does not help lengthens it. So an
  * overload costs a client a few hedges in all. Slow answers alone never lengthen it, or a liar could slow down by degrees.
  */
 public final class HedgeDelay {
