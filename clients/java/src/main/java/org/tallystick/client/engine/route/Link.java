@@ -55,7 +55,7 @@ public final class Link implements Network.Receiver {
     private @Nullable Standing standing;
     private long openedAtMicros;
     private long changedAtMicros = Long.MIN_VALUE / 2;
-    private long pingedAtMicros = Scheduler.NEVER;
+    private long pongDueMicros = Scheduler.NEVER;
     private long heardAtMicros;
     private long usedAtMicros;
     private long answeredAtMicros;
@@ -126,16 +126,17 @@ public final class Link implements Network.Receiver {
     }
 
     /** Any message answers it, because a node that holds a publisher back has stopped reading, and sends pongs unasked. */
-    void ping() {
-        if (pingedAtMicros == Scheduler.NEVER) {
-            pingedAtMicros = scheduler.now();
+    void ping(long allowedMicros) {
+        if (pongDueMicros == Scheduler.NEVER) {
+            pongDueMicros = scheduler.now() + allowedMicros;
             send(new ToNode.Ping(0));
             check.setIn(TIMEOUT_MICROS);
         }
     }
 
-    long unansweredPingMicros() {
-        return pingedAtMicros == Scheduler.NEVER ? 0 : scheduler.now() - pingedAtMicros;
+    /** {@link Scheduler#NEVER} unless a ping is unanswered. */
+    long pongDueMicros() {
+        return pongDueMicros;
     }
 
     public void send(ToNode message) {
@@ -172,7 +173,7 @@ public final class Link implements Network.Receiver {
             return;
         }
         heardAtMicros = scheduler.now();
-        pingedAtMicros = Scheduler.NEVER;
+        pongDueMicros = Scheduler.NEVER;
         trusted.refresh();
         try {
             if (message instanceof ToClient.StandingIs news) {
@@ -251,7 +252,7 @@ public final class Link implements Network.Receiver {
     private void check() {
         if (standing == null && scheduler.now() - madeAtMicros > TIMEOUT_MICROS) {
             fail(Reason.FROZEN, "it did not answer the connection");
-        } else if (unansweredPingMicros() >= TIMEOUT_MICROS) {
+        } else if (pongDueMicros < scheduler.now() - TIMEOUT_MICROS) {
             fail(
                     Reason.FROZEN,
                     "it has been silent for " + (scheduler.now() - heardAtMicros) / Scheduler.MILLIS + " ms");
@@ -259,7 +260,7 @@ public final class Link implements Network.Receiver {
             fail(Reason.SLOW, "it left a question unanswered");
         } else if (standing != null && open.isEmpty() && idleMicros() > TIMEOUT_MICROS && !route.keeps(this)) {
             close();
-        } else if (!route.uses(this) || !open.isEmpty() || pingedAtMicros != Scheduler.NEVER) {
+        } else if (!route.uses(this) || !open.isEmpty() || pongDueMicros != Scheduler.NEVER) {
             check.setIn(RETRY_MICROS);
         }
     }

@@ -136,16 +136,19 @@ public final class Route {
             return delay.pongMicros();
         }
         long leftMicros = Math.max(sinceMicros, link.heardAtMicros()) + delay.quietMicros() - scheduler.now();
-        if (leftMicros > 0) {
-            return leftMicros;
+        if (leftMicros <= 0) {
+            link.ping(delay.pongMicros());
         }
-        link.ping();
-        return Math.max(0, delay.pongMicros() - link.unansweredPingMicros());
+        return link.pongDueMicros() == Scheduler.NEVER ? leftMicros : Math.max(0, untilSilentMicros(link));
     }
 
     /** Whether the member in use has sent nothing since a ping that it should have answered by now. */
     public boolean isSilent() {
-        return current != null && current.unansweredPingMicros() >= delay.pongMicros();
+        return current != null && current.pongDueMicros() != Scheduler.NEVER && untilSilentMicros(current) <= 0;
+    }
+
+    private long untilSilentMicros(Link pinged) {
+        return pinged.pongDueMicros() + delay.ownDelayMicros() - scheduler.now();
     }
 
     public void countHedge() {
