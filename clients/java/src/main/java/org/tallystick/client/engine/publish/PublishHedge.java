@@ -70,7 +70,7 @@ final class PublishHedge {
             route.delay.backOffTo(scheduler.now() - oldest().sentAtMicros);
             unanswered.forEach(sent -> sent.sentAtMicros = scheduler.now());
         }
-        check.setIn(win == null ? route.delay.quietMicros() : CONFIRM_MICROS / 2);
+        check.setIn(Math.min(route.delay.quietMicros(), CONFIRM_MICROS));
     }
 
     private Transmission oldest() {
