@@ -113,7 +113,9 @@ final class PublishHedge {
         Transmission oldest = oldest();
         Transmission youngest = oldest;
         for (Transmission sent : unanswered) {
-            youngest = race == null && scheduler.now() - sent.sentAtMicros >= lateMicros ? sent : youngest;
+            if (race == null && sent.sentAtMicros > youngest.sentAtMicros && scheduler.now() - sent.sentAtMicros >= lateMicros) {
+                youngest = sent;
+            }
         }
         // A member that answers may be blameless, so only two partitions go: one for P6, and one to judge by. In a
         // queue the oldest slice is about to be acknowledged anyway, and would always seem to win.

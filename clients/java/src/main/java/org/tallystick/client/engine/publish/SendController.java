@@ -11,7 +11,7 @@ import org.tallystick.ledger.log.Limits;
  * Decides how often a publisher sends a request, and how many bytes it keeps unanswered. Its one signal is the queueing delay
  * q: what acknowledgements take beyond the least that they have lately taken. It starts at full speed.
  *
- * <p>The gap between requests is q/2 × q/(q + 200 ms). Messages that would queue anyway gather into fuller slices, which cost
+ * <p>The gap between requests is q × q/(q + 400 ms). Messages that would queue anyway gather into fuller slices, which cost
  * the exchange less, so it gets faster as it falls behind. While nothing is acknowledged at all, each gap doubles the wait.
  *
  * <p>The window shrinks by half of each slice that has queued for too long, and grows by half of any other. What the exchange
@@ -70,7 +70,7 @@ final class SendController {
 
     /** How long after one request the next may follow, while earlier ones are out. A full window has gathered enough. */
     long gapMicros(boolean isWindowFull) {
-        long gatherMicros = queuedMicros / 2 * queuedMicros / (queuedMicros + QUEUE_MICROS);
+        long gatherMicros = queuedMicros * queuedMicros / (queuedMicros + QUEUE_MICROS);
         return isWindowFull ? REQUEST_GAP_MICROS : Math.max(REQUEST_GAP_MICROS, Math.max(gatherMicros, stalledMicros));
     }
 

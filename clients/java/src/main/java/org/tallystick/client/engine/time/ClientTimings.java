@@ -17,8 +17,8 @@ public final class ClientTimings {
     /** The least silence before a ping, and the least wait for its pong. It outlasts a pause of a node's collector. */
     public static final long QUIET_MICROS = 100 * MILLIS;
 
-    /** The queueing delay at which a publisher spends a quarter of it on gathering messages. Ordinary jitter is far less. */
-    public static final long QUEUE_MICROS = 200 * MILLIS;
+    /** The queueing delay at which a publisher gathers messages for half as long. Ordinary jitter is far less. */
+    public static final long QUEUE_MICROS = 400 * MILLIS;
 
     /** A subscriber asks its standbys this often at least. With the wait for a pong, it bounds what a freeze costs. */
     public static final long ROUND_MICROS = 400 * MILLIS;
