@@ -17,6 +17,9 @@ import org.tallystick.simulator.world.Milestone;
 /** Seven members on one disk that slows down. Traffic and doors are a few hundred times smaller than in life. */
 class OverloadTest extends SevenMemberStory {
     private static final int MESSAGES_PER_SECOND = 60;
+    /** To a client an overload begins as censorship does, so it hedges until its patience has grown to the longest. */
+    private static final long HEDGED_PER_DESK = 6;
+
     private static final long FAST = 1L << 40;
 
     private final Topic wide = topicOf("wide", 14);
@@ -52,7 +55,7 @@ class OverloadTest extends SevenMemberStory {
     private void assertThatNobodyStirred() {
         assertThat(exchange.count(Milestone.VIEW_CHANGE)).as("leader changes").isZero();
         assertThat(exchange.count(Milestone.CLIENT_CHANGED_MEMBER)).as("moves").isEqualTo(movesBefore);
-        assertThat(exchange.count(Milestone.SLICE_RESENT)).as("resends").isZero();
+        assertThat(exchange.count(Milestone.SLICE_RESENT)).as("hedged slices, however long the overload lasts").isLessThanOrEqualTo(HEDGED_PER_DESK * desks.size());
     }
 
     @Test

@@ -25,6 +25,9 @@ final class PublishHedge {
     /** One win is enough if it comes within this part of the patience, which chance hardly ever brings about. */
     private static final int DECISIVE_DIVISOR = 64;
 
+    /** On a slow exchange no hedge wins clearly. But a member that always needs them must not hold the client to their budget. */
+    private static final int HEDGES_TOLERATED = 3;
+
     /** After a hedge in vain, the next waits this many times as long as that slice did. */
     private static final int BACK_OFF_FACTOR = 4;
 
@@ -45,6 +48,10 @@ final class PublishHedge {
     private @Nullable Link inUse;
     private @Nullable Race race;
     private @Nullable Win win;
+
+    /** Since the member in use last got the oldest slice logged without help. */
+    private int hedgesInARow;
+
     private long hedgedAtMicros = Long.MIN_VALUE / 2;
 
     /** @param unanswered the sender's own, oldest first */
@@ -66,6 +73,7 @@ final class PublishHedge {
             inUse = writer;
             race = null;
             win = null;
+            hedgesInARow = 0;
             // After an outage all clients resend at once. One that soon gave up on a busy member would add to that.
             route.delay.backOffTo(scheduler.now() - oldest().sentAtMicros);
             unanswered.forEach(sent -> sent.sentAtMicros = scheduler.now());
@@ -155,6 +163,9 @@ final class PublishHedge {
         } else if (isNumberLogged && sent.hedgedOn == null) {
             route.delay.onSample(tookMicros);
             route.delay.onTimely(tookMicros);
+            if (unanswered.isEmpty() || oldest().sentAtMicros >= sent.sentAtMicros) {
+                hedgesInARow = 0;
+            }
             if (win != null && tookMicros < CONFIRM_MICROS) {
                 win = win.partition == sent.partition() ? null : new Win(win.partition, win.waitedMicros, win.atMicros, true);
             }
@@ -168,17 +179,14 @@ final class PublishHedge {
         long now = scheduler.now();
         Link standby = ended.standby;
         long tookMicros = Math.max(leastMicros, now - Math.max(hedgedAtMicros, standby.openedAtMicros()));
-        boolean isWon = isNumberLogged
-                && standby.standing() != null
-                && !isOut(standby)
-                && !route.uses(standby)
-                && 2 * tookMicros < ended.waitedMicros;
+        boolean mayHaveHelped = isNumberLogged && standby.standing() != null && !isOut(standby) && !route.uses(standby);
+        boolean isWon = mayHaveHelped && tookMicros - leastMicros < CONFIRM_MICROS / 2;
         boolean isDecisive = tookMicros < PATIENCE_MICROS / DECISIVE_DIVISOR && ended.waitedMicros < 2 * PATIENCE_MICROS;
         boolean isConfirmed = win != null
                 && (!win.isAlone || win.partition == ended.judged.partition())
-                && 2 * tookMicros < CONFIRM_MICROS
                 && ended.waitedMicros + tookMicros < win.waitedMicros;
-        if (isWon && !route.isSilent() && (isDecisive || isConfirmed)) {
+        boolean isRelied = mayHaveHelped && ++hedgesInARow > HEDGES_TOLERATED;
+        if (!route.isSilent() && (isRelied || (isWon && (isDecisive || isConfirmed)))) {
             route.delay.reset();
             route.moveTo(standby, Reason.SLOW, "its publishes were acknowledged only once another member had them");
             return;

@@ -150,6 +150,16 @@ class HedgingTest {
     }
 
     @Test
+    void aCensorIsLeftEvenOnAnExchangeSoSlowThatNoHedgeWinsClearly() {
+        exchange.orderingMillis = partition -> 450;
+        warmUp();
+        censor(exchange.home());
+        IntStream.range(0, 4).forEach(i -> publish(0));
+
+        assertThat(app.reasons()).containsExactly("0 SLOW");
+    }
+
+    @Test
     void twoCensorsHoldAMessageForLittleOverASecond() {
         censor(firstStandby());
         censor(exchange.home());
