@@ -61,7 +61,8 @@ final class SendController {
         acknowledgedAtMicros = nowMicros;
         stalledMicros = 0;
         long sampleMicros = tookMicros - leastMicros();
-        long riseMicros = Math.min(sampleMicros - queuedMicros, PATIENCE_MICROS) / SAMPLES_TO_RISE;
+        // The rise is small at first, and faster the longer the queue is known to be.
+        long riseMicros = Math.min(sampleMicros - queuedMicros, PATIENCE_MICROS + 4 * queuedMicros) / SAMPLES_TO_RISE;
         queuedMicros = Math.min(sampleMicros, queuedMicros + riseMicros);
         windowBytes = sampleMicros > patienceMicros - MAX_LEAST_MICROS
                 ? Math.max(MIN_WINDOW_BYTES, windowBytes - sliceBytes / 2)
