@@ -55,7 +55,9 @@ class OverloadTest extends SevenMemberStory {
     private void assertThatNobodyStirred() {
         assertThat(exchange.count(Milestone.VIEW_CHANGE)).as("leader changes").isZero();
         assertThat(exchange.count(Milestone.CLIENT_CHANGED_MEMBER)).as("moves").isEqualTo(movesBefore);
-        assertThat(exchange.count(Milestone.SLICE_RESENT)).as("hedged slices, however long the overload lasts").isLessThanOrEqualTo(HEDGED_PER_DESK * desks.size());
+        assertThat(exchange.count(Milestone.SLICE_RESENT))
+                .as("hedged slices, however long the overload lasts")
+                .isLessThanOrEqualTo(HEDGED_PER_DESK * desks.size());
     }
 
     @Test

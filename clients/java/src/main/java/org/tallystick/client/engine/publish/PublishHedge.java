@@ -22,7 +22,7 @@ import org.tallystick.ledger.wire.Standing;
  * that happen by chance, so a second hedge must win too, with a younger slice: no one delay explains both.
  */
 final class PublishHedge {
-    /** One win is enough if it comes within this part of the patience, which chance hardly ever brings about. */
+    /** One win is enough if it comes within this part of the patience, while other slices are prompt. Chance hardly ever brings that about. */
     private static final int DECISIVE_DIVISOR = 64;
 
     /** On a slow exchange no hedge wins clearly. But a member that always needs them must not hold the client to their budget. */
@@ -37,8 +37,7 @@ final class PublishHedge {
     /** A hedge that is under way, and the slice by which it is judged. */
     private record Race(Transmission judged, Link standby, long waitedMicros) {}
 
-    /** @param isAlone whether other partitions have been prompt since, so that only this one can confirm the win */
-    private record Win(int partition, long waitedMicros, long atMicros, boolean isAlone) {}
+    private record Win(int partition, long waitedMicros, long atMicros) {}
 
     private final Scheduler scheduler;
     private final Route route;
@@ -52,6 +51,7 @@ final class PublishHedge {
     /** Since the member in use last got the oldest slice logged without help. */
     private int hedgesInARow;
 
+    private long promptAtMicros = Long.MIN_VALUE;
     private long hedgedAtMicros = Long.MIN_VALUE / 2;
 
     /** @param unanswered the sender's own, oldest first */
@@ -121,7 +121,9 @@ final class PublishHedge {
         Transmission oldest = oldest();
         Transmission youngest = oldest;
         for (Transmission sent : unanswered) {
-            if (race == null && sent.sentAtMicros > youngest.sentAtMicros && scheduler.now() - sent.sentAtMicros >= lateMicros) {
+            if (race == null
+                    && sent.sentAtMicros > youngest.sentAtMicros
+                    && scheduler.now() - sent.sentAtMicros >= lateMicros) {
                 youngest = sent;
             }
         }
@@ -140,7 +142,8 @@ final class PublishHedge {
         transmit.accept(target, chosen);
         route.countHedge();
         // The first two come quickly, because one liar may be the member in use and the other its standby.
-        route.delay.backOffTo((race == null || isSilent || isOut(race.standby) ? 1 : BACK_OFF_FACTOR) * (scheduler.now() - oldest.sentAtMicros));
+        route.delay.backOffTo((race == null || isSilent || isOut(race.standby) ? 1 : BACK_OFF_FACTOR)
+                * (scheduler.now() - oldest.sentAtMicros));
         race = new Race(youngest, target, scheduler.now() - youngest.sentAtMicros);
         hedgedAtMicros = scheduler.now();
     }
@@ -166,8 +169,9 @@ final class PublishHedge {
             if (unanswered.isEmpty() || oldest().sentAtMicros >= sent.sentAtMicros) {
                 hedgesInARow = 0;
             }
-            if (win != null && tookMicros < CONFIRM_MICROS) {
-                win = win.partition == sent.partition() ? null : new Win(win.partition, win.waitedMicros, win.atMicros, true);
+            if (tookMicros < CONFIRM_MICROS) {
+                promptAtMicros = scheduler.now();
+                win = win != null && win.partition == sent.partition() ? null : win;
             }
         }
         if (unanswered.isEmpty()) {
@@ -181,9 +185,12 @@ final class PublishHedge {
         long tookMicros = Math.max(leastMicros, now - Math.max(hedgedAtMicros, standby.openedAtMicros()));
         boolean mayHaveHelped = isNumberLogged && standby.standing() != null && !isOut(standby) && !route.uses(standby);
         boolean isWon = mayHaveHelped && tookMicros - leastMicros < CONFIRM_MICROS / 2;
-        boolean isDecisive = tookMicros < PATIENCE_MICROS / DECISIVE_DIVISOR && ended.waitedMicros < 2 * PATIENCE_MICROS;
+        boolean isDecisive =
+                tookMicros < PATIENCE_MICROS / DECISIVE_DIVISOR && promptAtMicros > hedgedAtMicros - CONFIRM_MICROS;
+        // Once other partitions have been prompt, only the same one can confirm: two late leaders may take different
+        // times.
         boolean isConfirmed = win != null
-                && (!win.isAlone || win.partition == ended.judged.partition())
+                && (promptAtMicros < win.atMicros || win.partition == ended.judged.partition())
                 && ended.waitedMicros + tookMicros < win.waitedMicros;
         boolean isRelied = mayHaveHelped && ++hedgesInARow > HEDGES_TOLERATED;
         if (!route.isSilent() && (isRelied || (isWon && (isDecisive || isConfirmed)))) {
@@ -191,7 +198,7 @@ final class PublishHedge {
             route.moveTo(standby, Reason.SLOW, "its publishes were acknowledged only once another member had them");
             return;
         }
-        win = isWon ? new Win(ended.judged.partition(), ended.waitedMicros, now, false) : null;
+        win = isWon ? new Win(ended.judged.partition(), ended.waitedMicros, now) : null;
         route.delay.backOffTo(BACK_OFF_FACTOR * (now - ended.judged.sentAtMicros));
         hedgedAtMicros = now;
         check.setIn(CONFIRM_MICROS);
