@@ -35,8 +35,8 @@ final class MemberRanking {
         }
     }
 
-    void onTried(Integer member) {
-        queue.remove(member);
+    void onTried(int member) {
+        queue.removeIf(other -> other == member);
         queue.add(member);
     }
 
