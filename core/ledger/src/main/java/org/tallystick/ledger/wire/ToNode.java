@@ -18,19 +18,11 @@ public sealed interface ToNode extends Encodable {
     /** The most submissions or partitions in one message. */
     int MAX_ITEMS = 4096;
 
-    /**
-     * Slices of the connection's own app. Each is answered by {@link ToClient.Logged} or {@link ToClient.Refused}.
-     *
-     * @param ageMillis how long the oldest of its messages has waited in the client. In an overload the oldest go first
-     */
-    record Publish(List<Submission> submissions, int ageMillis) implements ToNode {
-        public Publish(List<Submission> submissions) {
-            this(submissions, 0);
-        }
-
+    /** Slices of the connection's own app. Each is answered by {@link ToClient.Logged} or {@link ToClient.Refused}. */
+    record Publish(List<Submission> submissions) implements ToNode {
         @Override
         public void write(ByteWriter out) {
-            out.u8(1).list(submissions).u32(ageMillis);
+            out.u8(1).list(submissions);
         }
     }
 
@@ -166,7 +158,7 @@ public sealed interface ToNode extends Encodable {
 
     static ToNode read(ByteReader in) {
         return switch (in.u8()) {
-            case 1 -> new Publish(in.list(MAX_ITEMS, Submission::read), in.u32());
+            case 1 -> new Publish(in.list(MAX_ITEMS, Submission::read));
             case 2 -> new SequenceQuery(in.i64(), PublisherId.read(in), in.u32());
             case 3 -> new Subscribe(in.i64(), in.list(MAX_ITEMS, PartitionHeight::read));
             case 4 -> new Unsubscribe(in.list(MAX_ITEMS, ByteReader::u32));

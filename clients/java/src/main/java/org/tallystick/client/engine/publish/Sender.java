@@ -208,28 +208,21 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
     private void transmit(Link to, List<Transmission> toSend) {
         var request = new ArrayList<Submission>(toSend.size());
         int bytes = 0;
-        long oldestMicros = scheduler.now();
         for (Transmission sent : toSend) {
             if (sent.slice.proof() != null) {
                 continue;
             }
             request.add(Objects.requireNonNull(sent.submission));
             bytes += sent.slice.costBytes();
-            oldestMicros = Math.min(oldestMicros, sent.slice.firstMessage().acceptedAtMicros);
             if (bytes >= MAX_REQUEST_BYTES) {
-                to.send(new ToNode.Publish(request, millisSince(oldestMicros)));
-                oldestMicros = scheduler.now();
+                to.send(new ToNode.Publish(request));
                 request = new ArrayList<>();
                 bytes = 0;
             }
         }
         if (!request.isEmpty()) {
-            to.send(new ToNode.Publish(request, millisSince(oldestMicros)));
+            to.send(new ToNode.Publish(request));
         }
-    }
-
-    private int millisSince(long micros) {
-        return (int) Math.min(Integer.MAX_VALUE, (scheduler.now() - micros) / Scheduler.MILLIS);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package org.tallystick.client.engine.subscribe;
 
+import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
+
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -19,8 +21,6 @@ import org.tallystick.ledger.wire.ToNode;
  * whenever a member that the subscriber is connected to names a later recovery.
  */
 final class RecoveryCheck {
-    private static final long LOOK_MICROS = 2 * Scheduler.SECONDS;
-
     final KnownRecovery known;
 
     private final Scheduler scheduler;
@@ -135,7 +135,7 @@ final class RecoveryCheck {
 
     private void lookLater() {
         if (!look.isSet()) {
-            look.setIn(scheduler.jittered(LOOK_MICROS));
+            look.setIn(scheduler.jittered(SLOW_RETRY_MICROS));
         }
     }
 }
