@@ -2,11 +2,12 @@ package org.tallystick.client.engine.publish;
 
 import static org.tallystick.client.engine.time.ClientTimings.MEMORY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.PATIENCE_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.MAX_PATIENCE_MICROS;
 
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.route.Link;
 import org.tallystick.client.engine.route.Route;
@@ -18,24 +19,24 @@ import org.tallystick.ledger.wire.Standing;
  * Sends late slices to a second member too, which is harmless (P4), and moves the route to a member that keeps winning (P6).
  *
  * <p>Every member that knows the publisher acknowledges a slice, whoever relayed it. So who answers first shows something only
- * if the member in use is silent. Otherwise a hedge wins if the acknowledgement follows it closely. A late leader can make
- * that happen by chance, so a second hedge must win too, with a younger slice: no one delay explains both.
+ * if the member in use is silent. Otherwise a hedge wins if the acknowledgement follows it closely. A late leader or a queue
+ * can make that happen by chance, so a second hedge must confirm it, with a younger slice: no one delay explains both.
  */
 final class PublishHedge {
-    /** One win is enough if it comes within this part of the patience, while other slices are prompt. Chance hardly ever brings that about. */
+    /** A hedge wins if it takes less than this part of what the slice had waited. After a loss the wait grows as much. */
+    private static final int FACTOR = 3;
+
+    /** One win is enough within this part of the patience while other slices are prompt. Chance hardly ever does that. */
     private static final int DECISIVE_DIVISOR = 64;
 
     /** On a slow exchange no hedge wins clearly. But a member that always needs them must not hold the client to their budget. */
     private static final int HEDGES_TOLERATED = 3;
 
-    /** After a hedge in vain, the next waits this many times as long as that slice did. */
-    private static final int BACK_OFF_FACTOR = 4;
+    /** A slice is prompt within this time. After a win, it is hedged once it is not. */
+    private static final long PROMPT_MICROS = PATIENCE_MICROS / 2;
 
-    /** How late a slice is when it is hedged to confirm a win. */
-    private static final long CONFIRM_MICROS = PATIENCE_MICROS / 2;
-
-    /** A hedge that is under way, and the slice by which it is judged. */
-    private record Race(Transmission judged, Link standby, long waitedMicros) {}
+    /** A hedge that is under way, the slice by which it is judged, and when the next member gets a try. */
+    private record Race(Transmission judged, Link standby, long waitedMicros, long endsAtMicros) {}
 
     private record Win(int partition, long waitedMicros, long atMicros) {}
 
@@ -45,6 +46,7 @@ final class PublishHedge {
     private final BiConsumer<Link, List<Transmission>> transmit;
     private final Scheduler.Alarm check;
     private @Nullable Link inUse;
+    private long withoutMemberSinceMicros = Scheduler.NEVER;
     private @Nullable Race race;
     private @Nullable Win win;
 
@@ -52,6 +54,8 @@ final class PublishHedge {
     private int hedgesInARow;
 
     private long promptAtMicros = Long.MIN_VALUE;
+
+    /** When the last hedge began or ended. */
     private long hedgedAtMicros = Long.MIN_VALUE / 2;
 
     /** @param unanswered the sender's own, oldest first */
@@ -67,18 +71,21 @@ final class PublishHedge {
         this.check = scheduler.alarm(this::check);
     }
 
-    /** Call after sending to the member in use. Only a new link restarts the clock, as a liar can change its standing at will. */
+    void onNoMember() {
+        withoutMemberSinceMicros = Math.min(withoutMemberSinceMicros, scheduler.now());
+    }
+
+    /** Call after sending to the member in use. A brief absence does not restart its clock, or a liar would feign one. */
     void watch(Link writer) {
-        if (!writer.equals(inUse)) {
+        if (!writer.equals(inUse) || withoutMemberSinceMicros < scheduler.now() - 2 * PATIENCE_MICROS) {
             inUse = writer;
             race = null;
             win = null;
             hedgesInARow = 0;
-            // After an outage all clients resend at once. One that soon gave up on a busy member would add to that.
-            route.delay.backOffTo(scheduler.now() - oldest().sentAtMicros);
             unanswered.forEach(sent -> sent.sentAtMicros = scheduler.now());
         }
-        check.setIn(Math.min(route.delay.quietMicros(), CONFIRM_MICROS));
+        withoutMemberSinceMicros = Scheduler.NEVER;
+        check.setIn(Math.min(route.delay.quietMicros(), PROMPT_MICROS));
     }
 
     private Transmission oldest() {
@@ -86,73 +93,110 @@ final class PublishHedge {
     }
 
     private void check() {
-        if (unanswered.isEmpty() || inUse == null || !inUse.equals(route.writer())) {
+        Link writer = inUse;
+        if (unanswered.isEmpty() || writer == null || !writer.equals(route.writer())) {
             return;
         }
-        if (win != null && scheduler.now() - win.atMicros > MEMORY_MICROS) {
+        long now = scheduler.now();
+        if (win != null && now - win.atMicros > MEMORY_MICROS) {
             win = null;
         }
-        long sinceMicros = oldest().sentAtMicros;
-        long untilSilentMicros = route.probe(sinceMicros);
-        boolean isSilent = untilSilentMicros == 0;
-        long lateMicros = win != null && race == null ? CONFIRM_MICROS : route.delay.patienceMicros();
-        long dueMicros = isSilent
-                ? hedgedAtMicros + route.delay.patienceMicros() / 2
-                : Math.max(hedgedAtMicros, sinceMicros) + lateMicros;
-        if (scheduler.now() >= dueMicros || (race != null && isOut(race.standby))) {
-            hedge(inUse, isSilent, lateMicros);
-            check.setIn(route.delay.pongMicros() / 2);
-        } else {
-            check.setIn(Math.min(dueMicros - scheduler.now(), isSilent ? Scheduler.NEVER : untilSilentMicros));
+        long untilSilentMicros = route.probe(oldest().sentAtMicros);
+        long dueMicros = dueMicros();
+        if (now >= dueMicros && hedge(writer)) {
+            dueMicros = dueMicros();
         }
+        long waitMicros = now < dueMicros ? dueMicros - now : route.delay.pongMicros() / 2;
+        check.setIn(untilSilentMicros == 0 ? waitMicros : Math.min(waitMicros, untilSilentMicros));
+    }
+
+    private long dueMicros() {
+        if (race != null && isOut(race.standby)) {
+            return scheduler.now();
+        }
+        if (route.isSilent()) {
+            return hedgedAtMicros + route.delay.patienceMicros() / 2;
+        }
+        if (race != null) {
+            return race.endsAtMicros;
+        }
+        long lateMicros = route.delay.patienceMicros();
+        long sinceMicros = oldest().sentAtMicros;
+        for (Transmission sent : win == null ? List.<Transmission>of() : unanswered) {
+            if (couldConfirm(sent)) {
+                lateMicros = PROMPT_MICROS;
+                sinceMicros = sent.sentAtMicros;
+                break;
+            }
+        }
+        return Math.min(
+                Math.max(hedgedAtMicros, sinceMicros) + lateMicros,
+                Math.max(hedgedAtMicros, oldest().sentAtMicros) + route.delay.patienceMicros());
+    }
+
+    /** Once other partitions have been prompt only the same one can, because two late leaders may take different times. */
+    private boolean couldConfirm(Transmission sent) {
+        return win != null && (promptAtMicros < win.atMicros || win.partition == sent.partition());
     }
 
     private static boolean isOut(Link standby) {
         return standby.isClosed() || (standby.standing() != null && standby.standing() != Standing.CURRENT);
     }
 
-    private void hedge(Link writer, boolean isSilent, long lateMicros) {
-        Link standby = route.standbys.next(race == null ? null : race.standby);
-        if (standby == null && (isSilent || scheduler.now() - hedgedAtMicros < lateMicros)) {
-            return;
+    /** Returns false if no member can be had yet. */
+    private boolean hedge(Link writer) {
+        long now = scheduler.now();
+        Race fruitless = race;
+        Link standby = route.standbys.next(fruitless == null ? null : fruitless.standby);
+        if (standby == null && (route.isSilent() || (fruitless != null && now < fruitless.endsAtMicros))) {
+            return false;
         }
-        // With nobody else to be had, the member in use gets it again, in case it has lost the first.
-        Link target = standby != null ? standby : writer;
         Transmission oldest = oldest();
-        Transmission youngest = oldest;
-        for (Transmission sent : unanswered) {
-            if (race == null
-                    && sent.sentAtMicros > youngest.sentAtMicros
-                    && scheduler.now() - sent.sentAtMicros >= lateMicros) {
-                youngest = sent;
-            }
-        }
-        // A member that answers may be blameless, so only two partitions go: one for P6, and one to judge by. In a
-        // queue the oldest slice is about to be acknowledged anyway, and would always seem to win.
-        var chosen = new ArrayList<Transmission>();
-        for (Transmission sent : unanswered) {
-            boolean isLate = sent.sentAtMicros <= youngest.sentAtMicros;
-            if (isSilent
-                    || (isLate
-                            && (sent.partition() == oldest.partition() || sent.partition() == youngest.partition()))) {
-                sent.hedgedOn = standby;
-                chosen.add(sent);
-            }
-        }
+        Transmission judged = fruitless != null ? oldest : youngestLate();
+        // A member that answers may be blameless, so only two partitions go: one for P6, and one to judge by.
+        Predicate<Transmission> isChosen = sent -> route.isSilent()
+                || (sent.sentAtMicros <= judged.sentAtMicros
+                        && (sent.partition() == oldest.partition() || sent.partition() == judged.partition()));
+        List<Transmission> chosen = unanswered.stream().filter(isChosen).toList();
+        chosen.forEach(sent -> sent.hedgedOn = standby);
+        // With nobody else to be had, the member in use gets them again, in case it has lost the first.
+        Link target = standby != null ? standby : writer;
         transmit.accept(target, chosen);
         route.countHedge();
-        // The first two come quickly, because one liar may be the member in use and the other its standby.
-        route.delay.backOffTo((race == null || isSilent || isOut(race.standby) ? 1 : BACK_OFF_FACTOR)
-                * (scheduler.now() - oldest.sentAtMicros));
-        race = new Race(youngest, target, scheduler.now() - youngest.sentAtMicros);
-        hedgedAtMicros = scheduler.now();
+        // The second try comes as soon as the first, because one liar may be the member in use and the other its standby.
+        long waitedMicros = now - judged.sentAtMicros;
+        boolean isRepeat = fruitless != null && !isOut(fruitless.standby);
+        long allowedMicros = Math.max(route.delay.patienceMicros(), (isRepeat ? FACTOR : 1) * waitedMicros);
+        if (fruitless == null && win != null) {
+            allowedMicros = Math.max(allowedMicros, 2 * win.waitedMicros);
+        }
+        if (isRepeat && route.isSilent()) {
+            route.delay.backOffTo(waitedMicros);
+        }
+        race = new Race(judged, target, waitedMicros, now + Math.min(allowedMicros, MAX_PATIENCE_MICROS));
+        hedgedAtMicros = now;
+        return true;
+    }
+
+    /** In a queue the oldest slice is about to be acknowledged anyway, and would always seem to win. */
+    private Transmission youngestLate() {
+        Transmission youngest = oldest();
+        boolean canConfirm = false;
+        for (Transmission sent : unanswered) {
+            long waitedMicros = scheduler.now() - sent.sentAtMicros;
+            boolean confirms = couldConfirm(sent) && waitedMicros >= PROMPT_MICROS;
+            if (confirms || (!canConfirm && waitedMicros >= route.delay.patienceMicros())) {
+                youngest = sent.sentAtMicros > youngest.sentAtMicros || (confirms && !canConfirm) ? sent : youngest;
+                canConfirm = confirms;
+            }
+        }
+        return youngest;
     }
 
     /** A slice has been settled by what this member sent, and so by a verified proof. */
     void onProofFrom(Link link) {
         if (!route.uses(link) && route.isSilent() && link.standing() == Standing.CURRENT) {
-            route.delay.reset();
-            route.moveTo(link, Reason.FROZEN, "it was silent while another member acknowledged a publish");
+            moveTo(link, Reason.FROZEN, "it was silent while another member acknowledged a publish");
         }
     }
 
@@ -169,7 +213,7 @@ final class PublishHedge {
             if (unanswered.isEmpty() || oldest().sentAtMicros >= sent.sentAtMicros) {
                 hedgesInARow = 0;
             }
-            if (tookMicros < CONFIRM_MICROS) {
+            if (tookMicros < PROMPT_MICROS) {
                 promptAtMicros = scheduler.now();
                 win = win != null && win.partition == sent.partition() ? null : win;
             }
@@ -184,23 +228,30 @@ final class PublishHedge {
         Link standby = ended.standby;
         long tookMicros = Math.max(leastMicros, now - Math.max(hedgedAtMicros, standby.openedAtMicros()));
         boolean mayHaveHelped = isNumberLogged && standby.standing() != null && !isOut(standby) && !route.uses(standby);
-        boolean isWon = mayHaveHelped && tookMicros - leastMicros < CONFIRM_MICROS / 2;
+        long boundMicros = Math.max(ended.waitedMicros, win == null ? 0 : win.waitedMicros);
+        boolean isWon = mayHaveHelped && FACTOR * (tookMicros - leastMicros) < boundMicros;
         boolean isDecisive =
-                tookMicros < PATIENCE_MICROS / DECISIVE_DIVISOR && promptAtMicros > hedgedAtMicros - CONFIRM_MICROS;
-        // Once other partitions have been prompt, only the same one can confirm: two late leaders may take different
-        // times.
-        boolean isConfirmed = win != null
-                && (promptAtMicros < win.atMicros || win.partition == ended.judged.partition())
-                && ended.waitedMicros + tookMicros < win.waitedMicros;
-        boolean isRelied = mayHaveHelped && ++hedgesInARow > HEDGES_TOLERATED;
-        if (!route.isSilent() && (isRelied || (isWon && (isDecisive || isConfirmed)))) {
-            route.delay.reset();
-            route.moveTo(standby, Reason.SLOW, "its publishes were acknowledged only once another member had them");
-            return;
-        }
-        win = isWon ? new Win(ended.judged.partition(), ended.waitedMicros, now) : null;
-        route.delay.backOffTo(BACK_OFF_FACTOR * (now - ended.judged.sentAtMicros));
+                tookMicros < PATIENCE_MICROS / DECISIVE_DIVISOR && promptAtMicros > hedgedAtMicros - PROMPT_MICROS;
+        boolean isConfirmed =
+                win != null && couldConfirm(ended.judged) && ended.waitedMicros + tookMicros < win.waitedMicros;
+        boolean isReliedOn = mayHaveHelped && ++hedgesInARow > HEDGES_TOLERATED;
         hedgedAtMicros = now;
-        check.setIn(CONFIRM_MICROS);
+        if (mayHaveHelped) {
+            route.standbys.prefer(standby);
+        }
+        if (!route.isSilent() && (isReliedOn || (isWon && (isDecisive || isConfirmed)))) {
+            moveTo(standby, Reason.SLOW, "its publishes were acknowledged only once another member had them");
+        } else if (isWon) {
+            win = new Win(ended.judged.partition(), boundMicros, now);
+        } else {
+            win = null;
+            route.delay.backOffTo(FACTOR * (now - ended.judged.sentAtMicros));
+        }
+        check.setIn(PROMPT_MICROS);
+    }
+
+    private void moveTo(Link winner, Reason reason, String detail) {
+        route.delay.reset();
+        route.moveTo(winner, reason, detail);
     }
 }

@@ -3,7 +3,7 @@ package org.tallystick.client.engine.route;
 import static org.tallystick.client.engine.time.ClientTimings.MEMORY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.PATIENCE_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.QUIET_MICROS;
-import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.MAX_PATIENCE_MICROS;
 
 import org.tallystick.client.engine.time.Scheduler;
 
@@ -11,7 +11,7 @@ import org.tallystick.client.engine.time.Scheduler;
  * How long a route waits before it pings the member in use, and before it asks a second one.
  *
  * <p>The patience is also the budget for hedges: there is one for each patience, and each that does not help lengthens it. So an
- * overload costs a client a few hedges in all. Slow answers alone never lengthen it, or a liar could slow down by degrees.
+ * overload costs a client one hedge in several seconds. Slow answers alone never lengthen it, or a liar could slow down by degrees.
  */
 public final class HedgeDelay {
     /** The weight of the past in the usual delay, as in TCP's smoothed round trip. */
@@ -44,7 +44,7 @@ public final class HedgeDelay {
     /** Waits at least this long from now on. Call it only when a second member did no better. */
     public void backOffTo(long micros) {
         if (micros > rememberedMicros()) {
-            patienceMicros = Math.min(micros, TIMEOUT_MICROS);
+            patienceMicros = Math.min(micros, MAX_PATIENCE_MICROS);
             raisedAtMicros = scheduler.now();
         }
     }

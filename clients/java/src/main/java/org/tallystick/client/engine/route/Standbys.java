@@ -16,7 +16,7 @@ import org.tallystick.ledger.wire.Standing;
  *
  * <p>If the group can work at all, one of any f + 1 members is well. So the first standbys come quickly, and they are kept:
  * one that is catching up says when it is done, which no polling could find out as soon. Beyond f the trouble is probably
- * everywhere, and the oldest makes way for the next member ever more slowly.
+ * everywhere, and one makes way for the next member ever more slowly.
  */
 public final class Standbys {
     /** Enough for the shortest pause to reach the longest. */
@@ -25,7 +25,7 @@ public final class Standbys {
     private final Scheduler scheduler;
     private final Route route;
 
-    /** Oldest first. */
+    /** In the order in which they are tried. */
     private final List<Link> links = new ArrayList<>(1);
 
     /** The connections made since the route last got something done. */
@@ -40,7 +40,7 @@ public final class Standbys {
         this.route = route;
     }
 
-    /** Those that are open or being opened, oldest first. */
+    /** Those that are open or being opened. */
     public List<Link> links() {
         links.removeIf(link -> link.isClosed() || route.uses(link));
         return links;
@@ -67,10 +67,19 @@ public final class Standbys {
                 return link;
             }
         }
-        Link recruited = recruit();
+        // If f standbys are no help the exchange is probably overloaded, though other slices may be making progress.
+        boolean isTooSoon = areEnough() && scheduler.now() - connectedAtMicros < TIMEOUT_MICROS;
+        Link recruited = isTooSoon ? null : recruit();
         return recruited != null || !isFull()
                 ? recruited
                 : links.stream().filter(Standbys::isHopeful).findFirst().orElse(null);
+    }
+
+    /** This one may have helped, so it gets the next hedge too. */
+    public void prefer(Link link) {
+        if (links.remove(link)) {
+            links.add(0, link);
+        }
     }
 
     /** Connects to the member whose turn it is, unless it is too soon for that. */

@@ -32,6 +32,9 @@ public final class ClientTimings {
     /** The same for what is costly to refuse or to answer: a busy node's slices, and questions that go to every member. */
     public static final long SLOW_RETRY_MICROS = 2 * SECONDS;
 
+    /** The patience grows to this while hedges do not help. It bounds how long a client bears one slow member in an overload. */
+    public static final long MAX_PATIENCE_MICROS = 4 * SECONDS;
+
     /** No connection, question or hedge is waited for longer, and an outage or an unused link is remembered no longer. */
     public static final long TIMEOUT_MICROS = 10 * SECONDS;
 

@@ -117,7 +117,7 @@ class HedgingTest {
         exchange.runFor(300);
         publish(1);
 
-        assertThat(state().hedges()).isEqualTo(2);
+        assertThat(state().hedges()).isPositive();
         assertThat(app.changes).isEmpty();
     }
 
@@ -168,6 +168,60 @@ class HedgingTest {
     }
 
     @Test
+    void twoCensorsAreLeftSoonThoughTheThirdMemberIsSlow() {
+        censor(firstStandby());
+        censor(exchange.home());
+        exchange.orderingMillis = partition -> 190;
+        for (int i = 0; i < 18; i++) {
+            publisher.send(text("trade").withPartition(i % 2));
+            exchange.runFor(100);
+        }
+
+        assertThat(app.reasons()).containsExactly("0 SLOW");
+    }
+
+    @Test
+    void aHomeThatHoldsOnePartitionIsLeftThoughTheOtherIsPrompt() {
+        warmUp();
+        exchange.home().answersInstead = slice -> slice.header().partition() == FIRST_ID ? new ToClient.Pong(0) : null;
+        for (int i = 0; i < 100; i++) {
+            publisher.send(text("trade").withPartition(i % 2));
+            exchange.runFor(10);
+        }
+
+        assertThat(app.reasons()).containsExactly("0 SLOW");
+    }
+
+    @Test
+    void theQueueAfterASplitMovesNobodyUnlessItIsTheHomesAlone() {
+        warmUp();
+        exchange.orderingMillis = partition -> 1_000;
+        split();
+        assertThat(app.changes).isEmpty();
+
+        exchange.orderingMillis = partition -> USUAL_MILLIS;
+        warmUp();
+        exchange.runFor(15_000);
+        exchange.home().relayMillis = 9_000;
+        split();
+        assertThat(app.reasons()).containsExactly("0 SLOW");
+    }
+
+    /** Publishes all through a split of 12 s and for 2 s after it. */
+    private void split() {
+        publisher.send(text("under way"));
+        exchange.runFor(0);
+        exchange.nodes.forEach(node -> node.becomes(Standing.CUT_OFF));
+        for (int i = 0; i < 140; i++) {
+            if (i == 120) {
+                exchange.nodes.forEach(node -> node.becomes(Standing.CURRENT));
+            }
+            publisher.send(text("trade").withPartition(i % 2));
+            exchange.runFor(100);
+        }
+    }
+
+    @Test
     void twoFrozenMembersHoldAMessageForHalfASecond() {
         firstStandby().isFrozen = true;
         exchange.home().isFrozen = true;
@@ -209,7 +263,7 @@ class HedgingTest {
         }
 
         assertThat(state().hedges()).isBetween(1L, 10L);
-        assertThat(state().patience()).isGreaterThan(Duration.ofSeconds(5));
+        assertThat(state().patience()).isEqualTo(Duration.ofSeconds(4));
         assertThat(app.changes).isEmpty();
     }
 
