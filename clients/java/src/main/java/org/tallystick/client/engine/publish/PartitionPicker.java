@@ -14,6 +14,9 @@ final class PartitionPicker {
     /** Small, because a node admits whole slices and others wait behind them. */
     static final int SLICE_BYTES = 64 * Limits.KIB;
 
+    /** Enough for a partition that has no slice out. One that has needs eight times as many. */
+    private static final int GATHERED_MESSAGES = 4;
+
     /** Bounds the work for one slice. A partition that has had its turn goes to the back, so every partition comes into view. */
     private static final int PARTITIONS_COMPARED = 32;
 
@@ -41,18 +44,17 @@ final class PartitionPicker {
     }
 
     @Nullable
-    Sequencer<PendingMessage> next(boolean isRoomShort) {
-        return isRoomShort ? oldest() : first();
-    }
-
-    private @Nullable Sequencer<PendingMessage> oldest() {
+    Sequencer<PendingMessage> next(boolean isRoomShort, boolean mayBeThin) {
+        if (mayBeThin && !isRoomShort) {
+            return first();
+        }
         Sequencer<PendingMessage> oldest = null;
         long oldestMicros = Long.MAX_VALUE;
         int compared = 0;
         for (Sequencer<PendingMessage> sequencer : ready) {
             PendingMessage first = sequencer.firstQueued();
             long micros = first == null ? Long.MIN_VALUE : first.acceptedAtMicros;
-            if (micros < oldestMicros) {
+            if (micros < oldestMicros && (mayBeThin || !isThin(sequencer))) {
                 oldest = sequencer;
                 oldestMicros = micros;
             }
@@ -61,6 +63,17 @@ final class PartitionPicker {
             }
         }
         return oldest;
+    }
+
+    /**
+     * Whether so few messages wait that more should gather in an overload. Without the exception for the rest, a busy publisher's
+     * many partitions would take turns at a few slices, and each message would wait several slow round trips.
+     */
+    static boolean isThin(Sequencer<PendingMessage> sequencer) {
+        PendingMessage first = sequencer.firstQueued();
+        boolean mayFillASlice = first != null && (long) sequencer.queuedCount() * first.sizeBytes() >= SLICE_BYTES / 2;
+        int enough = sequencer.pipelinedCount() == 0 ? GATHERED_MESSAGES : 8 * GATHERED_MESSAGES;
+        return sequencer.hasResends() || (!mayFillASlice && sequencer.queuedCount() < enough);
     }
 
     private @Nullable Sequencer<PendingMessage> first() {

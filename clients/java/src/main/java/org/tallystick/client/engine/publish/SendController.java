@@ -1,5 +1,6 @@
 package org.tallystick.client.engine.publish;
 
+import org.tallystick.client.engine.time.Scheduler;
 import static org.tallystick.client.engine.time.ClientTimings.PATIENCE_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.QUEUE_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.REQUEST_GAP_MICROS;
@@ -8,11 +9,12 @@ import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
 import org.tallystick.ledger.log.Limits;
 
 /**
- * Decides how often a publisher sends a request, and how many bytes it keeps unanswered. Its one signal is the queueing delay
- * q: what acknowledgements take beyond the least that they have lately taken. It starts at full speed.
+ * Decides how much a publisher keeps under way. Its one signal is the queueing delay q: what acknowledgements take beyond the
+ * least that they have lately taken. It starts at full speed. Messages that would queue anyway gather into fuller slices, which
+ * cost the exchange less, so it gets faster as it falls behind.
  *
- * <p>The gap between requests is q × q/(q + 400 ms). Messages that would queue anyway gather into fuller slices, which cost
- * the exchange less, so it gets faster as it falls behind. While nothing is acknowledged at all, each gap doubles the wait.
+ * <p>The gap between requests is q × q/(q + 400 ms), for q up to half a second. Beyond that, or while nothing is acknowledged at
+ * all, only four slices are out that hold few messages.
  *
  * <p>The window shrinks by half of each slice that has queued for too long, and grows by half of any other. What the exchange
  * cannot take then waits in the publisher, where it can be withdrawn, and does not look like a slow member.
@@ -26,24 +28,23 @@ final class SendController {
     private static final long MAX_LEAST_MICROS = PATIENCE_MICROS / 2;
 
     private static final int SAMPLES_TO_RISE = 8;
+    private static final int MAX_THIN_SLICES = 4;
 
     private int windowBytes = MAX_WINDOW_BYTES;
 
     /** Falls at once and rises slowly, so that one or two late leaders do not slow down the others' partitions. */
     private long queuedMicros;
 
-    private long stalledMicros;
-    private long acknowledgedAtMicros = Long.MIN_VALUE;
+    /** When the first request went out after the last acknowledgement that had not queued for long. */
+    private long waitingSinceMicros = Scheduler.NEVER;
 
     // The least of this period and of the one before, so that one quick answer is forgotten.
     private long leastMicros = MAX_LEAST_MICROS;
     private long earlierLeastMicros = MAX_LEAST_MICROS;
     private long periodEndMicros = Long.MIN_VALUE;
 
-    /** @param oldestMicros when the oldest slice that is unanswered was sent */
-    void onRequest(long nowMicros, long oldestMicros) {
-        long micros = nowMicros - Math.max(oldestMicros, acknowledgedAtMicros);
-        stalledMicros = micros > PATIENCE_MICROS ? Math.min(micros, TIMEOUT_MICROS) : 0;
+    void onRequest(long nowMicros) {
+        waitingSinceMicros = Math.min(waitingSinceMicros, nowMicros);
     }
 
     /**
@@ -58,11 +59,9 @@ final class SendController {
             leastMicros = MAX_LEAST_MICROS;
         }
         leastMicros = Math.min(leastMicros, tookMicros);
-        acknowledgedAtMicros = nowMicros;
-        stalledMicros = 0;
         long sampleMicros = tookMicros - leastMicros();
-        // The rise is small at first, and faster the longer the queue is known to be.
-        long riseMicros = Math.min(sampleMicros - queuedMicros, PATIENCE_MICROS + 4 * queuedMicros) / SAMPLES_TO_RISE;
+        waitingSinceMicros = sampleMicros < PATIENCE_MICROS ? Scheduler.NEVER : waitingSinceMicros;
+        long riseMicros = (Math.min(sampleMicros, PATIENCE_MICROS) - queuedMicros) / SAMPLES_TO_RISE;
         queuedMicros = Math.min(sampleMicros, queuedMicros + riseMicros);
         windowBytes = sampleMicros > patienceMicros - MAX_LEAST_MICROS
                 ? Math.max(MIN_WINDOW_BYTES, windowBytes - sliceBytes / 2)
@@ -72,7 +71,12 @@ final class SendController {
     /** How long after one request the next may follow, while earlier ones are out. A full window has gathered enough. */
     long gapMicros(boolean isWindowFull) {
         long gatherMicros = queuedMicros * queuedMicros / (queuedMicros + QUEUE_MICROS);
-        return isWindowFull ? REQUEST_GAP_MICROS : Math.max(REQUEST_GAP_MICROS, Math.max(gatherMicros, stalledMicros));
+        return isWindowFull ? REQUEST_GAP_MICROS : Math.max(REQUEST_GAP_MICROS, gatherMicros);
+    }
+
+    /** One late leader never makes this false, as long as the others answer. */
+    boolean allowsThinSlice(long nowMicros, int thinSlicesOut) {
+        return thinSlicesOut < MAX_THIN_SLICES || waitingSinceMicros >= nowMicros - PATIENCE_MICROS;
     }
 
     int windowBytes() {

@@ -68,6 +68,7 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
     private @Nullable Link link;
     private @Nullable ClientException stoppedBy;
     private int inFlightBytes;
+    private int thinSlices;
     private @Nullable SliceHeader lastLogged;
     private boolean hasUnsent;
     /** Whether the last request was cut short by the window, so that messages have gathered as it is. */
@@ -159,7 +160,7 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
         if (!fresh.isEmpty()) {
             sign(fresh);
             send(writer, fresh);
-            controller.onRequest(scheduler.now(), unanswered.values().iterator().next().sentAtMicros);
+            controller.onRequest(scheduler.now());
         }
     }
 
@@ -175,7 +176,7 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
         var fresh = new ArrayList<Transmission>(1);
         boolean wasWindowTight = isWindowTight;
         isWindowTight = false;
-        for (Sequencer<PendingMessage> sequencer; (sequencer = picker.next(wasWindowTight)) != null; ) {
+        for (Sequencer<PendingMessage> sequencer; (sequencer = nextToCut(wasWindowTight)) != null; ) {
             int neededBytes = sequencer.nextCostBytes();
             int roomBytes = SendController.MAX_WINDOW_BYTES - inFlightBytes;
             if (inFlightBytes >= controller.windowBytes() || neededBytes > roomBytes) {
@@ -184,7 +185,9 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
             }
             picker.remove(sequencer);
             if (neededBytes > 0) {
-                var sent = new Transmission(sequencer.cut(roomBytes, PartitionPicker.SLICE_BYTES), scheduler.now());
+                boolean isThin = PartitionPicker.isThin(sequencer);
+                var sent = new Transmission(sequencer.cut(roomBytes, PartitionPicker.SLICE_BYTES), scheduler.now(), isThin);
+                thinSlices += isThin ? 1 : 0;
                 inFlightBytes += sent.slice.costBytes();
                 unanswered.put(sent.slice, sent);
                 fresh.add(sent);
@@ -194,6 +197,10 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
             }
         }
         return fresh;
+    }
+
+    private @Nullable Sequencer<PendingMessage> nextToCut(boolean wasWindowTight) {
+        return picker.next(wasWindowTight, controller.allowsThinSlice(scheduler.now(), thinSlices));
     }
 
     private void sign(List<Transmission> fresh) {
@@ -334,6 +341,7 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
     public void onSettled(InFlightSlice<PendingMessage> slice, boolean isNumberLogged) {
         Transmission sent = Objects.requireNonNull(unanswered.remove(slice));
         inFlightBytes -= sent.slice.costBytes();
+        thinSlices -= sent.isThin ? 1 : 0;
         hedge.onSettled(sent, isNumberLogged, controller.leastMicros());
         if (isNumberLogged) {
             holdMicros = FIRST_PAUSE_MICROS;

@@ -10,6 +10,9 @@ final class Transmission {
     final InFlightSlice<PendingMessage> slice;
     final long cutAtMicros;
 
+    /** Whether it was cut before its messages had gathered. */
+    final boolean isThin;
+
     /** Null until its request is signed. */
     @Nullable
     Submission submission;
@@ -24,8 +27,9 @@ final class Transmission {
     @Nullable
     Link hedgedOn;
 
-    Transmission(InFlightSlice<PendingMessage> slice, long cutAtMicros) {
+    Transmission(InFlightSlice<PendingMessage> slice, long cutAtMicros, boolean isThin) {
         this.slice = slice;
+        this.isThin = isThin;
         this.cutAtMicros = cutAtMicros;
         this.sentAtMicros = cutAtMicros;
     }

@@ -30,22 +30,25 @@ class SendControlTest {
         assertThat(exchange.loggedTexts(FIRST_ID))
                 .isEqualTo(
                         IntStream.rangeClosed(0, 30).mapToObj(String::valueOf).toList());
-        assertThat(exchange.log.of(FIRST_ID))
-                .as("one more each time that the wait doubles")
-                .hasSizeLessThan(10);
+        assertThat(exchange.log.of(FIRST_ID)).hasSize(1 + 4 + 1);
     }
 
     @Test
-    void aPartitionWaitsNoLongerThanTheOthersHaveBeenStuck() {
+    void aPartitionWhoseMessagesHaveGatheredDoesNotWaitForTheWindow() {
         exchange.await(publisher.send(text("0")));
         everyMemberDropsTheFirstPartition();
         for (int i = 0; i < 4; i++) {
             publisher.send(text("stuck"));
             exchange.runFor(200);
         }
+        for (int i = 0; i < 4; i++) {
+            assertThat(exchange.loggedTexts(SECOND_ID)).isEmpty();
+            publisher.send(text("gathers").withPartition(1));
+            exchange.runFor(50);
+        }
 
-        assertThat(exchange.runUntil(publisher.send(text("free").withPartition(1))::isDone))
-                .isLessThan(800);
+        assertThat(exchange.loggedTexts(SECOND_ID)).hasSize(4);
+        assertThat(exchange.log.of(SECOND_ID)).hasSize(1);
     }
 
     private void everyMemberDropsTheFirstPartition() {
