@@ -134,9 +134,11 @@ final class PublishHedge {
                 Math.max(hedgedAtMicros, oldest().sentAtMicros) + route.delay.patienceMicros());
     }
 
-    /** Once other partitions have been prompt only the same one can, because two late leaders may take different times. */
+    /** It takes a young slice. Once other partitions have been prompt it must be of the same one, because two late leaders may take different times. */
     private boolean couldConfirm(Transmission sent) {
-        return win != null && (promptAtMicros < win.atMicros || win.partition == sent.partition());
+        return win != null
+ && sent.sentAtMicros >= win.atMicros - PROMPT_MICROS
+ && (promptAtMicros < win.atMicros || win.partition == sent.partition());
     }
 
     private static boolean isOut(Link standby) {
