@@ -23,7 +23,7 @@ import org.tallystick.ledger.wire.Standing;
  * can make that happen by chance, so a second hedge must confirm it, with a younger slice: no one delay explains both.
  */
 final class PublishHedge {
-    /** A hedge wins if it takes less than this part of what the slice had waited. After a loss the wait grows as much. */
+    /** A hedge wins if it is not late itself, and takes less than this part of what the slice had waited. After a loss the wait grows as much. */
     private static final int FACTOR = 3;
 
     /** One win is enough within this part of the patience while other slices are prompt. Chance hardly ever does that. */
@@ -231,7 +231,7 @@ final class PublishHedge {
         long tookMicros = Math.max(leastMicros, now - Math.max(hedgedAtMicros, standby.openedAtMicros()));
         boolean mayHaveHelped = isNumberLogged && standby.standing() != null && !isOut(standby) && !route.uses(standby);
         long boundMicros = Math.max(ended.waitedMicros, win == null ? 0 : win.waitedMicros);
-        boolean isWon = mayHaveHelped && FACTOR * (tookMicros - leastMicros) < boundMicros;
+        boolean isWon = mayHaveHelped && tookMicros < PATIENCE_MICROS && FACTOR * (tookMicros - leastMicros) < boundMicros;
         boolean isDecisive =
                 tookMicros < PATIENCE_MICROS / DECISIVE_DIVISOR && promptAtMicros > hedgedAtMicros - PROMPT_MICROS;
         boolean isConfirmed =
