@@ -156,9 +156,10 @@ final class PublishHedge {
         Transmission oldest = oldest();
         Transmission judged = fruitless != null ? oldest : youngestLate();
         // A member that answers may be blameless, so only two partitions go: one for P6, and one to judge by.
+        boolean isOldestLate = now - oldest.sentAtMicros >= route.delay.patienceMicros();
         Predicate<Transmission> isChosen = sent -> route.isSilent()
                 || (sent.sentAtMicros <= judged.sentAtMicros
-                        && (sent.partition() == oldest.partition() || sent.partition() == judged.partition()));
+                        && ((isOldestLate && sent.partition() == oldest.partition()) || sent.partition() == judged.partition()));
         List<Transmission> chosen = unanswered.stream().filter(isChosen).toList();
         chosen.forEach(sent -> sent.hedgedOn = standby);
         // With nobody else to be had, the member in use gets them again, in case it has lost the first.
