@@ -88,6 +88,11 @@ final class PublishHedge {
         check.setIn(Math.min(route.delay.quietMicros(), PROMPT_MICROS));
     }
 
+    /** Whether a win awaits a slice that is younger than this. */
+    boolean needsSliceAfter(long micros) {
+        return win != null && win.atMicros > micros;
+    }
+
     private Transmission oldest() {
         return unanswered.iterator().next();
     }

@@ -74,7 +74,7 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
     /** Whether the last request was cut short by the window, so that messages have gathered as it is. */
     private boolean isWindowTight;
 
-    private long signedAtMicros;
+    private long cutAtMicros;
     private long heldUntilMicros = Long.MIN_VALUE;
     private long holdMicros = FIRST_PAUSE_MICROS;
 
@@ -139,13 +139,13 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
                 sent.hedgedOn = null;
             }
             hasUnsent = !unanswered.isEmpty();
-            signedAtMicros = Long.MIN_VALUE;
+            cutAtMicros = Long.MIN_VALUE;
         }
         if (writer == null) {
             return;
         }
         long gapMicros = controller.gapMicros(isWindowTight || hasUnsent);
-        long dueMicros = Math.max(heldUntilMicros, unanswered.isEmpty() ? scheduler.now() : signedAtMicros + gapMicros);
+        long dueMicros = Math.max(heldUntilMicros, unanswered.isEmpty() ? scheduler.now() : cutAtMicros + gapMicros);
         if (scheduler.now() < dueMicros) {
             pumpLater.setIn(dueMicros - scheduler.now());
             return;
@@ -187,6 +187,7 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
             if (neededBytes > 0) {
                 boolean isThin = PartitionPicker.isThin(sequencer);
                 var sent = new Transmission(sequencer.cut(roomBytes, PartitionPicker.SLICE_BYTES), scheduler.now(), isThin);
+                cutAtMicros = scheduler.now();
                 thinSlices += isThin ? 1 : 0;
                 inFlightBytes += sent.slice.costBytes();
                 unanswered.put(sent.slice, sent);
@@ -200,7 +201,10 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
     }
 
     private @Nullable Sequencer<PendingMessage> nextToCut(boolean wasWindowTight) {
-        return picker.next(wasWindowTight, controller.allowsThinSlice(scheduler.now(), thinSlices));
+        if (controller.allowsThinSlice(scheduler.now(), thinSlices)) {
+            return picker.next(wasWindowTight, true);
+        }
+        return picker.next(true, hedge.needsSliceAfter(cutAtMicros));
     }
 
     private void sign(List<Transmission> fresh) {
@@ -209,7 +213,6 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
         for (int i = 0; i < fresh.size(); i++) {
             fresh.get(i).submission = signed.get(i);
         }
-        signedAtMicros = scheduler.now();
     }
 
     private void transmit(Link to, List<Transmission> toSend) {
