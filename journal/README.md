@@ -76,7 +76,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | Page | What it records | State |
 |---|---|---|
 | [threads-of-a-node](threads-of-a-node.md) | A node has a fixed set of threads, with one for each kind of traffic. | Amended by [cost-of-a-frame](cost-of-a-frame.md), [choosing-a-collector](choosing-a-collector.md) and [one-assembly-and-one-set-of-lies](one-assembly-and-one-set-of-lies.md) |
-| [serving-clients](serving-clients.md) | Acknowledgements and deliveries are made off the replica's thread. | Amended by [the-cost-of-a-delivery](the-cost-of-a-delivery.md) and [publisher-ids-that-end](publisher-ids-that-end.md) |
+| [serving-clients](serving-clients.md) | Acknowledgements and deliveries are made off the replica's thread. | Amended by [the-cost-of-a-delivery](the-cost-of-a-delivery.md), [a-mass-return](a-mass-return.md) and [publisher-ids-that-end](publisher-ids-that-end.md) |
 | [identities-in-tls](identities-in-tls.md) | An identity key signs a TLS key, so one process can hold thousands of identities. | Holds |
 | [watching-without-touching](watching-without-touching.md) | Metrics, health checks and logs must not slow the replica. | Holds |
 | [timing-the-stages](timing-the-stages.md) | A node follows a sample of slices from outside the replica, to say where they spent their time. | Holds |
@@ -91,6 +91,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [resuming-a-publisher](resuming-a-publisher.md) | A restarted publisher guesses its sequence number, and is corrected by proof. | Amended by [publisher-ids-that-end](publisher-ids-that-end.md) |
 | [when-a-client-changes-member](when-a-client-changes-member.md) | A client suspects a member first, and leaves once another has answered. | Amended by [a-frozen-member-in-a-third-of-a-second](a-frozen-member-in-a-third-of-a-second.md) and [an-overload-that-does-not-feed-itself](an-overload-that-does-not-feed-itself.md) |
 | [catching-up-in-the-client](catching-up-in-the-client.md) | A subscriber verifies history faster than one thread could. | Holds |
+| [a-mass-return](a-mass-return.md) | History is what is seconds old, and it gets a quarter of the cores and no allowance. | Holds |
 | [cheap-clients](cheap-clients.md) | A client checks each vote once, and paces its requests. | Amended by [walling-off-the-client](walling-off-the-client.md) |
 | [a-gateway-without-a-disk](a-gateway-without-a-disk.md) | The gateway keeps what Kafka's clients expect of a broker in the exchange. | Amended by [producers-without-a-pool](producers-without-a-pool.md) and [one-gateway-for-an-app](one-gateway-for-an-app.md) |
 | [producers-without-a-pool](producers-without-a-pool.md) | Kafka producers use publisher IDs that expire. | Holds |
