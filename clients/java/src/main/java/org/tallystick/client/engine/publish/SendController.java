@@ -13,8 +13,8 @@ import org.tallystick.ledger.log.Limits;
  * least that they have lately taken. It starts at full speed. Messages that would queue anyway gather into fuller slices, which
  * cost the exchange less, so it gets faster as it falls behind.
  *
- * <p>The gap between requests is q × q/(q + 400 ms), for q up to half a second. Beyond that, or while nothing is acknowledged at
- * all, only four slices are out that hold few messages.
+ * <p>The gap between requests is q × q/(q + 400 ms), for q up to half a second. While nothing is acknowledged within
+ * that time, only four slices are out that hold few messages, and only two once the queue has proved to be lasting.
  *
  * <p>The window shrinks by half of each slice that has queued for too long, and grows by half of any other. What the exchange
  * cannot take then waits in the publisher, where it can be withdrawn, and does not look like a slow member.
@@ -76,7 +76,8 @@ final class SendController {
 
     /** One late leader never makes this false, as long as the others answer. */
     boolean allowsThinSlice(long nowMicros, int thinSlicesOut) {
-        return thinSlicesOut < MAX_THIN_SLICES || waitingSinceMicros >= nowMicros - PATIENCE_MICROS;
+        int most = queuedMicros > PATIENCE_MICROS / 2 ? MAX_THIN_SLICES / 2 : MAX_THIN_SLICES;
+        return thinSlicesOut < most || waitingSinceMicros >= nowMicros - PATIENCE_MICROS;
     }
 
     int windowBytes() {
