@@ -47,6 +47,16 @@ public final class Pacemaker {
         this.queue = new ViewChangeQueue(env, timeout);
     }
 
+    /**
+     * True if the leader is unfit, so that any work is reason enough to leave it. Once more than f leaders in a row have been left, the
+     * measure of leaders no longer counts here. Liars could otherwise use one honest accuser to end every view early (P8).
+     */
+    public boolean leavesAtOnce(Partition partition) {
+        return timeout.timesOf(partition).leadersLeft > env.seat().maxFaulty()
+                ? !peers.mayBeVoting(partition.leader())
+                : !peers.isFit(partition.leader());
+    }
+
     /** The leader has failed. Never asking for less than before lets replicas that have drifted apart meet again. */
     public void complain(Partition partition) {
         ViewVotes.Ask own = timeout.timesOf(partition).ownAsk;
@@ -86,6 +96,7 @@ public final class Pacemaker {
         for (int i = 0; newlyUnfit != 0 && i < partitions.size(); i++) {
             Partition partition = partitions.get(i);
             if ((newlyUnfit >> partition.leader() & 1) != 0
+                    && leavesAtOnce(partition)
                     && partition.viewVotes().supporters(partition.view() + 1, oldestLiveAsk(partition), true) > 0) {
                 complain(partition);
             }
@@ -151,10 +162,13 @@ public final class Pacemaker {
 
     public void onAsk(int member, Partition partition, long view, boolean blames) {
         if (view <= partition.view()) {
-            remind(partition, view, blames);
+            // A complaint that names the present view may itself be a reminder.
+            if (!blames || view < partition.view()) {
+                remindOfView(partition);
+            }
             return;
         }
-        if (blames && !peers.isFit(partition.leader()) && peers.isCaughtUp()) {
+        if (blames && leavesAtOnce(partition) && peers.isCaughtUp()) {
             // The asker has work here. This replica need not see that work to agree about the leader.
             complain(partition);
         }
@@ -191,17 +205,13 @@ public final class Pacemaker {
     }
 
     /**
-     * Tells a member that asks for a view long past where the others are. If the view has not started here, the reminder is this
+     * Tells members that may have missed this view where the others are. If the view has not started here, the reminder is this
      * replica's ViewChange, which counts as an ask too. Its leader may have lost the first one in a restart, and cannot start without it.
      */
-    private void remind(Partition partition, long askedFor, boolean blames) {
+    public void remindOfView(Partition partition) {
         PartitionTimes times = timeout.timesOf(partition);
-        boolean mayBeReminder = blames && askedFor == partition.view();
         long quietSince = Math.max(times.remindedAt, times.viewEnteredAt);
-        if (partition.maySpeak()
-                && !mayBeReminder
-                && env.since(quietSince) >= 2 * timeout.periodMicros()
-                && !isComplaining(partition)) {
+        if (partition.maySpeak() && env.since(quietSince) >= 2 * timeout.periodMicros() && !isComplaining(partition)) {
             times.remindedAt = env.now();
             if (partition.isStarted()) {
                 core.ask(partition, partition.view(), true);
