@@ -243,9 +243,9 @@ final class PublishHedge {
                 mayHaveHelped && tookMicros < PATIENCE_MICROS && FACTOR * (tookMicros - leastMicros) < boundMicros;
         boolean isDecisive =
                 tookMicros < PATIENCE_MICROS / DECISIVE_DIVISOR && promptAtMicros > hedgedAtMicros - PROMPT_MICROS;
-        boolean isConfirmed = win != null
-                && couldConfirm(ended.judged)
-                && ended.waitedMicros + tookMicros < Math.max(PATIENCE_MICROS, win.waitedMicros / FACTOR);
+        // In an overload a standby may let a newcomer jump its queue, which gains nothing in all. So quicker is not
+        // enough.
+        boolean isConfirmed = couldConfirm(ended.judged) && ended.waitedMicros + tookMicros < PATIENCE_MICROS;
         boolean isReliedOn = mayHaveHelped && ++hedgesInARow > HEDGES_TOLERATED;
         hedgedAtMicros = now;
         if (mayHaveHelped) {
