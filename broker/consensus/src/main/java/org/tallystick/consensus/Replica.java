@@ -76,7 +76,6 @@ import org.tallystick.consensus.message.Relay;
 import org.tallystick.consensus.message.Signed;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.message.ViewQuery;
-import org.tallystick.consensus.message.WaitNotice;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.governance.ApprovedRecovery;
 import org.tallystick.ledger.log.Batch;
@@ -251,10 +250,6 @@ public final class Replica {
         switch (inspected.message()) {
             case Relay _ -> inspected.slices().forEach(slice -> requests.add(slice, sender));
             case BadSignature _ -> {}
-            case WaitNotice notice -> {
-                peers.onWaitReported(peer, notice.report().waitMillis());
-                env.effects().waitReported(notice.report());
-            }
             case Proposal proposal -> {
                 catchUp.onProposal(proposal);
                 deferred.takeOrDefer(sender, proposal, inspected.admitted());

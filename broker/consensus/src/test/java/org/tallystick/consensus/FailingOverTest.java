@@ -6,8 +6,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.health.ShutdownProgress;
-import org.tallystick.consensus.message.WaitNotice;
-import org.tallystick.ledger.roster.Seat;
 import org.tallystick.ledger.wire.Standing;
 
 /** The times here are simulated, so they are the same on any machine. */
@@ -92,27 +90,6 @@ class FailingOverTest {
         leader.replica.setStoreFull(false);
         group.runUntil(() -> leader.replica.status().standing() == Standing.CURRENT);
         assertThat(leader.height(HOME)).isEqualTo(home.height(HOME));
-    }
-
-    @Test
-    void aNodeThatLagsLessThanTheOthersClientsWaitKeepsItsOwn() {
-        trade(1_000 * MILLISECOND);
-        for (int member = 0; member < group.hosts.size(); member++) {
-            MemoryGroup.Host host = group.hosts.get(member);
-            if (!host.equals(leader)) {
-                var seat = new Seat(group.roster, 0, member);
-                host.broadcast(WaitNotice.sign(seat, group.signingKeyOf(member), group.wallMillis(), 2_000));
-            }
-        }
-
-        leader.replica.setStoreFull(true);
-        trade(2_500 * MILLISECOND);
-        assertThat(leader.replica.status().standing()).isEqualTo(Standing.CURRENT);
-
-        trade(1_000 * MILLISECOND);
-        assertThat(leader.replica.status().standing())
-                .as("once the overload is over")
-                .isEqualTo(Standing.CATCHING_UP);
     }
 
     @Test

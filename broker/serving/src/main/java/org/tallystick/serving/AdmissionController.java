@@ -133,17 +133,4 @@ final class AdmissionController {
         gauges.put("admission.delay-micros", own.targets.delayMicros());
         gauges.put("admission.usual-delay-micros", own.targets.usualMicros());
     }
-
-    /** Only that of this member's apps, since a liar's apps can block themselves at every node. */
-    synchronized long longestWaitMicros() {
-        return own.longestWaitMicros();
-    }
-
-    synchronized boolean isActive(AdmissionQueue queue) {
-        return queue.heldBytes + queue.waitingBytes > 0;
-    }
-
-    synchronized boolean isIdle() {
-        return Arrays.stream(members).allMatch(member -> member.heldBytes + member.waitingBytes == 0);
-    }
 }

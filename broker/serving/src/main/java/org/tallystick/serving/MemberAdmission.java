@@ -239,12 +239,6 @@ final class MemberAdmission {
         return isExhausted ? targets.memberTargetMicros() : targets.connectionTargetMicros();
     }
 
-    /** The longest present wait from arrival to certificate. Overtaken slices do not count, since only their leader delays them. */
-    long longestWaitMicros() {
-        long sinceMicros = line.stream().mapToLong(Place::sinceMicros).min().orElse(nowMicros);
-        return nowMicros - sinceMicros + nowMicros - oldestMicros();
-    }
-
     private void countWaiting(AdmissionQueue queue, long bytes) {
         queue.waitingBytes += bytes;
         waitingBytes += bytes;

@@ -47,7 +47,6 @@ final class PublishHandler {
     }
 
     void publish(List<Submission> submissions) {
-        shard.overloadNotice.start();
         Refusal refusal = null;
         for (Submission submission : submissions) {
             // After a refusal the rest is not tried: it would leave a gap, or cost a signature check for each forgery.

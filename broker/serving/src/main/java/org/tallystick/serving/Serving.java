@@ -21,7 +21,6 @@ import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
-import org.tallystick.ledger.proof.WaitReport;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.ledger.wire.Refusal;
@@ -49,7 +48,6 @@ public final class Serving {
     private final Catalog catalog;
     private final Permissions permissions;
     private final PartitionHeights heights = new PartitionHeights();
-    private final WaitReports waitReports;
     private final ServingCounters servingCounters = new ServingCounters();
     private final AdmissionController admission;
     private final List<Mailbox> mailboxes = new ArrayList<>();
@@ -67,7 +65,6 @@ public final class Serving {
             ServingHost host,
             List<? extends ShardThread> threads) {
         groupId = seat.groupId();
-        waitReports = new WaitReports(seat, host);
         admission = new AdmissionController(seat, host, servingCounters);
         catalog = new Catalog(seat.roster());
         permissions = new Permissions(catalog, inspector::roster);
@@ -91,7 +88,6 @@ public final class Serving {
                     host,
                     thread,
                     servingCounters,
-                    waitReports,
                     heights.copy(),
                     permissions,
                     memoryQuotas,
@@ -163,11 +159,6 @@ public final class Serving {
     public void refused(SliceHeader slice, Refusal reason) {
         turn.declined.add(slice);
         notice(shard -> shard.onRefused(slice, reason));
-    }
-
-    /** See {@link Effects#waitReported}. */
-    public void waitReported(WaitReport report) {
-        waitReports.add(report);
     }
 
     /** See {@link Effects#recoveryLearned}. */

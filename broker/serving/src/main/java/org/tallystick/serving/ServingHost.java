@@ -5,7 +5,6 @@ import java.util.function.Consumer;
 import org.tallystick.consensus.Replica;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.inspect.AuthenticSlice;
-import org.tallystick.ledger.proof.WaitReport;
 
 /** What serving needs from its node. Every method may be called from any of its threads, and none may block. */
 public interface ServingHost {
@@ -23,9 +22,6 @@ public interface ServingHost {
     default double storePressure() {
         return 0;
     }
-
-    /** Dates and signs a report that this node's clients wait so long, and sends it to every peer. */
-    WaitReport announceWait(int waitMillis);
 
     /** Asked only while serving is set up. */
     default AdmissionSizes admissionSizes() {

@@ -38,7 +38,6 @@ public final class Shard {
     final GovernanceCache governance = new GovernanceCache();
     final Acknowledgements acknowledgements;
     final WriteCoalescer writeCoalescer;
-    final OverloadNotice overloadNotice;
     final RecentHeights recentHeights;
     PartitionHeights heights;
     /** As of the last {@link #readClock}. */
@@ -64,7 +63,6 @@ public final class Shard {
             ServingHost host,
             ShardThread thread,
             ServingCounters servingCounters,
-            WaitReports waitReports,
             PartitionHeights heights,
             Permissions permissions,
             MemoryQuotas memoryQuotas,
@@ -82,7 +80,6 @@ public final class Shard {
         this.acknowledgements = new Acknowledgements(servingCounters);
         this.admission = admission;
         this.writeCoalescer = new WriteCoalescer(this);
-        this.overloadNotice = new OverloadNotice(this, waitReports, sessions);
         this.history = history;
         this.promptReads = new DiskReads(this, host::read, MAX_PROMPT_READS, _ -> {});
         this.backlogReads =

@@ -223,11 +223,6 @@ final class Subscriptions {
         shard.servingCounters.deliveredBytes.add(delivery.sizeBytes());
     }
 
-    /** Whether it reads any topic. Publishers follow the governance log too. */
-    boolean isReading() {
-        return byPartition.size() > (byPartition.containsKey(Catalog.GOVERNANCE_PARTITION) ? 1 : 0);
-    }
-
     private boolean mayDeliver(Subscription subscription) {
         return (isGovernance(subscription) ? session.mayReadGovernanceAfter(subscription.height) : creditBytes > 0)
                 && shard.mayAnswer()

@@ -55,7 +55,6 @@ import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.SignedVote;
 import org.tallystick.ledger.proof.StatementProof;
-import org.tallystick.ledger.proof.WaitReport;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.Amendment;
 import org.tallystick.ledger.roster.AppId;
@@ -86,7 +85,6 @@ final class FakeNode implements ServingHost, ShardThread {
     final ArrayDeque<Runnable> timers = new ArrayDeque<>();
     final List<AuthenticSlice> submitted = new ArrayList<>();
     final List<Integer> damageReports = new ArrayList<>();
-    final List<Integer> announcedWaits = new ArrayList<>();
     final Inspector inspector;
     final App customs;
     final App bank;
@@ -378,17 +376,6 @@ final class FakeNode implements ServingHost, ShardThread {
     @Override
     public boolean submit(AuthenticSlice slice, long waitedMicros) {
         return !isReplicaFull && submitted.add(slice);
-    }
-
-    @Override
-    public WaitReport announceWait(int waitMillis) {
-        announcedWaits.add(waitMillis);
-        return reportOf(0, waitMillis);
-    }
-
-    /** Serving checks no signatures. */
-    WaitReport reportOf(int member, int waitMillis) {
-        return WaitReport.sign(seat.roster(), 0, member, bank.keys().signing(), nowMicros / 1000, waitMillis);
     }
 
     @Override

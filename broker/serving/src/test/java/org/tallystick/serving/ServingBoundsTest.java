@@ -192,4 +192,16 @@ class ServingBoundsTest {
         assertThat(returning)
                 .allMatch(client -> client.received(ToClient.Deliver.class).size() == 3);
     }
+
+    @Test
+    void aConnectionThatIsNotReadHearsThatTheNodeIsAlive() {
+        FakeClient publisher = node.connect(node.customs);
+        for (int i = 0; !publisher.isPaused; i++) {
+            publisher.publish(
+                    node.slice(node.customs, node.customs.keys().signing(), 1, i, List.of(new byte[Limits.MIB])));
+        }
+        node.runFor(500_000);
+
+        assertThat(publisher.received(ToClient.Pong.class)).isNotEmpty();
+    }
 }

@@ -17,7 +17,6 @@ import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.SliceProof;
 import org.tallystick.ledger.proof.Verifier;
-import org.tallystick.ledger.proof.WaitReport;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.ledger.wire.ToClient;
@@ -44,8 +43,6 @@ final class ClientMessageSubject implements Subject {
         var answers = new ArrayList<>(truth.answers);
         answers.add(
                 new ToClient.HeadProof(1, 1, CertifiedHeader.of(truth.ranges().getLast(), 0)));
-        answers.add(new ToClient.Overloaded(List.of(
-                WaitReport.sign(roster, 0, 1, Recording.FOUNDERS.nodeKeys(1).signing(), 1, 900))));
         var seeds = new ArrayList<byte[]>();
         Recording.samples(truth.requests).forEach(bytes -> seeds.add(Subject.choosing(REQUEST, bytes)));
         Recording.samples(answers).forEach(bytes -> seeds.add(Subject.choosing(ANSWER, bytes)));

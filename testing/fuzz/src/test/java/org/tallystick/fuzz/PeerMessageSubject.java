@@ -11,13 +11,11 @@ import org.tallystick.consensus.message.LockChain;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Relay;
-import org.tallystick.consensus.message.WaitNotice;
 import org.tallystick.fuzz.subject.Subject;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
-import org.tallystick.ledger.proof.WaitReport;
 import org.tallystick.ledger.roster.Seat;
 
 /** Any bytes from a peer, through the decoder and the inspector. Slices and history that pass must be the true ones. */
@@ -34,13 +32,6 @@ final class PeerMessageSubject implements Subject {
         CertifiedRange range = Recording.HONEST.ranges().getLast();
         messages.add(new HistoryReply(Purpose.CATCH_UP, 1, List.of(range)));
         messages.add(new LockChain(range.certificate(), range.batches()));
-        messages.add(new WaitNotice(WaitReport.sign(
-                Recording.FOUNDERS.roster(),
-                0,
-                1,
-                Recording.FOUNDERS.nodeKeys(1).signing(),
-                1,
-                900)));
         for (PeerMessage message : Recording.HONEST.peerMessages) {
             if (message instanceof Relay relay) {
                 var first = relay.submissions().getFirst();

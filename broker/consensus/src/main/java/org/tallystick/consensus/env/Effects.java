@@ -12,7 +12,6 @@ import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
-import org.tallystick.ledger.proof.WaitReport;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.Standing;
@@ -59,9 +58,6 @@ public interface Effects {
 
     /** A local client's slice was not taken, or has been given up. */
     void refused(SliceHeader slice, Refusal reason);
-
-    /** A peer says how long its clients wait. The signature is right. */
-    default void waitReported(WaitReport report) {}
 
     /** The replica has taken a later recovery from its peers than the one on its disk. */
     default void recoveryLearned(RecoveryBases recovery) {}

@@ -38,11 +38,6 @@ public final class Peer {
     /** Since when it has been fit and deposed nowhere. */
     long wellSince;
 
-    /** How long it last said that its clients wait, and when. */
-    long waitMicros;
-
-    long waitReportedAt = Clock.NEVER;
-
     // From its latest heartbeat.
     long accused;
     private boolean isLeaving;

@@ -203,11 +203,6 @@ public final class Peers {
         return unfit;
     }
 
-    public void onWaitReported(Peer peer, int waitMillis) {
-        peer.waitMicros = waitMillis * 1000L;
-        peer.waitReportedAt = env.now();
-    }
-
     private void countAccusers() {
         long own = accused() | (isLeaving ? 1L << env.self() : 0);
         widelyAccused = 0;

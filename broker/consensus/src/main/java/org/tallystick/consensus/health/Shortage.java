@@ -31,7 +31,7 @@ public final class Shortage {
         long toleratedMicros = disk.isBehind() ? 2 * Timings.SHORTAGE_MICROS + shared : Timings.SHORTAGE_MICROS;
         if (!isCaughtUp || !(disk.isBehind() || backlogMicros() > shared + Timings.TICK_MICROS)) {
             copedAt = env.now();
-        } else if (isAway() || env.since(copedAt) > toleratedMicros + 2 * sharedWaitMicros()) {
+        } else if (isAway() || env.since(copedAt) > toleratedMicros) {
             if (!isAway()) {
                 relapses.onTrouble(env.since(awayUntil));
                 env.effects()
@@ -53,13 +53,6 @@ public final class Shortage {
                         env.seat().quorum() - 1,
                         peer -> peer.presentRoundTripMicros(
                                 env.now(), env.tuning().heartbeatMicros())));
-    }
-
-    /** How long the clients of the rest of a quorum wait. It is 0 unless the whole group is overloaded. */
-    private long sharedWaitMicros() {
-        return usual.highest(
-                env.seat().quorum() - 1,
-                peer -> env.since(peer.waitReportedAt) < 3 * env.tuning().silenceMicros() ? peer.waitMicros : 0);
     }
 
     void stayAway() {

@@ -29,7 +29,6 @@ import org.tallystick.consensus.message.Relay;
 import org.tallystick.consensus.message.Signed;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.message.ViewQuery;
-import org.tallystick.consensus.message.WaitNotice;
 import org.tallystick.ledger.crypto.AgreementSecret;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.evidence.Evidence;
@@ -45,7 +44,6 @@ import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.proof.ProofCache;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.Verifier;
-import org.tallystick.ledger.proof.WaitReport;
 import org.tallystick.ledger.roster.KeyPeriod;
 import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.roster.Roster;
@@ -151,10 +149,6 @@ public final class Inspector {
             case Envelope envelope -> verifyEnvelope(verifier, sender, envelope);
             case Relay relay -> sliceAuthenticator.inspect(relay, tagsSuffice, result);
             case BadSignature badSignature -> result.isProofOfMalice = sliceAuthenticator.provesMalice(badSignature);
-            case WaitNotice(WaitReport report) -> {
-                check(report.signer() == sender, "a report of a wait is another member's");
-                verifier.verify(seat.groupId(), report);
-            }
             case Heartbeat heartbeat -> verifySurvey(verifier, heartbeat.survey());
             case NewViews views -> {
                 result.keysThrough = new ArrayList<>(views.views().size());

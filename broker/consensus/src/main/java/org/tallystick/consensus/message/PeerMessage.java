@@ -19,8 +19,7 @@ public sealed interface PeerMessage extends Encodable
                 HistoryReply,
                 BadSignature,
                 EvidenceNotice,
-                LeaderVote,
-                WaitNotice {
+                LeaderVote {
     default Lane lane() {
         return switch (this) {
             case Envelope _, Heartbeat _ -> Lane.VOTES;
@@ -34,8 +33,7 @@ public sealed interface PeerMessage extends Encodable
                     LockQuery _,
                     NewViews _,
                     Rejoin _,
-                    ViewQuery _,
-                    WaitNotice _ -> Lane.VIEWS;
+                    ViewQuery _ -> Lane.VIEWS;
             case HistoryQuery _, HistoryReply _ -> Lane.HISTORY;
         };
     }
@@ -62,7 +60,6 @@ public sealed interface PeerMessage extends Encodable
             case BadSignature.TYPE -> BadSignature.readBody(in);
             case EvidenceNotice.TYPE -> EvidenceNotice.readBody(in);
             case LeaderVote.TYPE -> LeaderVote.readBody(in);
-            case WaitNotice.TYPE -> WaitNotice.readBody(in);
             default -> throw new MalformedException("unknown kind of peer message");
         };
     }

@@ -25,14 +25,12 @@ import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.RecoveryBases;
-import org.tallystick.consensus.message.WaitNotice;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
-import org.tallystick.ledger.proof.WaitReport;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.ledger.wire.Refusal;
@@ -279,11 +277,6 @@ public final class NodeAssembly {
         }
 
         @Override
-        public void waitReported(WaitReport report) {
-            serving.waitReported(report);
-        }
-
-        @Override
         public void recoveryLearned(RecoveryBases recovery) {
             serving.recoveryLearned(recovery);
         }
@@ -330,13 +323,6 @@ public final class NodeAssembly {
         @Override
         public double storePressure() {
             return store.pressure();
-        }
-
-        @Override
-        public WaitReport announceWait(int waitMillis) {
-            var notice = WaitNotice.sign(settings.seat, settings.keys.signing(), platform.dateMillis(), waitMillis);
-            peers.broadcast(notice);
-            return notice.report();
         }
 
         @Override

@@ -45,7 +45,6 @@ import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.SequenceProof;
 import org.tallystick.ledger.proof.SignedVote;
 import org.tallystick.ledger.proof.StatementProof;
-import org.tallystick.ledger.proof.WaitReport;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Credential;
@@ -100,10 +99,6 @@ public final class CertifiedLog {
 
     public OpenMotion open(Motion motion) {
         return OpenMotion.sign(roster.exchange(), authorities.get(motion.proposer()), motion);
-    }
-
-    public WaitReport reportOf(int member, long timeMillis, int waitMillis) {
-        return WaitReport.sign(roster, 0, member, nodeKeys.get(member).signing(), timeMillis, waitMillis);
     }
 
     /** A recovery keeps so many of the partition's batches, and all of the others'. */

@@ -7,8 +7,6 @@ import org.tallystick.ledger.codec.Encodable;
 public enum SignaturePurpose {
     /** A node's statements: its votes and the like. */
     ENVELOPE("envelope"),
-    /** A node's word on how long its clients wait. */
-    WAIT("wait"),
     /** A publisher's slices. */
     REQUEST("request"),
     /** A member's consent to a new group. */

@@ -121,15 +121,6 @@ final class SignatureChecks {
                 keyEpoch -> StatementProof.message(roster.exchange(), keyEpoch, group, signer, size, root));
     }
 
-    KeyPeriod verifyWait(int group, WaitReport report) throws InvalidProofException {
-        return keyBehind(
-                group,
-                report.signer(),
-                report.signature(),
-                roster.epoch(),
-                keyEpoch -> report.message(roster.exchange(), keyEpoch, group));
-    }
-
     private KeyPeriod keyBehind(
             int group, int signer, Signature signature, int likelyEpoch, IntFunction<byte[]> message)
             throws InvalidProofException {

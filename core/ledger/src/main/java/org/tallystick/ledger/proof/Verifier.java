@@ -288,13 +288,6 @@ public final class Verifier {
         return verifyQuorum(group, proof, roster.epoch());
     }
 
-    /** Only the node's present key counts. */
-    public void verify(int group, WaitReport report) throws InvalidProofException {
-        if (!signatureChecks.verifyWait(group, report).isCurrent()) {
-            throw InvalidProofException.outdated("a report is signed with a retired key");
-        }
-    }
-
     /** Returns the key that made it, which may be a retired one. */
     public KeyPeriod verifyStatement(int group, Encodable statement, StatementProof statementProof)
             throws InvalidProofException {

@@ -20,8 +20,6 @@ import org.tallystick.ledger.proof.FinalSequenceProof;
 import org.tallystick.ledger.proof.KeptHead;
 import org.tallystick.ledger.proof.SequenceProof;
 import org.tallystick.ledger.proof.SliceProof;
-import org.tallystick.ledger.proof.WaitReport;
-import org.tallystick.ledger.roster.Group;
 
 /**
  * What a node sends a client, one to a frame of at most {@link Limits#MAX_FRAME_BYTES}. Decoding proves nothing: a proof
@@ -266,14 +264,6 @@ public sealed interface ToClient extends Encodable {
         }
     }
 
-    /** The whole group is overloaded, so resending or moving will not help. It takes a quorum's reports to show that. */
-    record Overloaded(List<WaitReport> reports) implements ToClient {
-        @Override
-        public void write(ByteWriter out) {
-            out.u8(18).list(reports);
-        }
-    }
-
     /** The node has checked the evidence, and keeps it. */
     record EvidenceAccepted(long id) implements Answer {
         @Override
@@ -308,7 +298,6 @@ public sealed interface ToClient extends Encodable {
             case 15 -> new Fetched(in.i64(), in.u32(), in.optional(CertifiedRange::read));
             case 16 -> new SliceTrimmed(SequenceProof.read(in));
             case 17 -> new Leaving();
-            case 18 -> new Overloaded(in.list(Group.MAX_SIZE, WaitReport::read));
             case 19 -> new FinalSequence(in.i64(), in.u32(), in.optional(FinalSequenceProof::read));
             case 20 -> new EvidenceAccepted(in.i64());
             default -> throw new MalformedException("unknown kind of answer");

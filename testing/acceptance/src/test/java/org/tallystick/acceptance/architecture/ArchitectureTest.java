@@ -172,7 +172,6 @@ class ArchitectureTest {
                         "IdentityClaim",
                         "RosterSignature",
                         "MotionVote",
-                        "WaitReport",
                         "NodeReport",
                         "ApprovedRecovery$Approval");
     }

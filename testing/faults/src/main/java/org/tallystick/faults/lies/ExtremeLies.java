@@ -22,14 +22,12 @@ import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Rejoin;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.message.ViewQuery;
-import org.tallystick.consensus.message.WaitNotice;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
-import org.tallystick.ledger.proof.WaitReport;
 import org.tallystick.ledger.wire.PartitionHeight;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
@@ -241,7 +239,6 @@ public final class ExtremeLies extends LieFamily implements ExtremeValues.Keys {
                 new LockQuery(before),
                 new ViewQuery(partition),
                 new Rejoin(liar.progress().boot(), List.of(partition)),
-                new WaitNotice(sign(host.dateMillis(), 1)),
                 liar.invent(List.of(
                         new Statement.ViewChange(view + 1, range.certificate().leaf(), List.of()))));
     }
@@ -300,11 +297,6 @@ public final class ExtremeLies extends LieFamily implements ExtremeValues.Keys {
     @Override
     public Envelope sign(List<Statement> statements) {
         return liar.sign(statements);
-    }
-
-    @Override
-    public WaitReport sign(long timeMillis, int waitMillis) {
-        return forger.waitReport(timeMillis, waitMillis);
     }
 
     @Override

@@ -25,7 +25,6 @@ import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.log.Submission;
-import org.tallystick.ledger.proof.WaitReport;
 import org.tallystick.ledger.roster.AppId;
 
 /**
@@ -37,8 +36,6 @@ final class ExtremeValues {
     /** The signatures that a liar can make anew. */
     interface Keys {
         Envelope sign(List<Statement> statements);
-
-        WaitReport sign(long timeMillis, int waitMillis);
 
         /** A liar cannot sign for another's app, so a first slice of its own app takes the place of any that it changes. */
         SliceHeader ownSlice(int partition);
@@ -126,8 +123,6 @@ final class ExtremeValues {
             case Batch batch -> collectFromBatch(batch, replace, fields);
             case Submission model -> collectFromOwnSlice(model.header().partition(), replace, fields);
             case PublisherId id -> collectFromPublisher(id, replace, fields);
-            case WaitReport report ->
-                collectFromRecord(report, other -> replace.apply(signedAnew((WaitReport) other)), fields);
             case Record record -> collectFromRecord(record, replace, fields);
             case List<?> items -> {
                 for (int i = 0; i < items.size(); i++) {
@@ -231,11 +226,6 @@ final class ExtremeValues {
                     },
                     fields);
         }
-    }
-
-    private WaitReport signedAnew(WaitReport report) {
-        WaitReport own = keys.sign(report.timeMillis(), report.waitMillis());
-        return new WaitReport(report.signer(), own.timeMillis(), own.waitMillis(), own.signature());
     }
 
     private interface Reflective {

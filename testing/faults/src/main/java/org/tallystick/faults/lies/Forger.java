@@ -28,7 +28,6 @@ import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.SignedVote;
 import org.tallystick.ledger.proof.SliceProof;
 import org.tallystick.ledger.proof.StatementProof;
-import org.tallystick.ledger.proof.WaitReport;
 import org.tallystick.ledger.roster.Seat;
 
 /** Makes well-formed things that are not true. All of them decode, so that only verification can tell. It keeps no state. */
@@ -86,12 +85,6 @@ final class Forger {
     private Envelope envelope(int signer, int keyHolder, List<Statement> statements) {
         Seat seat = host.seat();
         return Envelope.sign(seat.roster(), seat.groupId(), signer, host.keyOf(keyHolder), statements);
-    }
-
-    WaitReport waitReport(long timeMillis, int waitMillis) {
-        Seat seat = host.seat();
-        return WaitReport.sign(
-                seat.roster(), seat.groupId(), seat.member(), host.keyOf(seat.member()), timeMillis, waitMillis);
     }
 
     ChainHead genesis(int partition) {
