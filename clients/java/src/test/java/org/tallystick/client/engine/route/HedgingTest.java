@@ -1,5 +1,6 @@
 package org.tallystick.client.engine.route;
 
+import org.tallystick.ledger.log.Limits;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallystick.client.engine.ScriptedExchange.FIRST_ID;
 import static org.tallystick.client.engine.ScriptedExchange.HOME;
@@ -384,6 +385,21 @@ class HedgingTest {
         exchange.write(FIRST_ID, "news");
 
         assertThat(exchange.runUntil(() -> !app.messages.isEmpty())).isLessThan(15_000);
+    }
+
+    @Test
+    void aMemberThatDeliversABurstGetsLongerButNotForEver() {
+        app.subscriber().subscribe(TOPIC, Start.beginning());
+        exchange.runFor(3_000);
+        exchange.home().hidesNewBatchesOf(FIRST_ID);
+        exchange.write(FIRST_ID, "waits behind the burst");
+        for (int i = 0; i < 15; i++) {
+            exchange.write(SECOND_ID, List.of(new byte[Limits.MIB]));
+            exchange.runFor(100);
+        }
+        assertThat(app.changes).isEmpty();
+
+        assertThat(exchange.runUntil(() -> !app.changes.isEmpty())).isLessThan(1_100);
     }
 
     @Test
