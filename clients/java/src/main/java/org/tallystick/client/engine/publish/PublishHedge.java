@@ -46,7 +46,6 @@ final class PublishHedge {
     private final BiConsumer<Link, List<Transmission>> transmit;
     private final Scheduler.Alarm check;
     private @Nullable Link inUse;
-    private long withoutMemberSinceMicros = Scheduler.NEVER;
     private @Nullable Race race;
     private @Nullable Win win;
 
@@ -71,20 +70,15 @@ final class PublishHedge {
         this.check = scheduler.alarm(this::check);
     }
 
-    void onNoMember() {
-        withoutMemberSinceMicros = Math.min(withoutMemberSinceMicros, scheduler.now());
-    }
-
-    /** Call after sending to the member in use. A brief absence does not restart its clock, or a liar would feign one. */
+    /** Call after sending to the member in use. Only a new link restarts the clock, as a liar can change its standing at will. */
     void watch(Link writer) {
-        if (!writer.equals(inUse) || withoutMemberSinceMicros < scheduler.now() - 2 * PATIENCE_MICROS) {
+        if (!writer.equals(inUse)) {
             inUse = writer;
             race = null;
             win = null;
             hedgesInARow = 0;
             unanswered.forEach(sent -> sent.sentAtMicros = scheduler.now());
         }
-        withoutMemberSinceMicros = Scheduler.NEVER;
         check.setIn(Math.min(route.delay.quietMicros(), PROMPT_MICROS));
     }
 

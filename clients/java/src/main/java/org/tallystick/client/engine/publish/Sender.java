@@ -437,7 +437,6 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
         if (route.writer() == null) {
             // A member that lost its quorum for a moment has dropped what it held.
             link = null;
-            hedge.onNoMember();
         }
         pump.request();
     }

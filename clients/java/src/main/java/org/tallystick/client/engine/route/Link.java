@@ -265,7 +265,7 @@ public final class Link implements Network.Receiver {
                     "it has been silent for " + (scheduler.now() - heardAtMicros) / Scheduler.MILLIS + " ms");
         } else if (!open.isEmpty() && longestWaitMicros() > TIMEOUT_MICROS) {
             fail(Reason.SLOW, "it left a question unanswered");
-        } else if (standing != null && open.isEmpty() && idleMicros() > TIMEOUT_MICROS && !route.keeps(this)) {
+        } else if (standing != null && open.isEmpty() && idleMicros() > TIMEOUT_MICROS && !route.uses(this)) {
             close();
         } else if (!route.uses(this) || !open.isEmpty() || pongDueMicros != Scheduler.NEVER) {
             check.setIn(RETRY_MICROS);

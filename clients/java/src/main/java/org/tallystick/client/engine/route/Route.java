@@ -242,12 +242,6 @@ public final class Route {
         return writer() == null || suspicion != null;
     }
 
-    /** Whether the route needs the link, although nothing may have been sent on it for long. */
-    boolean keeps(Link link) {
-        return uses(link)
-                || (isUnsatisfied() && isWaitedOn() && standbys.links().contains(link));
-    }
-
     /** While the member in use is of no use, takes a standby that is, or else connects to one more. */
     private void search() {
         if (isUnsatisfied() && isWaitedOn()) {

@@ -1,6 +1,5 @@
 package org.tallystick.client.engine.route;
 
-import org.tallystick.ledger.log.Limits;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallystick.client.engine.ScriptedExchange.FIRST_ID;
 import static org.tallystick.client.engine.ScriptedExchange.HOME;
@@ -22,6 +21,7 @@ import org.tallystick.client.engine.publish.PublisherEngine;
 import org.tallystick.client.model.ControlState;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.Start;
+import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
