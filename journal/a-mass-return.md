@@ -41,6 +41,25 @@ its setting and the counting of live traffic for it are gone. **Nothing now boun
 *Wrong guess:* that filling the page cache was the cost of a read. Reads of 8 to 128 KiB took 0.6 to 1.4 µs of CPU a KiB when announced ahead, and direct reads were
 cheaper only at the largest size. A node's reading threads used 5 to 7 µs a KiB in a short run, and what the rest is was not found.
 
+## On separate machines
+
+One group of 4-core machines and seven for clients, at a tenth of the peak. Each row is one run, on machines that differ up to twofold in speed.
+Every run had spikes of over a second long before the return, which make its p99 of that time too easy a yardstick. So the last column goes by the median 5 s of that time.
+
+| Workload | History | All back in | Live p99 before the return: in all; the median 5 s | Worst 5 s while they caught up | Over the median |
+|---|---|---|---|---|---|
+| `mass-return` | by count, with the allowance | 43 s | 553; 239 ms | 1,753 ms | 7.3 |
+| `mass-return` | by age, with one thread | 30 s | 680; 225 ms | about 610 ms | 2.7 |
+| `hard-return`, with a liar and a rebuild | the same | 26 s | 406; 121 ms | 301 ms | 2.5 |
+
+None lost a message or broke a promise. In each, a client's thread waited for a core at times.
+
+**By the stricter yardstick, live traffic still misses its target of twice.** In the second run a node went from 1.3 to 1.9 cores, about all that these machines gave it, and sent up to
+290 MB/s where it had sent 55. The median delay doubled, from 45 to 90 ms, and stayed at 55 to 65 with all five copies live. Half of the 60 s is left unused, so a thread that rested between reads
+could trade time for delay. That was not tried: it would have to stop resting on an idle node, which is the switch that has just gone.
+
+The story `hard-return` misses by more, with 433 ms and 22 s for a backlog of 20 s. There five nodes serve every client and the rebuild, on 2.8 to 2.9 of their 3 cores.
+
 ## One certificate for what has queued
 
 A live delivery costs a subscriber five signatures, unless it has just seen the same bundle. A subscriber of the busiest topics that fell behind paid the same
