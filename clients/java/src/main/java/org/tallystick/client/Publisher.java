@@ -11,6 +11,7 @@ import org.tallystick.client.engine.publish.PendingMessage;
 import org.tallystick.client.engine.publish.PublisherEngine;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Content;
+import org.tallystick.client.model.ControlState;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
@@ -134,6 +135,11 @@ public final class Publisher implements AutoCloseable {
     /** The sequence number that the log expects next from this publisher ID. It asks a quorum of members, and needs a fixed ID. */
     public CompletableFuture<Long> nextSequence(TopicPartition partition) {
         return client.call(() -> engine().nextSequence(partition));
+    }
+
+    /** The state of its send controllers, for an application's own metrics. */
+    public CompletableFuture<List<ControlState>> controls() {
+        return client.call(() -> CompletableFuture.completedFuture(engine().controls()));
     }
 
     CompletableFuture<Optional<Receipt>> takeOver(TopicPartition partition, Content ifNone) {

@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 import org.tallystick.client.audit.Auditor;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.ControlState;
 import org.tallystick.client.model.ExtensionProof;
 import org.tallystick.client.model.Identity;
 import org.tallystick.client.model.LogSpan;
@@ -189,6 +190,11 @@ public final class TallyClient implements AutoCloseable {
     /** Hands evidence to every member of its group, and says how many have taken it. */
     public CompletableFuture<Integer> report(ProvenOffence evidence) {
         return call(() -> driver.engine.report(evidence));
+    }
+
+    /** The state of each route's hedging, for an application's own metrics. */
+    public CompletableFuture<List<ControlState>> controls() {
+        return call(() -> CompletableFuture.completedFuture(driver.engine.controls()));
     }
 
     public Governance governance() {

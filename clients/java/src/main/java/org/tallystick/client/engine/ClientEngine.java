@@ -25,6 +25,7 @@ import org.tallystick.client.engine.verify.ProvenCheckpoint;
 import org.tallystick.client.engine.verify.TrustedRoster;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.ControlState;
 import org.tallystick.client.model.ExtensionProof;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Identity;
@@ -149,6 +150,11 @@ public final class ClientEngine {
                 },
                 result::completeExceptionally);
         return result;
+    }
+
+    /** The state of each route's hedging. */
+    public List<ControlState> controls() {
+        return routes.states();
     }
 
     public LogQueries queries() {

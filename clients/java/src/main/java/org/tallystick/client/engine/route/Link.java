@@ -1,5 +1,8 @@
 package org.tallystick.client.engine.route;
 
+import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -18,9 +21,6 @@ import org.tallystick.ledger.wire.ToNode;
 
 /** One connection to one member, and the questions that wait for its answer. */
 public final class Link implements Network.Receiver {
-    private static final long ANSWER_TIMEOUT_MICROS = 10 * Scheduler.SECONDS;
-    private static final long IDLE_MICROS = 4 * Scheduler.SECONDS;
-    private static final long CHECK_MICROS = Scheduler.SECONDS;
     private static final int MAX_OPEN_QUESTIONS = 64;
 
     /** A node still sends the few reads that it had begun when the credit ran out. */
@@ -41,8 +41,6 @@ public final class Link implements Network.Receiver {
     /** Ranges delivered since the credit ran out. */
     private int overdrafts;
 
-    int changesOfStanding;
-
     private String failure = "the connection was closed";
 
     private final Scheduler scheduler;
@@ -50,10 +48,14 @@ public final class Link implements Network.Receiver {
     private final Route route;
     private final Network.Connection connection;
     private final Scheduler.Alarm check;
+    private final long madeAtMicros;
     private final Map<Long, Question> open = new LinkedHashMap<>(2);
     private final ArrayDeque<Question> unasked = new ArrayDeque<>(1);
     private final List<ToNode> unsent = new ArrayList<>();
     private @Nullable Standing standing;
+    private long openedAtMicros;
+    private long changedAtMicros = Long.MIN_VALUE / 2;
+    private long pongDueMicros = Scheduler.NEVER;
     private int recovery;
     private long heardAtMicros;
     private long usedAtMicros;
@@ -66,10 +68,11 @@ public final class Link implements Network.Receiver {
         this.route = route;
         this.member = member;
         this.check = scheduler.alarm(this::check);
+        this.madeAtMicros = scheduler.now();
         this.heardAtMicros = scheduler.now();
         this.usedAtMicros = scheduler.now();
         this.connection = network.connect(route.group, member, new DeliveryJoiner(scheduler, this));
-        check.setIn(CHECK_MICROS);
+        check.setIn(RETRY_MICROS);
     }
 
     /** Null until the connection is open. */
@@ -110,8 +113,36 @@ public final class Link implements Network.Receiver {
         return isClosed;
     }
 
-    public long silenceMicros() {
-        return scheduler.now() - heardAtMicros;
+    /** When its handshake ended, if it has. */
+    public long openedAtMicros() {
+        return openedAtMicros;
+    }
+
+    long handshakeMicros() {
+        return openedAtMicros - madeAtMicros;
+    }
+
+    /** When the member last changed its standing, and so dropped the slices that it held. */
+    public long changedAtMicros() {
+        return changedAtMicros;
+    }
+
+    long heardAtMicros() {
+        return heardAtMicros;
+    }
+
+    /** Any message answers it, because a node that holds a publisher back has stopped reading, and sends pongs unasked. */
+    void ping(long allowedMicros) {
+        if (pongDueMicros == Scheduler.NEVER) {
+            pongDueMicros = scheduler.now() + allowedMicros;
+            send(new ToNode.Ping(0));
+            check.setIn(TIMEOUT_MICROS);
+        }
+    }
+
+    /** {@link Scheduler#NEVER} unless a ping is unanswered. */
+    long pongDueMicros() {
+        return pongDueMicros;
     }
 
     public void send(ToNode message) {
@@ -130,7 +161,7 @@ public final class Link implements Network.Receiver {
             abandonQuestions();
         } else {
             askMore();
-            check.setIn(CHECK_MICROS);
+            check.setIn(RETRY_MICROS);
         }
     }
 
@@ -148,11 +179,14 @@ public final class Link implements Network.Receiver {
             return;
         }
         heardAtMicros = scheduler.now();
+        pongDueMicros = Scheduler.NEVER;
         trusted.refresh();
         try {
             if (message instanceof ToClient.StandingIs news) {
-                if (standing != null && standing != news.standing()) {
-                    changesOfStanding++;
+                if (standing == null) {
+                    openedAtMicros = scheduler.now();
+                } else if (standing != news.standing()) {
+                    changedAtMicros = scheduler.now();
                 }
                 standing = news.standing();
                 recovery = news.recovery();
@@ -223,14 +257,18 @@ public final class Link implements Network.Receiver {
 
     /** Runs while the link is not the route's own or has questions open, so that an idle client has no timer. */
     private void check() {
-        if (standing == null && silenceMicros() > ANSWER_TIMEOUT_MICROS) {
+        if (standing == null && scheduler.now() - madeAtMicros > TIMEOUT_MICROS) {
             fail(Reason.FROZEN, "it did not answer the connection");
-        } else if (!open.isEmpty() && longestWaitMicros() > ANSWER_TIMEOUT_MICROS) {
+        } else if (pongDueMicros < scheduler.now() - TIMEOUT_MICROS) {
+            fail(
+                    Reason.FROZEN,
+                    "it has been silent for " + (scheduler.now() - heardAtMicros) / Scheduler.MILLIS + " ms");
+        } else if (!open.isEmpty() && longestWaitMicros() > TIMEOUT_MICROS) {
             fail(Reason.SLOW, "it left a question unanswered");
-        } else if (!route.uses(this) && standing != null && open.isEmpty() && idleMicros() > IDLE_MICROS) {
+        } else if (standing != null && open.isEmpty() && idleMicros() > TIMEOUT_MICROS && !route.keeps(this)) {
             close();
-        } else if (!route.uses(this) || !open.isEmpty()) {
-            check.setIn(CHECK_MICROS);
+        } else if (!route.uses(this) || !open.isEmpty() || pongDueMicros != Scheduler.NEVER) {
+            check.setIn(RETRY_MICROS);
         }
     }
 
