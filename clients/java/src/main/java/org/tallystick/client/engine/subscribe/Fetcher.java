@@ -48,6 +48,7 @@ final class Fetcher implements RouteUser {
     private static final int REFUSALS_TOLERATED = 8;
 
     final Route route;
+    final CatchUpSpell catchUp = new CatchUpSpell();
     final RecoveryCheck recoveryCheck;
 
     private final Scheduler scheduler;
@@ -151,9 +152,14 @@ final class Fetcher implements RouteUser {
     }
 
     void onResumed() {
-        freeSinceMicros = scheduler.now();
+        onFree();
         subscribe.request();
         stripedReader.proceed();
+    }
+
+    private void onFree() {
+        freeSinceMicros = scheduler.now();
+        catchUp.onReading(deliveredAtMicros(), scheduler.now());
     }
 
     private void subscribe() {
@@ -182,7 +188,7 @@ final class Fetcher implements RouteUser {
 
     private void moveTo(@Nullable Link reader) {
         link = reader;
-        freeSinceMicros = scheduler.now();
+        onFree();
         unconfirmed.clear();
         refused.clear();
         stripedReader.end(0);
@@ -286,6 +292,7 @@ final class Fetcher implements RouteUser {
         }
         try {
             enqueue(assignment, assignment.cursor.onDelivered(range, from.source()), bytes);
+            catchUp.onDelivered(range, scheduler.now());
         } catch (ClientException diverged) {
             forks.investigate(route, range.first().height(), range);
             subscriber.stop(assignment, diverged);

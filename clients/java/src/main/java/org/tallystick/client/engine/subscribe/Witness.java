@@ -107,6 +107,7 @@ final class Witness {
                         && (proven.timeMillis() - assignment.cursor.timeMillis()) * Scheduler.MILLIS > TIMEOUT_MICROS);
         race = new Race(assignment, proven.height(), isBacklog, scheduler.now(), fetcher.receivedBytes());
         isOverdue = false;
+        fetcher.catchUp.onProven(proven.timeMillis());
         check();
     }
 
@@ -145,11 +146,10 @@ final class Witness {
      * liar could trickle for ever, so in the end another member gets a turn anyway.
      */
     private long deadlineMicros(Race running) {
-        if (running.isBacklog) {
-            long progressAtMicros = Math.max(running.atMicros, fetcher.deliveredAtMicros());
-            return Math.min(progressAtMicros + TIMEOUT_MICROS, running.atMicros + MEMORY_MICROS);
-        }
-        return running.atMicros + (isBusy(running) ? BUSY_FACTOR : 1) * route.delay.patienceMicros();
+        long dueMicros = running.isBacklog
+                ? Math.max(running.atMicros, fetcher.deliveredAtMicros()) + TIMEOUT_MICROS
+                : running.atMicros + (isBusy(running) ? BUSY_FACTOR : 1) * route.delay.patienceMicros();
+        return Math.min(Math.max(dueMicros, fetcher.catchUp.endsAtMicros()), running.atMicros + MEMORY_MICROS);
     }
 
     private boolean isBusy(Race running) {

@@ -29,7 +29,7 @@ public final class ClientTimings {
     /** The pause before a fruitless question or connection is tried again. It bounds how late a client sees an outage end. */
     public static final long RETRY_MICROS = SECONDS;
 
-    /** The same for what is costly to refuse or to answer: a busy node's slices, and questions that go to every member. */
+    /** The same for what is costly to refuse or to answer: a busy node's slices, and questions that go to every member. A batch this old is history. */
     public static final long SLOW_RETRY_MICROS = 2 * SECONDS;
 
     /** The patience grows to this while hedges do not help. It bounds how long a client bears one slow member in an overload. */
