@@ -49,7 +49,7 @@ Every run had spikes of over a second long before the return, which make its p99
 | Workload | History | All back in | Live p99 before the return: in all; the median 5 s | Worst 5 s while they caught up | Over the median |
 |---|---|---|---|---|---|
 | `mass-return` | by count, with the allowance | 43 s | 553; 239 ms | 1,753 ms | 7.3 |
-| `mass-return` | by age, with one thread | 30 s | 680; 225 ms | about 610 ms | 2.7 |
+| `mass-return` | by age, with one thread | 30 s | 680; 225 ms | 610 ms | 2.7 |
 | `hard-return`, with a liar and a rebuild | the same | 26 s | 406; 121 ms | 301 ms | 2.5 |
 
 None lost a message or broke a promise. In each, a client's thread waited for a core at times.
@@ -59,6 +59,12 @@ None lost a message or broke a promise. In each, a client's thread waited for a 
 could trade time for delay. That was not tried: it would have to stop resting on an idle node, which is the switch that has just gone.
 
 The story `hard-return` misses by more, with 433 ms and 22 s for a backlog of 20 s. There five nodes serve every client and the rebuild, on 2.8 to 2.9 of their 3 cores.
+
+## Staying with one member
+
+With [hedging clients](../docs/reference/controls.md#client), the story's 160 returning subscribers changed member 779 times, and were back in 13.2 s. A client asked whether the *partition* that lagged was far behind. But a quiet partition that lacks
+one batch waits its turn behind the others' history, and so lost its race against a standby within a second. `CatchUpSpell` asks whether the *subscriber* is being given history. Now none moves, the worst live p99 is 89 ms, and all are
+back in 10.04 s, where the story asks for 10. The runs on separate machines were made before this, with the earlier client.
 
 ## One certificate for what has queued
 
