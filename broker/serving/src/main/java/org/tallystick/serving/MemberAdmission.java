@@ -78,7 +78,7 @@ final class MemberAdmission {
             double share = (1 + certifiedBytes.get(micros, memoryMicros)) / (1 + groupBytes.get(micros, memoryMicros));
             crowding = 1 - (1 - crowding) * FadingSum.remainderAfter(elapsedMicros, memoryMicros * share);
         } else if (crowding > 0) {
-            crowding *= FadingSum.remainderAfter(elapsedMicros, memoryMicros);
+            crowding *= FadingSum.remainderAfter(elapsedMicros, (double) memoryMicros);
         }
     }
 
@@ -237,12 +237,6 @@ final class MemberAdmission {
             return 0;
         }
         return isExhausted ? targets.memberTargetMicros() : targets.connectionTargetMicros();
-    }
-
-    /** The longest present wait from arrival to certificate. Overtaken slices do not count, since only their leader delays them. */
-    long longestWaitMicros() {
-        long sinceMicros = line.stream().mapToLong(Place::sinceMicros).min().orElse(nowMicros);
-        return nowMicros - sinceMicros + nowMicros - oldestMicros();
     }
 
     private void countWaiting(AdmissionQueue queue, long bytes) {
