@@ -10,7 +10,7 @@ final class FadingSum {
     }
 
     double get(long nowMicros, long memoryMicros) {
-        sum *= remainderAfter(nowMicros - atMicros, (double) memoryMicros);
+        sum *= remainderAfter(nowMicros - atMicros, memoryMicros);
         atMicros = nowMicros;
         return sum;
     }

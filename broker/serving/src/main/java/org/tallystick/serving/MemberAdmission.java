@@ -78,7 +78,7 @@ final class MemberAdmission {
             double share = (1 + certifiedBytes.get(micros, memoryMicros)) / (1 + groupBytes.get(micros, memoryMicros));
             crowding = 1 - (1 - crowding) * FadingSum.remainderAfter(elapsedMicros, (long) (memoryMicros * share));
         } else if (crowding > 0) {
-            crowding *= FadingSum.remainderAfter(elapsedMicros, (double) memoryMicros);
+            crowding *= FadingSum.remainderAfter(elapsedMicros, memoryMicros);
         }
     }
 
