@@ -56,6 +56,7 @@ public final class Link implements Network.Receiver {
     private long openedAtMicros;
     private long changedAtMicros = Long.MIN_VALUE / 2;
     private long pongDueMicros = Scheduler.NEVER;
+    private int recovery;
     private long heardAtMicros;
     private long usedAtMicros;
     private long answeredAtMicros;
@@ -77,6 +78,11 @@ public final class Link implements Network.Receiver {
     /** Null until the connection is open. */
     public @Nullable Standing standing() {
         return standing;
+    }
+
+    /** The group's last recovery, on this member's bare word. */
+    public int recovery() {
+        return recovery;
     }
 
     public Message.Source source() {
@@ -183,6 +189,7 @@ public final class Link implements Network.Receiver {
                     changedAtMicros = scheduler.now();
                 }
                 standing = news.standing();
+                recovery = news.recovery();
                 unsent.forEach(this::send);
                 unsent.clear();
                 route.onStanding(this);

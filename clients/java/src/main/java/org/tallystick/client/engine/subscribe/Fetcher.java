@@ -48,6 +48,7 @@ final class Fetcher implements RouteUser {
     private static final int REFUSALS_TOLERATED = 8;
 
     final Route route;
+    final RecoveryCheck recoveryCheck;
 
     private final Scheduler scheduler;
     private final TrustedRoster trusted;
@@ -81,6 +82,7 @@ final class Fetcher implements RouteUser {
         this.retry = scheduler.alarm(this::retry);
         this.hedge = new ReadHedge(scheduler, trusted, this);
         this.stripedReader = new StripedReader(scheduler, trusted, this);
+        this.recoveryCheck = new RecoveryCheck(scheduler, trusted, this, subscriber);
         route.add(this);
     }
 
@@ -107,6 +109,11 @@ final class Fetcher implements RouteUser {
 
     boolean holds(Assignment assignment) {
         return assignment.equals(assignmentIndex.get(assignment.cursor.partition));
+    }
+
+    /** Other members may then be holding it up, so the one in use does not answer for its delay. */
+    boolean readsInStripes(Assignment assignment) {
+        return stripedReader.reads(assignment);
     }
 
     boolean isPaused() {

@@ -101,8 +101,8 @@ final class Witness {
     }
 
     private void begin(Assignment assignment, ChainHead proven) {
-        // Without a subscription the partition is being located or read in stripes, which takes as long.
-        boolean isBacklog = assignment.subscriptionId == 0
+        // A partition that is still being located waits for the same disk.
+        boolean isBacklog = !assignment.cursor.isLocated()
                 || (proven.height() - assignment.cursor.height() > BACKLOG_BATCHES
                         && (proven.timeMillis() - assignment.cursor.timeMillis()) * Scheduler.MILLIS > TIMEOUT_MICROS);
         race = new Race(assignment, proven.height(), isBacklog, scheduler.now(), fetcher.receivedBytes());
@@ -135,6 +135,7 @@ final class Witness {
     private boolean isOpen(Race running) {
         return !link.isClosed()
                 && fetcher.holds(running.assignment)
+                && !fetcher.readsInStripes(running.assignment)
                 && running.assignment.cursor.height() < running.height
                 && fetcher.hasBeenFreeSince(running.atMicros);
     }
