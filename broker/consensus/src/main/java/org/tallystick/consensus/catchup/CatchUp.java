@@ -79,6 +79,9 @@ public final class CatchUp {
         if (heartbeat.survey() == null && !heartbeat.heights().isEmpty()) {
             throttle.onProgress(member);
         }
+        if (peers.unfit() != 0 && !throttle.isBehind() && !disk.isBehind() && env.now() >= sources.get(member).busyUntil && !Boolean.getBoolean("noHb")) {
+            fetchFrom(peers.get(member));
+        }
     }
 
     public void step() {
@@ -177,8 +180,10 @@ public final class CatchUp {
     private boolean isDue(Partition partition, Peer.Claim claim) {
         boolean hasNextBatch = !partition.slots().isEmpty()
                 && partition.slots().getFirst().leaf.height() <= partition.certifiedHeight() + 1;
+        int proposer = hasNextBatch ? partition.slots().getFirst().proposer() : partition.leader();
         return claim.height() > partition.certifiedHeight()
-                && env.since(claim.since()) >= (hasNextBatch ? GRACE_IN_ROUND_MICROS : Lag.GRACE_MICROS);
+                && ((peers.unfit() >> proposer & 1) != 0
+                        || env.since(claim.since()) >= (hasNextBatch ? GRACE_IN_ROUND_MICROS : Lag.GRACE_MICROS));
     }
 
     /**

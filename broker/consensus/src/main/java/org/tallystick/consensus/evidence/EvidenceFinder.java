@@ -1,5 +1,6 @@
 package org.tallystick.consensus.evidence;
 
+import java.util.function.Consumer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -49,6 +50,7 @@ public final class EvidenceFinder {
 
     private final Environment env;
     private final Epochs epochs;
+    private final Consumer<ProvenOffence> onNews;
     private final EvidenceSet evidenceSet = new EvidenceSet();
     private final ProofCache proofs = new ProofCache(new SignatureCache(REMEMBERED_SIGNATURES));
     private final LinkedHashMap<Integer, Inquiry> inquiries = new LinkedHashMap<>();
@@ -60,7 +62,8 @@ public final class EvidenceFinder {
     private long repeatedAt = Clock.NEVER;
     private int repeats;
 
-    public EvidenceFinder(Environment env, Epochs epochs) {
+    public EvidenceFinder(Environment env, Epochs epochs, Consumer<ProvenOffence> onNews) {
+        this.onNews = onNews;
         this.env = env;
         this.epochs = epochs;
         leaderVotePaces = TokenBucket.several(env.seat().size(), STEP_MICROS, BURST);
@@ -171,6 +174,7 @@ public final class EvidenceFinder {
 
     public void keep(ProvenOffence found) {
         if (evidenceSet.add(found)) {
+            onNews.accept(found);
             env.effects().evidenceFound(found);
             env.effects().broadcast(new EvidenceNotice(found.evidence()));
         }

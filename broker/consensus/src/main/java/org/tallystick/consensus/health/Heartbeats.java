@@ -74,6 +74,7 @@ public final class Heartbeats {
         }
         peer.heartbeatNumber = heartbeat.number();
         peer.wantsSurvey |= heartbeat.wantsSurvey();
+        peer.missesThisNode = heartbeat.wantsSurvey();
         peers.onSaidFit(peer, heartbeat.fitToLead());
         peer.hear(heartbeat.opinion(), env.now());
         // Heights are listed by partition, so that of the governance log comes first if at all.

@@ -1,5 +1,6 @@
 package org.tallystick.consensus.health;
 
+import org.tallystick.ledger.evidence.ProvenOffence;
 import java.util.Arrays;
 import org.tallystick.consensus.core.Epochs;
 import org.tallystick.consensus.core.Partition;
@@ -159,6 +160,15 @@ public final class Lateness {
                     && !slot.leaf.batchHash().equals(proven.batchHash())) {
                 accounts[slot.proposer()].equivocations++;
                 sentence(slot.proposer(), "it showed this node one batch, and a quorum another");
+            }
+        }
+    }
+
+    /** An equivocator can deceive the same two replicas each time, who are too few to shun it. Its signatures convince all the others. */
+    public void onOffence(ProvenOffence offence) {
+        for (ProvenOffence.Culprit culprit : offence.culprits()) {
+            if (!culprit.isKeyRetired()) {
+                sentence(culprit.member(), "there is evidence that it " + offence.offence().deed());
             }
         }
     }

@@ -62,6 +62,10 @@ public final class Peer {
     boolean isSurveyed;
 
     boolean wantsSurvey;
+
+    /** True while its heartbeats ask for a survey, as they do for as long as it does not hear this node. */
+    boolean missesThisNode;
+
     /** In a following group: how much of the governance log it says that it has on its disk. */
     long governanceHeight;
     /** What it held when contact began and this replica still lacks. Null until it has said. */

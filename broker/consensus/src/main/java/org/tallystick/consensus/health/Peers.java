@@ -123,7 +123,7 @@ public final class Peers {
     }
 
     /** True if more than f members accuse it, so an honest one does. If more than f are accused, that says nothing. */
-    boolean isShunned(int member) {
+    public boolean isShunned(int member) {
         return (widelyAccused >> member & 1) != 0
                 && Long.bitCount(widelyAccused) <= env.seat().maxFaulty();
     }
@@ -139,6 +139,19 @@ public final class Peers {
     /** True if the fault seems to be in the link from here, since the others have had time to miss it and do not. */
     public boolean isLostOnlyHere(int member) {
         return !isAlive(member) && (widelyAccused >> member & 1) == 0;
+    }
+
+    /** A third member that is in touch with both, if the link with this member seems dead in either direction. Otherwise the member itself. */
+    public int detourTo(int member) {
+        if (member != env.self() && (isAlive(member) ? get(member).missesThisNode : isLostOnlyHere(member))) {
+            for (int step = 0; step < env.seat().size(); step++) {
+                Peer third = get((env.self() + member + step) % env.seat().size());
+                if (third.member != env.self() && third.member != member && isFit(third.member) && !third.missesThisNode && !third.objectsTo(member)) {
+                    return third.member;
+                }
+            }
+        }
+        return member;
     }
 
     /** One bit for each member that this node thinks should lead nothing. */

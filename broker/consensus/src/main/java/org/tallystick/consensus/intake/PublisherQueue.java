@@ -44,6 +44,9 @@ final class PublisherQueue {
     /** True if the first has been found waiting for votes or a view, which its leader may not be to blame for either. */
     boolean wasStuck;
 
+    /** Peers' slices below this sequence number have been passed on to the leader. */
+    long passedOnUpTo;
+
     boolean isLeaderReminded;
     /** When it was last sent to the leader again for being late. */
     long resentAt = Clock.NEVER;

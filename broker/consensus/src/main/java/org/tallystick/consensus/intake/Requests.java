@@ -1,5 +1,6 @@
 package org.tallystick.consensus.intake;
 
+import org.tallystick.consensus.health.Peers;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -33,6 +34,7 @@ public final class Requests {
     private final Partitions partitions;
     private final Epochs epochs;
     private final PerPartition<Backlog> backlogs;
+    private final Peers peers;
     private final LeaderTimeout timeout;
     private final DiskState disk;
     private final DiskShares diskShares;
@@ -55,6 +57,7 @@ public final class Requests {
             Partitions partitions,
             Epochs epochs,
             PerPartition<Backlog> backlogs,
+            Peers peers,
             LeaderTimeout timeout,
             DiskState disk,
             DiskShares diskShares,
@@ -64,6 +67,7 @@ public final class Requests {
         this.partitions = partitions;
         this.epochs = epochs;
         this.backlogs = backlogs;
+        this.peers = peers;
         this.timeout = timeout;
         this.disk = disk;
         this.diskShares = diskShares;
@@ -161,11 +165,37 @@ public final class Requests {
         }
         memory.take(request);
         backlogs.of(partition).drainedAt = -1;
-        // What is passed on counts against this node at the leader, so a peer's slice goes only if it can be logged.
-        if (request.origin() != partition.leader() && (isNext || isLocal(request))) {
-            relays.send(partition.leader(), request.submission());
+        if (isLocal(request)) {
+            relay(partition.leader(), request);
+        } else {
+            queue.passedOnUpTo = Math.min(queue.passedOnUpTo, header.firstSequence());
+            passOn(queue);
         }
         partition.markChanged();
+    }
+
+    /** A home whose link with the leader seems dead also sends through a third member. Only a home does, so no slice goes in circles. */
+    private void relay(int leader, PublisherQueue.Request request) {
+        if (Boolean.getBoolean("noRelay") && peers.isShunned(leader)) return; //HACK
+        relays.send(leader, request.submission());
+        int third = peers.detourTo(leader);
+        if (third != leader) {
+            relays.send(third, request.submission());
+        }
+    }
+
+    /** What is passed on counts against this node at the leader, so peers' slices go only as far as they can be logged without a gap. */
+    private void passOn(PublisherQueue queue) {
+        if (queue.partition.isLeader() || !isNext(queue.partition, queue.first())) {
+            return;
+        }
+        queue.passedOnUpTo = Math.max(queue.passedOnUpTo, queue.first().header().firstSequence());
+        for (PublisherQueue.Request next; (next = queue.byFirstSequence.get(queue.passedOnUpTo)) != null; ) {
+            queue.passedOnUpTo += next.header().count();
+            if (!isLocal(next) && next.origin() != queue.partition.leader()) {
+                relays.send(queue.partition.leader(), next.submission());
+            }
+        }
     }
 
     /** Of two slices for one sequence number only one can be logged, and its proof answers both. */
@@ -335,6 +365,8 @@ public final class Requests {
         }
         if (queue.byFirstSequence.isEmpty()) {
             backlogs.of(partition).queues.remove(logged.header().publisher());
+        } else if (!isLocal(queue.first())) {
+            passOn(queue);
         }
         timeout.onCertified(partition, wasAwaited ? queue.since : env.now());
         waiting.restart(queue, env.now());
@@ -511,7 +543,7 @@ public final class Requests {
     private void sendLocal(int member, PublisherQueue queue) {
         for (PublisherQueue.Request request : queue.byFirstSequence.values()) {
             if (isLocal(request)) {
-                relays.send(member, request.submission());
+                relay(member, request);
             }
         }
     }

@@ -1,5 +1,7 @@
 package org.tallystick.stories.rig;
 
+import org.tallystick.node.work.Offences;
+import java.util.HashMap;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
@@ -26,7 +28,6 @@ final class TimedLinks implements PeerSender {
     private static final long MAX_UNSENT_BYTES = 16L * Limits.MIB;
     private static final long MAX_WAITING_BYTES = 4L * Limits.MIB;
     private static final int MESSAGE_OVERHEAD_BYTES = 256;
-    private static final long PENALTY_MICROS = 200_000;
 
     /** Proposals come first in a turn, so that votes find the bundles that they are for. */
     private static final List<Lane> LANES_IN_TURN =
@@ -40,6 +41,7 @@ final class TimedLinks implements PeerSender {
     private final Map<Lane, Processor.TimedThread> readers = new EnumMap<>(Lane.class);
     private final Map<Lane, Processor.TimedThread> writers = new EnumMap<>(Lane.class);
     private final Inbound[][] inbound = new Inbound[Workload.MEMBERS][Lane.values().length];
+    private final Map<Integer, Offences> offences = new HashMap<>();
     private long absent;
 
     TimedLinks(TimedNode node, TimedMachine machine) {
@@ -236,8 +238,13 @@ final class TimedLinks implements PeerSender {
         }
 
         private void penalize() {
-            stop();
-            reader.after(PENALTY_MICROS, this::resume);
+            long micros = offences.computeIfAbsent(sender, _ -> new Offences()).penaltyMicros(rig.world.nowMicros());
+            if (micros > 0) {
+                for (Inbound lane : inbound[sender]) {
+                    lane.stop();
+                    lane.reader.after(micros, lane::resume);
+                }
+            }
         }
     }
 }
