@@ -242,7 +242,6 @@ public final class Replica {
         if (!core.hears(sender, inspected.roster())) {
             return;
         }
-        if (Boolean.getBoolean("noQ") && (sender == 1 || sender == 6) && (inspected.message() instanceof LockQuery || inspected.message() instanceof ViewQuery || (inspected.message() instanceof HistoryQuery q && q.after().getFirst().height() == 0))) return; //HACK
         Peer peer = peers.get(sender);
         peers.onHeard(peer);
         if (inspected.isProofOfMalice() && inspected.message() instanceof BadSignature badSignature) {

@@ -1,5 +1,6 @@
 package org.tallystick.consensus.catchup;
 
+import org.tallystick.consensus.core.Slot;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +27,7 @@ import org.tallystick.ledger.wire.Standing;
 
 /** Fetches the certified batches that peers say they have. A false claim wastes only the liar's own turn. */
 public final class CatchUp {
-    /** If the next batch is here already, its certificate is probably on its way too. */
+    /** If a quorum has prepared the next batch, its certificate is probably on its way too. */
     private static final long GRACE_IN_ROUND_MICROS = 400_000;
 
     private static final long RESERVATION_MICROS = 1_000_000;
@@ -79,7 +80,8 @@ public final class CatchUp {
         if (heartbeat.survey() == null && !heartbeat.heights().isEmpty()) {
             throttle.onProgress(member);
         }
-        if (peers.unfit() != 0 && !throttle.isBehind() && !disk.isBehind() && env.now() >= sources.get(member).busyUntil && !Boolean.getBoolean("noHb")) {
+        // Some leader's batches may reach this node only by fetching, and its clients wait for those.
+        if (peers.unfit() != 0 && !throttle.isBehind() && !disk.isBehind() && isFree(member)) {
             fetchFrom(peers.get(member));
         }
     }
@@ -143,10 +145,14 @@ public final class CatchUp {
         firstToAsk = (firstToAsk + 1) % others.size();
         for (int i = 0; i < others.size() && !disk.isBehind() && throttle.allowsQuery(); i++) {
             Peer peer = others.get((firstToAsk + i) % others.size());
-            if (peers.isAlive(peer.member) && env.now() >= sources.get(peer.member).busyUntil) {
+            if (peers.isAlive(peer.member) && isFree(peer.member)) {
                 fetchFrom(peer);
             }
         }
+    }
+
+    private boolean isFree(int member) {
+        return env.now() >= sources.get(member).busyUntil;
     }
 
     private void fetchFrom(Peer peer) {
@@ -178,12 +184,20 @@ public final class CatchUp {
     }
 
     private boolean isDue(Partition partition, Peer.Claim claim) {
-        boolean hasNextBatch = !partition.slots().isEmpty()
-                && partition.slots().getFirst().leaf.height() <= partition.certifiedHeight() + 1;
-        int proposer = hasNextBatch ? partition.slots().getFirst().proposer() : partition.leader();
-        return claim.height() > partition.certifiedHeight()
-                && ((peers.unfit() >> proposer & 1) != 0
-                        || env.since(claim.since()) >= (hasNextBatch ? GRACE_IN_ROUND_MICROS : Lag.GRACE_MICROS));
+        return claim.height() > partition.certifiedHeight() && env.since(claim.since()) >= graceMicros(partition);
+    }
+
+    /**
+     * How long a missing certificate may still be on its way. None is expected from a leader that this node does not hear, or does not
+     * trust. And a batch that no quorum has prepared may be a rival of the one that was certified.
+     */
+    private long graceMicros(Partition partition) {
+        if ((peers.unfit() >> partition.leader() & 1) != 0) {
+            return 0;
+        }
+        Slot next = partition.slots().isEmpty() ? null : partition.slots().getFirst();
+        boolean isInRound = next != null && next.isLocked() && next.leaf.height() <= partition.certifiedHeight() + 1;
+        return isInRound ? GRACE_IN_ROUND_MICROS : Lag.GRACE_MICROS;
     }
 
     /**

@@ -63,6 +63,10 @@ public final class Slot {
         return isPrepared;
     }
 
+    public boolean isLocked() {
+        return isLocked;
+    }
+
     public boolean isClosed() {
         return isClosed;
     }

@@ -74,7 +74,7 @@ public final class Heartbeats {
         }
         peer.heartbeatNumber = heartbeat.number();
         peer.wantsSurvey |= heartbeat.wantsSurvey();
-        peer.missesThisNode = heartbeat.wantsSurvey();
+        peer.missesThisNode = heartbeat.wantsSurvey() && (heartbeat.opinion().accused() >> env.self() & 1) != 0;
         peers.onSaidFit(peer, heartbeat.fitToLead());
         peer.hear(heartbeat.opinion(), env.now());
         // Heights are listed by partition, so that of the governance log comes first if at all.

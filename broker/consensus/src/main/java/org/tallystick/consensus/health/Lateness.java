@@ -175,7 +175,7 @@ public final class Lateness {
 
     private void sentence(int member, String charge) {
         Account account = accounts[member];
-        if (member != env.self() && env.now() >= account.sentencedUntil) {
+        if (member != env.self() && !isSentenced(member)) {
             account.relapses.onTrouble(env.since(account.sentencedUntil));
             account.sentencedUntil = env.now() + account.relapses.stretch(Timings.SENTENCE_MICROS);
             env.effects()
@@ -185,7 +185,11 @@ public final class Lateness {
     }
 
     boolean accuses(int member) {
-        return accounts[member].isLate || env.now() < accounts[member].sentencedUntil;
+        return accounts[member].isLate || isSentenced(member);
+    }
+
+    boolean isSentenced(int member) {
+        return env.now() < accounts[member].sentencedUntil;
     }
 
     long equivocations(int member) {

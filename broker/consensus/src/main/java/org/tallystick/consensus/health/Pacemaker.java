@@ -159,7 +159,7 @@ public final class Pacemaker {
             complain(partition);
         }
         // A leader's own word is enough to give up its view.
-        if (!blames && !(Boolean.getBoolean("noWord") && (member == 1 || member == 6)) //HACK
+        if (!blames
                 && member == partition.leader()
                 && view <= partition.view() + env.seat().size()
                 && peers.isFit(partition.leaderOf(view))) {

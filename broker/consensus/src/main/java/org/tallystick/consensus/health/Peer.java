@@ -63,7 +63,7 @@ public final class Peer {
 
     boolean wantsSurvey;
 
-    /** True while its heartbeats ask for a survey, as they do for as long as it does not hear this node. */
+    /** True while it accuses this node and asks it for a survey, as it does for as long as it does not hear this node. */
     boolean missesThisNode;
 
     /** In a following group: how much of the governance log it says that it has on its disk. */

@@ -123,9 +123,14 @@ public final class Peers {
     }
 
     /** True if more than f members accuse it, so an honest one does. If more than f are accused, that says nothing. */
-    public boolean isShunned(int member) {
+    boolean isShunned(int member) {
         return (widelyAccused >> member & 1) != 0
                 && Long.bitCount(widelyAccused) <= env.seat().maxFaulty();
+    }
+
+    /** True if it is shunned, and this node has reason of its own to think that it would misuse a slice. */
+    public boolean isDistrusted(int member) {
+        return isShunned(member) && lateness.isSentenced(member);
     }
 
     public MemberConduct conduct(int member) {
@@ -250,13 +255,13 @@ public final class Peers {
 
     /**
      * A node is current, and answers clients, only once it holds what the rest of a quorum had (P7). Without a quorum in reach it is
-     * cut off (P5). A liar that overstates what it holds is never caught up with, but the honest members are enough without it.
+     * cut off (P5), and a peer that does not hear it is out of reach too. A liar that overstates what it holds is never caught up with, but the honest members are enough without it.
      */
     private Standing judge() {
         int inTouch = 1;
         int caughtUpWith = 1;
         for (Peer peer : others) {
-            if (isAlive(peer.member)) {
+            if (isAlive(peer.member) && !peer.missesThisNode) {
                 inTouch++;
                 caughtUpWith += peer.isCaughtUpWith() ? 1 : 0;
             }

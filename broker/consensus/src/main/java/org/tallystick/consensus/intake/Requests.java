@@ -165,18 +165,18 @@ public final class Requests {
         }
         memory.take(request);
         backlogs.of(partition).drainedAt = -1;
-        if (isLocal(request)) {
-            relay(partition.leader(), request);
-        } else {
+        if (!isLocal(request)) {
             queue.passedOnUpTo = Math.min(queue.passedOnUpTo, header.firstSequence());
             passOn(queue);
+        } else if (!peers.isDistrusted(partition.leader())) {
+            // Otherwise it waits for the next leader, who would first have to untangle what this one had made of it.
+            relay(partition.leader(), request);
         }
         partition.markChanged();
     }
 
     /** A home whose link with the leader seems dead also sends through a third member. Only a home does, so no slice goes in circles. */
     private void relay(int leader, PublisherQueue.Request request) {
-        if (Boolean.getBoolean("noRelay") && peers.isShunned(leader)) return; //HACK
         relays.send(leader, request.submission());
         int third = peers.detourTo(leader);
         if (third != leader) {

@@ -18,8 +18,6 @@ final class InboundLink {
     /** Each message is charged this on top of its bytes, because a small one takes more memory than that. */
     private static final int MESSAGE_OVERHEAD_BYTES = 256;
 
-    private static final long PENALTY_MICROS = 200_000;
-
     final Loop loop;
     final ReplicaInbox inbox;
     private @Nullable Connection connection;
@@ -68,12 +66,13 @@ final class InboundLink {
         regulate();
     }
 
-    /** Stops reading for a while after a bad message, so a liar can waste the checks of only five a second. An honest peer sends none. */
-    synchronized void penalize() {
+    /** Stops reading for this long. What waits is dropped, or the peer would seem to be alive for as long as that lasts. */
+    synchronized void penalize(long micros) {
         if (!isPenalized) {
             isPenalized = true;
             regulate();
-            loop.schedule(this::pardon, PENALTY_MICROS);
+            inbox.clear();
+            loop.schedule(this::pardon, micros);
         }
     }
 

@@ -1,5 +1,6 @@
 package org.tallystick.node.peers;
 
+import org.tallystick.node.work.Offences;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -61,7 +62,7 @@ public final class InboundPeers implements Acceptor {
      */
     private static final long PAUSE_PER_BAD_SIGNATURE_NANOS = 1_000_000;
 
-    private record Sender(Map<Lane, InboundLink> links, Counter rejected) {
+    private record Sender(Map<Lane, InboundLink> links, Counter rejected, Offences offences) {
         InboundLink link(Lane lane) {
             return Objects.requireNonNull(links.get(lane));
         }
@@ -103,7 +104,7 @@ public final class InboundPeers implements Acceptor {
         for (int member = 0; member < seat.size(); member++) {
             if (member != seat.member()) {
                 Counter rejected = meters.counter("peers.messages-rejected", Meters.about(seat, member));
-                senders.put(member, new Sender(new EnumMap<>(Lane.class), rejected));
+                senders.put(member, new Sender(new EnumMap<>(Lane.class), rejected, new Offences()));
             }
         }
         for (Lane lane : LANES_IN_TURN) {
@@ -178,7 +179,7 @@ public final class InboundPeers implements Acceptor {
             @Override
             public void onClose(Connection closed, TransportException cause) {
                 if (cause.reason() == Reason.MALFORMED) {
-                    reject(member, lane, cause.getMessage(), null);
+                    reject(member, cause.getMessage(), null);
                 }
             }
         };
@@ -197,9 +198,9 @@ public final class InboundPeers implements Acceptor {
             MalformedException.require(message.lane() == lane, "a message is in the wrong lane");
             receiver.receive(member, message);
         } catch (MalformedException e) {
-            reject(member, lane, e.getMessage(), null);
+            reject(member, e.getMessage(), null);
         } catch (RuntimeException e) {
-            reject(member, lane, "checking it failed, which is a bug in this node", e);
+            reject(member, "checking it failed, which is a bug in this node", e);
         }
         sender(member).link(lane).charge(frameBytes);
     }
@@ -227,7 +228,7 @@ public final class InboundPeers implements Acceptor {
         } catch (InvalidProofException e) {
             onInvalid(member, message, e);
         } catch (RuntimeException e) {
-            reject(member, message.lane(), "checking it failed, which is a bug in this node", e);
+            reject(member, "checking it failed, which is a bug in this node", e);
         }
     }
 
@@ -239,14 +240,22 @@ public final class InboundPeers implements Acceptor {
     /** A peer that has yet to hear of a change of the roster is no liar. */
     private void onInvalid(int member, PeerMessage message, InvalidProofException problem) {
         if (!problem.isOutdated()) {
-            reject(member, message.lane(), problem.getMessage(), null);
+            reject(member, problem.getMessage(), null);
         }
     }
 
-    private void reject(int member, Lane lane, @Nullable String problem, @Nullable Throwable cause) {
+    private void reject(int member, @Nullable String problem, @Nullable Throwable cause) {
         Sender sender = sender(member);
         sender.rejected.increment();
-        sender.link(lane).penalize();
+        long penaltyMicros = sender.offences.penaltyMicros(System.nanoTime() / 1000);
+        if (penaltyMicros > 0) {
+            sender.links.values().forEach(link -> link.penalize(penaltyMicros));
+            LOG.warn(
+                    LogLimiter.onceAPeriod("ignoring member " + member),
+                    "Ignoring {} for {} s, as if it were down, because it sends a flood of bad messages.",
+                    inspector.roster().memberName(member),
+                    penaltyMicros / 1_000_000);
+        }
         LOG.warn(
                 LogLimiter.onceAPeriod("member " + member),
                 "Rejected a message from " + inspector.roster().memberName(member) + ": " + problem

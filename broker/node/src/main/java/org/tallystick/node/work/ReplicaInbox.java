@@ -35,6 +35,12 @@ public final class ReplicaInbox implements ReplicaQueue {
         wakeReplica.run();
     }
 
+    /** Drops all that waits. The inbox is then reported as emptied, as if the replica had taken it. */
+    public void clear() {
+        inputs.clear();
+        add(_ -> {});
+    }
+
     boolean isEmpty() {
         return inputs.isEmpty();
     }

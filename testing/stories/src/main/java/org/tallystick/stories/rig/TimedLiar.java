@@ -104,7 +104,6 @@ final class TimedLiar implements LiarHost, Knowledge {
         }
         boolean isOver = !machine.isIn(Trouble.Kind.SPAM);
         if (volley == VOLLEYS_IN_A_LULL + VOLLEYS_IN_A_WAVE || (isOver && volley > VOLLEYS_IN_A_LULL)) {
-            if (!Boolean.getBoolean("signed")) //HACK
             node.links.hangUp();
         }
         if (!isOver) {
@@ -113,7 +112,7 @@ final class TimedLiar implements LiarHost, Knowledge {
                 node.links.inject(demand);
                 machine.onFelt(Trouble.Kind.SPAM);
             }
-            if (place >= VOLLEYS_IN_A_LULL && !Boolean.getBoolean("signed")) { //HACK
+            if (place >= VOLLEYS_IN_A_LULL) {
                 liar.spam().badlySigned().forEach(node.links::inject);
             }
             world.after(VOLLEY_MICROS, () -> spam(place + 1));

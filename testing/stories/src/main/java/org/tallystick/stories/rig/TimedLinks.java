@@ -154,6 +154,7 @@ final class TimedLinks implements PeerSender {
         private Processor.@Nullable TimedThread signatures;
         private Pipe pipe;
         private int stops;
+        private boolean isPenalized;
         private long waitingBytes;
 
         Inbound(int sender, Lane lane) {
@@ -232,8 +233,10 @@ final class TimedLinks implements PeerSender {
                     .deliver(
                             inspected,
                             input -> inbox.add(replica -> {
-                                processor.charge(rig.prices.toApply(inspected.message()));
-                                input.accept(replica);
+                                if (!isPenalized) {
+                                    processor.charge(rig.prices.toApply(inspected.message()));
+                                    input.accept(replica);
+                                }
                             }));
         }
 
@@ -241,9 +244,19 @@ final class TimedLinks implements PeerSender {
             long micros = offences.computeIfAbsent(sender, _ -> new Offences()).penaltyMicros(rig.world.nowMicros());
             if (micros > 0) {
                 for (Inbound lane : inbound[sender]) {
-                    lane.stop();
-                    lane.reader.after(micros, lane::resume);
+                    lane.ignoreFor(micros);
                 }
+            }
+        }
+
+        private void ignoreFor(long micros) {
+            if (!isPenalized) {
+                isPenalized = true;
+                stop();
+                reader.after(micros, () -> {
+                    isPenalized = false;
+                    resume();
+                });
             }
         }
     }
