@@ -29,6 +29,7 @@ final class RequestMemory {
     private final long[] byLocalIssuer;
     private final long[][] couriersByOrigin;
     private final long guestBytes;
+    private final long littleBytes;
     private final Object2LongHashMap<PublisherId> byLocalPublisher = new Object2LongHashMap<>(0);
 
     RequestMemory(Seat seat) {
@@ -38,6 +39,7 @@ final class RequestMemory {
         couriersByOrigin = new long[seat.size()][seat.size()];
         // A member can invent any number of apps, so those of all the liars together must leave half for the rest.
         guestBytes = LOCAL_BYTES / (2L * seat.maxFaulty());
+        littleBytes = PEER_BYTES / (4L * seat.maxFaulty());
     }
 
     boolean hasRoom(PublisherQueue.Request request, boolean isNext) {
@@ -52,6 +54,11 @@ final class RequestMemory {
         return byOrigin[self] < LOCAL_BYTES + reserve
                 && (issuer == self || byLocalIssuer[issuer] < guestBytes + reserve / 8)
                 && byLocalPublisher.getValue(request.header().publisher()) < PUBLISHER_BYTES + reserve / 4;
+    }
+
+    /** If so, f peers like it would fill no more than a quarter of this node's share at a leader. */
+    boolean holdsLittleOf(int peer) {
+        return byOrigin[peer] <= littleBytes;
     }
 
     void take(PublisherQueue.Request request) {

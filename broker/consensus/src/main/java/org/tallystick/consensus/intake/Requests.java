@@ -166,7 +166,9 @@ public final class Requests {
         memory.take(request);
         backlogs.of(partition).drainedAt = -1;
         if (!isLocal(request)) {
-            queue.passedOnUpTo = Math.min(queue.passedOnUpTo, header.firstSequence());
+            if (isNext && header.firstSequence() < queue.passedOnUpTo && request.origin() != partition.leader()) {
+                relays.send(partition.leader(), request.submission());
+            }
             passOn(queue);
         } else if (!peers.isDistrusted(partition.leader())) {
             // Otherwise it waits for the next leader, who would first have to untangle what this one had made of it.
@@ -184,13 +186,19 @@ public final class Requests {
         }
     }
 
-    /** What is passed on counts against this node at the leader, so peers' slices go only as far as they can be logged without a gap. */
+    /**
+     * What is passed on counts against this node at the leader. So a peer's slice goes only if it can be logged at once, or else if it
+     * follows without a gap and that peer has little waiting here: its publisher could still keep it out of the log.
+     */
     private void passOn(PublisherQueue queue) {
         if (queue.partition.isLeader() || !isNext(queue.partition, queue.first())) {
             return;
         }
         queue.passedOnUpTo = Math.max(queue.passedOnUpTo, queue.first().header().firstSequence());
         for (PublisherQueue.Request next; (next = queue.byFirstSequence.get(queue.passedOnUpTo)) != null; ) {
+            if (!next.equals(queue.first()) && !memory.holdsLittleOf(next.origin())) {
+                return;
+            }
             queue.passedOnUpTo += next.header().count();
             if (!isLocal(next) && next.origin() != queue.partition.leader()) {
                 relays.send(queue.partition.leader(), next.submission());
