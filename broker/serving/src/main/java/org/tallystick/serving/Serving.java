@@ -46,7 +46,6 @@ public final class Serving {
     }
 
     private final int groupId;
-    private final ServingHost host;
     private final Catalog catalog;
     private final Permissions permissions;
     private final PartitionHeights heights = new PartitionHeights();
@@ -68,7 +67,6 @@ public final class Serving {
             ServingHost host,
             List<? extends ShardThread> threads) {
         groupId = seat.groupId();
-        this.host = host;
         waitReports = new WaitReports(seat, host);
         admission = new AdmissionController(seat, host, servingCounters);
         catalog = new Catalog(seat.roster());
@@ -222,7 +220,6 @@ public final class Serving {
             }
         }
         if (hasNews) {
-            host.onLiveTraffic(turn.slices, turn.sliceBytes);
             if (turn.records > 0) {
                 certifiedRecords += turn.records;
                 latestBatchMillis =

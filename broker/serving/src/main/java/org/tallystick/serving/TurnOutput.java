@@ -30,6 +30,7 @@ final class TurnOutput {
     int[] publisherHashes = new int[32];
     /** What it keeps alive. */
     long sizeBytes;
+
     /** What it certifies, without checkpoints. */
     int slices;
 
