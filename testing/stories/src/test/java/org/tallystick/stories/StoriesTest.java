@@ -17,6 +17,21 @@ class StoriesTest {
         meetsItsTargets("peak");
     }
 
+    @Test
+    void equivocate() {
+        meetsItsTargets("equivocate");
+    }
+
+    @Test
+    void cut() {
+        meetsItsTargets("cut");
+    }
+
+    @Test
+    void deaf() {
+        meetsItsTargets("deaf");
+    }
+
     private static void meetsItsTargets(String name) {
         Story story = Stories.named(name).orElseThrow();
         Playback playback = story.play();

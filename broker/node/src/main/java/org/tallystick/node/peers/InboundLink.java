@@ -72,11 +72,16 @@ final class InboundLink {
             isPenalized = true;
             regulate();
             inbox.clear();
-            loop.schedule(this::pardon, micros);
+            Connection flooded = connection;
+            loop.schedule(() -> pardon(flooded), micros);
         }
     }
 
-    private synchronized void pardon() {
+    /** The rest of the flood goes with its connection. It would otherwise earn penalties long after the peer had stopped. */
+    private synchronized void pardon(@Nullable Connection flooded) {
+        if (flooded != null) {
+            flooded.close();
+        }
         isPenalized = false;
         regulate();
     }

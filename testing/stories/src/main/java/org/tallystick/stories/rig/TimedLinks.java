@@ -253,7 +253,11 @@ final class TimedLinks implements PeerSender {
             if (!isPenalized) {
                 isPenalized = true;
                 stop();
+                Pipe flooded = pipe;
                 reader.after(micros, () -> {
+                    if (flooded.equals(pipe)) {
+                        connectAnew();
+                    }
                     isPenalized = false;
                     resume();
                 });
