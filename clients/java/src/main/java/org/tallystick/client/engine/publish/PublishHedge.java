@@ -23,7 +23,7 @@ import org.tallystick.ledger.wire.Standing;
  * can make that happen by chance, so a second hedge must confirm it, with a younger slice: no one delay explains both.
  */
 final class PublishHedge {
-    /** A hedge wins if it takes less than this part of what the slice had waited. After a loss the wait grows as much. */
+    /** A hedge wins if it is not late itself, and takes less than this part of what the slice had waited. After a loss the wait grows as much. */
     private static final int FACTOR = 3;
 
     /** One win is enough within this part of the patience while other slices are prompt. Chance hardly ever does that. */
@@ -88,6 +88,11 @@ final class PublishHedge {
         check.setIn(Math.min(route.delay.quietMicros(), PROMPT_MICROS));
     }
 
+    /** Whether a win awaits a slice that is younger than this. */
+    boolean needsSliceAfter(long micros) {
+        return win != null && win.atMicros > micros;
+    }
+
     private Transmission oldest() {
         return unanswered.iterator().next();
     }
@@ -134,9 +139,11 @@ final class PublishHedge {
                 Math.max(hedgedAtMicros, oldest().sentAtMicros) + route.delay.patienceMicros());
     }
 
-    /** Once other partitions have been prompt only the same one can, because two late leaders may take different times. */
+    /** It takes a young slice. Once other partitions have been prompt it must be of the same one, because two late leaders may take different times. */
     private boolean couldConfirm(Transmission sent) {
-        return win != null && (promptAtMicros < win.atMicros || win.partition == sent.partition());
+        return win != null
+ && sent.sentAtMicros >= win.atMicros - PROMPT_MICROS
+ && (promptAtMicros < win.atMicros || win.partition == sent.partition());
     }
 
     private static boolean isOut(Link standby) {
@@ -154,9 +161,10 @@ final class PublishHedge {
         Transmission oldest = oldest();
         Transmission judged = fruitless != null ? oldest : youngestLate();
         // A member that answers may be blameless, so only two partitions go: one for P6, and one to judge by.
+        boolean isOldestLate = now - oldest.sentAtMicros >= route.delay.patienceMicros();
         Predicate<Transmission> isChosen = sent -> route.isSilent()
                 || (sent.sentAtMicros <= judged.sentAtMicros
-                        && (sent.partition() == oldest.partition() || sent.partition() == judged.partition()));
+                        && ((isOldestLate && sent.partition() == oldest.partition()) || sent.partition() == judged.partition()));
         List<Transmission> chosen = unanswered.stream().filter(isChosen).toList();
         chosen.forEach(sent -> sent.hedgedOn = standby);
         // With nobody else to be had, the member in use gets them again, in case it has lost the first.
@@ -229,7 +237,7 @@ final class PublishHedge {
         long tookMicros = Math.max(leastMicros, now - Math.max(hedgedAtMicros, standby.openedAtMicros()));
         boolean mayHaveHelped = isNumberLogged && standby.standing() != null && !isOut(standby) && !route.uses(standby);
         long boundMicros = Math.max(ended.waitedMicros, win == null ? 0 : win.waitedMicros);
-        boolean isWon = mayHaveHelped && FACTOR * (tookMicros - leastMicros) < boundMicros;
+        boolean isWon = mayHaveHelped && tookMicros < PATIENCE_MICROS && FACTOR * (tookMicros - leastMicros) < boundMicros;
         boolean isDecisive =
                 tookMicros < PATIENCE_MICROS / DECISIVE_DIVISOR && promptAtMicros > hedgedAtMicros - PROMPT_MICROS;
         boolean isConfirmed =

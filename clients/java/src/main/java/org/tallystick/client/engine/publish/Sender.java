@@ -68,12 +68,13 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
     private @Nullable Link link;
     private @Nullable ClientException stoppedBy;
     private int inFlightBytes;
+    private int thinSlices;
     private @Nullable SliceHeader lastLogged;
     private boolean hasUnsent;
     /** Whether the last request was cut short by the window, so that messages have gathered as it is. */
     private boolean isWindowTight;
 
-    private long signedAtMicros;
+    private long cutAtMicros;
     private long heldUntilMicros = Long.MIN_VALUE;
     private long holdMicros = FIRST_PAUSE_MICROS;
 
@@ -138,13 +139,13 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
                 sent.hedgedOn = null;
             }
             hasUnsent = !unanswered.isEmpty();
-            signedAtMicros = Long.MIN_VALUE;
+            cutAtMicros = Long.MIN_VALUE;
         }
         if (writer == null) {
             return;
         }
         long gapMicros = controller.gapMicros(isWindowTight || hasUnsent);
-        long dueMicros = Math.max(heldUntilMicros, unanswered.isEmpty() ? scheduler.now() : signedAtMicros + gapMicros);
+        long dueMicros = Math.max(heldUntilMicros, unanswered.isEmpty() ? scheduler.now() : cutAtMicros + gapMicros);
         if (scheduler.now() < dueMicros) {
             pumpLater.setIn(dueMicros - scheduler.now());
             return;
@@ -159,7 +160,7 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
         if (!fresh.isEmpty()) {
             sign(fresh);
             send(writer, fresh);
-            controller.onRequest(scheduler.now(), unanswered.values().iterator().next().sentAtMicros);
+            controller.onRequest(scheduler.now());
         }
     }
 
@@ -175,7 +176,7 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
         var fresh = new ArrayList<Transmission>(1);
         boolean wasWindowTight = isWindowTight;
         isWindowTight = false;
-        for (Sequencer<PendingMessage> sequencer; (sequencer = picker.next(wasWindowTight)) != null; ) {
+        for (Sequencer<PendingMessage> sequencer; (sequencer = nextToCut(wasWindowTight)) != null; ) {
             int neededBytes = sequencer.nextCostBytes();
             int roomBytes = SendController.MAX_WINDOW_BYTES - inFlightBytes;
             if (inFlightBytes >= controller.windowBytes() || neededBytes > roomBytes) {
@@ -184,7 +185,10 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
             }
             picker.remove(sequencer);
             if (neededBytes > 0) {
-                var sent = new Transmission(sequencer.cut(roomBytes, PartitionPicker.SLICE_BYTES), scheduler.now());
+                boolean isThin = PartitionPicker.isThin(sequencer);
+                var sent = new Transmission(sequencer.cut(roomBytes, PartitionPicker.SLICE_BYTES), scheduler.now(), isThin);
+                cutAtMicros = scheduler.now();
+                thinSlices += isThin ? 1 : 0;
                 inFlightBytes += sent.slice.costBytes();
                 unanswered.put(sent.slice, sent);
                 fresh.add(sent);
@@ -196,13 +200,19 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
         return fresh;
     }
 
+    private @Nullable Sequencer<PendingMessage> nextToCut(boolean wasWindowTight) {
+        if (controller.allowsThinSlice(scheduler.now(), thinSlices)) {
+            return picker.next(wasWindowTight, true);
+        }
+        return picker.next(true, hedge.needsSliceAfter(cutAtMicros));
+    }
+
     private void sign(List<Transmission> fresh) {
         List<Submission> signed =
                 signer.sign(fresh.stream().map(sent -> sent.slice).toList(), route.group);
         for (int i = 0; i < fresh.size(); i++) {
             fresh.get(i).submission = signed.get(i);
         }
-        signedAtMicros = scheduler.now();
     }
 
     private void transmit(Link to, List<Transmission> toSend) {
@@ -334,6 +344,7 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
     public void onSettled(InFlightSlice<PendingMessage> slice, boolean isNumberLogged) {
         Transmission sent = Objects.requireNonNull(unanswered.remove(slice));
         inFlightBytes -= sent.slice.costBytes();
+        thinSlices -= sent.isThin ? 1 : 0;
         hedge.onSettled(sent, isNumberLogged, controller.leastMicros());
         if (isNumberLogged) {
             holdMicros = FIRST_PAUSE_MICROS;
