@@ -172,7 +172,8 @@ public final class Replica {
         diskShares = new DiskShares(core.holdings(), seat.size());
         quotas = new RateQuotas(env, partitions.catalog());
         relays = new RelaySender(env, sendInterval);
-        requests = new Requests(env, partitions, core.epochs(), backlogs, peers, timeout, disk, diskShares, quotas, relays);
+        requests = new Requests(
+                env, partitions, core.epochs(), backlogs, peers, timeout, disk, diskShares, quotas, relays);
 
         pacemaker = new Pacemaker(env, core, peers, timeout, requests::oldestLoggableSince, evidence::onBlamingLeader);
         checkpointSchedule = new CheckpointSchedule(env, partitions, core.checkpoints(), pacemaker, timeout);

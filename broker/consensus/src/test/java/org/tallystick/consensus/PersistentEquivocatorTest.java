@@ -45,8 +45,8 @@ class PersistentEquivocatorTest {
 
     @Test
     void theDeceivedDoNotWaitForARoundThatNoQuorumHasJoined() {
-        long took = group.runUntil(
-                () -> DECEIVED.stream().allMatch(member -> group.hosts.get(member).height(PARTITION) == 1));
+        long took = group.runUntil(() ->
+                DECEIVED.stream().allMatch(member -> group.hosts.get(member).height(PARTITION) == 1));
 
         assertThat(took).isLessThan(350 * MILLISECOND);
     }

@@ -48,7 +48,11 @@ class FloodingPeerTest {
 
     private static RawLink asLiar(LocalExchange exchange, Lane lane) {
         var identity = LocalIdentity.ofNode(
-                exchange.roster(), 0, LIAR, KeyFile.read(exchange.folder().keyFile(LIAR)).signing());
-        return new RawLink(identity, TARGET, exchange.roster().group(0).node(TARGET).peerAddress(), lane.ordinal());
+                exchange.roster(),
+                0,
+                LIAR,
+                KeyFile.read(exchange.folder().keyFile(LIAR)).signing());
+        return new RawLink(
+                identity, TARGET, exchange.roster().group(0).node(TARGET).peerAddress(), lane.ordinal());
     }
 }

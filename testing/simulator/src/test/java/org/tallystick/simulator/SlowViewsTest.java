@@ -69,7 +69,8 @@ class SlowViewsTest extends SevenMemberStory {
     @Test
     void aLeaderIsGivenAsLongForACheckpointAsRoundTripsShowThatItNeeds() {
         Topic brief = topicWithACheckpointToCome();
-        // A batch whose certificate the cut took would be work of its own, and start the leader's time before the checkpoint.
+        // A batch whose certificate the cut took would be work of its own, and start the leader's time before the
+        // checkpoint.
         exchange.runFor(SECOND);
         exchange.cutPowerEverywhere();
         exchange.network().delay(3 * SECOND / 2, (_, _, message) -> !(message instanceof NewViews));

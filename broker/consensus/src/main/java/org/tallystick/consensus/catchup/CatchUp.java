@@ -1,12 +1,12 @@
 package org.tallystick.consensus.catchup;
 
-import org.tallystick.consensus.core.Slot;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.tallystick.consensus.core.Core;
 import org.tallystick.consensus.core.Partition;
+import org.tallystick.consensus.core.Slot;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.DiskSpace;
 import org.tallystick.consensus.env.Environment;

@@ -1,6 +1,5 @@
 package org.tallystick.consensus.health;
 
-import org.tallystick.ledger.evidence.ProvenOffence;
 import java.util.Arrays;
 import org.tallystick.consensus.core.Epochs;
 import org.tallystick.consensus.core.Partition;
@@ -8,6 +7,7 @@ import org.tallystick.consensus.core.Slot;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Environment;
 import org.tallystick.consensus.env.Timings;
+import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.proof.Leaf;
 
 /**
@@ -168,7 +168,9 @@ public final class Lateness {
     public void onOffence(ProvenOffence offence) {
         for (ProvenOffence.Culprit culprit : offence.culprits()) {
             if (!culprit.isKeyRetired()) {
-                sentence(culprit.member(), "there is evidence that it " + offence.offence().deed());
+                sentence(
+                        culprit.member(),
+                        "there is evidence that it " + offence.offence().deed());
             }
         }
     }

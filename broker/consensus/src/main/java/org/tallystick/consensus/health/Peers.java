@@ -155,15 +155,23 @@ public final class Peers {
 
     /** A third member that is in touch with both, if the link with this member seems dead in either direction. Otherwise the member itself. */
     public int detourTo(int member) {
-        if (member != env.self() && (isAlive(member) ? get(member).missesThisNode : isLostOnlyHere(member))) {
-            for (int step = 0; step < env.seat().size(); step++) {
-                Peer third = get((env.self() + member + step) % env.seat().size());
-                if (third.member != env.self() && third.member != member && isFit(third.member) && !third.missesThisNode && !third.objectsTo(member)) {
+        Peer target = get(member);
+        if (isAlive(member) ? target.missesThisNode : isLostOnlyHere(member)) {
+            for (int step = 0; step < others.size(); step++) {
+                Peer third = others.get((member + step) % others.size());
+                if (third.member != member && links(third, target)) {
                     return third.member;
                 }
             }
         }
         return member;
+    }
+
+    private boolean links(Peer third, Peer target) {
+        return isFit(third.member)
+                && !third.missesThisNode
+                && !third.objectsTo(target.member)
+                && !target.objectsTo(third.member);
     }
 
     /** One bit for each member that this node thinks should lead nothing. */

@@ -1,6 +1,5 @@
 package org.tallystick.consensus.intake;
 
-import org.tallystick.consensus.health.Peers;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,6 +15,7 @@ import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Environment;
 import org.tallystick.consensus.health.DiskState;
 import org.tallystick.consensus.health.LeaderTimeout;
+import org.tallystick.consensus.health.Peers;
 import org.tallystick.consensus.health.PerPartition;
 import org.tallystick.consensus.inspect.AuthenticSlice;
 import org.tallystick.consensus.rules.Sequences;

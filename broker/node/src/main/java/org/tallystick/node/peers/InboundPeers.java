@@ -1,6 +1,5 @@
 package org.tallystick.node.peers;
 
-import org.tallystick.node.work.Offences;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -32,6 +31,7 @@ import org.tallystick.ledger.roster.Seat;
 import org.tallystick.node.assembly.NodeAssembly;
 import org.tallystick.node.logs.LogLimiter;
 import org.tallystick.node.work.Meters;
+import org.tallystick.node.work.Offences;
 import org.tallystick.node.work.RejectedConnections;
 import org.tallystick.node.work.ReplicaThread;
 import org.tallystick.transport.Acceptor;

@@ -1,9 +1,8 @@
 package org.tallystick.stories.rig;
 
-import org.tallystick.node.work.Offences;
-import java.util.HashMap;
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -18,6 +17,7 @@ import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.node.assembly.PeerSender;
+import org.tallystick.node.work.Offences;
 import org.tallystick.node.work.ReplicaQueue;
 
 /**

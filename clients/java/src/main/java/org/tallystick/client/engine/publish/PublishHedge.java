@@ -1,8 +1,8 @@
 package org.tallystick.client.engine.publish;
 
+import static org.tallystick.client.engine.time.ClientTimings.MAX_PATIENCE_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.MEMORY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.PATIENCE_MICROS;
-import static org.tallystick.client.engine.time.ClientTimings.MAX_PATIENCE_MICROS;
 
 import java.util.Collection;
 import java.util.List;
@@ -142,8 +142,8 @@ final class PublishHedge {
     /** It takes a young slice. Once other partitions have been prompt it must be of the same one, because two late leaders may take different times. */
     private boolean couldConfirm(Transmission sent) {
         return win != null
- && sent.sentAtMicros >= win.atMicros - PROMPT_MICROS
- && (promptAtMicros < win.atMicros || win.partition == sent.partition());
+                && sent.sentAtMicros >= win.atMicros - PROMPT_MICROS
+                && (promptAtMicros < win.atMicros || win.partition == sent.partition());
     }
 
     private static boolean isOut(Link standby) {
@@ -164,14 +164,16 @@ final class PublishHedge {
         boolean isOldestLate = now - oldest.sentAtMicros >= route.delay.patienceMicros();
         Predicate<Transmission> isChosen = sent -> route.isSilent()
                 || (sent.sentAtMicros <= judged.sentAtMicros
-                        && ((isOldestLate && sent.partition() == oldest.partition()) || sent.partition() == judged.partition()));
+                        && ((isOldestLate && sent.partition() == oldest.partition())
+                                || sent.partition() == judged.partition()));
         List<Transmission> chosen = unanswered.stream().filter(isChosen).toList();
         chosen.forEach(sent -> sent.hedgedOn = standby);
         // With nobody else to be had, the member in use gets them again, in case it has lost the first.
         Link target = standby != null ? standby : writer;
         transmit.accept(target, chosen);
         route.countHedge();
-        // The second try comes as soon as the first, because one liar may be the member in use and the other its standby.
+        // The second try comes as soon as the first, because one liar may be the member in use and the other its
+        // standby.
         long waitedMicros = now - judged.sentAtMicros;
         boolean isRepeat = fruitless != null && !isOut(fruitless.standby);
         long allowedMicros = Math.max(route.delay.patienceMicros(), (isRepeat ? FACTOR : 1) * waitedMicros);
@@ -237,7 +239,8 @@ final class PublishHedge {
         long tookMicros = Math.max(leastMicros, now - Math.max(hedgedAtMicros, standby.openedAtMicros()));
         boolean mayHaveHelped = isNumberLogged && standby.standing() != null && !isOut(standby) && !route.uses(standby);
         long boundMicros = Math.max(ended.waitedMicros, win == null ? 0 : win.waitedMicros);
-        boolean isWon = mayHaveHelped && tookMicros < PATIENCE_MICROS && FACTOR * (tookMicros - leastMicros) < boundMicros;
+        boolean isWon =
+                mayHaveHelped && tookMicros < PATIENCE_MICROS && FACTOR * (tookMicros - leastMicros) < boundMicros;
         boolean isDecisive =
                 tookMicros < PATIENCE_MICROS / DECISIVE_DIVISOR && promptAtMicros > hedgedAtMicros - PROMPT_MICROS;
         boolean isConfirmed =

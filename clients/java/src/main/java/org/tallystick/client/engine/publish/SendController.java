@@ -1,11 +1,11 @@
 package org.tallystick.client.engine.publish;
 
-import org.tallystick.client.engine.time.Scheduler;
 import static org.tallystick.client.engine.time.ClientTimings.PATIENCE_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.QUEUE_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.REQUEST_GAP_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
 
+import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.ledger.log.Limits;
 
 /**

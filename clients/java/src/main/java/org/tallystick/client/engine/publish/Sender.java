@@ -186,7 +186,8 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
             picker.remove(sequencer);
             if (neededBytes > 0) {
                 boolean isThin = PartitionPicker.isThin(sequencer);
-                var sent = new Transmission(sequencer.cut(roomBytes, PartitionPicker.SLICE_BYTES), scheduler.now(), isThin);
+                var sent = new Transmission(
+                        sequencer.cut(roomBytes, PartitionPicker.SLICE_BYTES), scheduler.now(), isThin);
                 cutAtMicros = scheduler.now();
                 thinSlices += isThin ? 1 : 0;
                 inFlightBytes += sent.slice.costBytes();

@@ -1,9 +1,9 @@
 package org.tallystick.client.engine.route;
 
+import static org.tallystick.client.engine.time.ClientTimings.MAX_PATIENCE_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.MEMORY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.PATIENCE_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.QUIET_MICROS;
-import static org.tallystick.client.engine.time.ClientTimings.MAX_PATIENCE_MICROS;
 
 import org.tallystick.client.engine.time.Scheduler;
 

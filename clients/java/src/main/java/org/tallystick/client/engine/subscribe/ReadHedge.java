@@ -84,7 +84,8 @@ final class ReadHedge {
                 witnesses.add(new Witness(scheduler, trusted, fetcher, link));
             }
         }
-        // The standbys may all be liars if the member in use is honest, so only a ping shows that its connection is dead.
+        // The standbys may all be liars if the member in use is honest, so only a ping shows that its connection is
+        // dead.
         route.probe(Long.MIN_VALUE);
         List<Integer> partitions = nextPartitions();
         witnesses.forEach(witness -> witness.ask(partitions));

@@ -378,7 +378,9 @@ class HedgingTest {
         app.subscriber().subscribe(TOPIC, Start.beginning());
         exchange.runFor(15_000);
         exchange.home().sessions.clear();
-        exchange.nodes.stream().filter(node -> !node.sessions.isEmpty()).forEach(node -> node.hidesNewBatchesOf(FIRST_ID));
+        exchange.nodes.stream()
+                .filter(node -> !node.sessions.isEmpty())
+                .forEach(node -> node.hidesNewBatchesOf(FIRST_ID));
         exchange.write(FIRST_ID, "news");
 
         assertThat(exchange.runUntil(() -> !app.messages.isEmpty())).isLessThan(15_000);
