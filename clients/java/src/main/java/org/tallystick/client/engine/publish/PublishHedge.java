@@ -139,10 +139,10 @@ final class PublishHedge {
                 Math.max(hedgedAtMicros, oldest().sentAtMicros) + route.delay.patienceMicros());
     }
 
-    /** It takes a young slice. Once other partitions have been prompt it must be of the same one, because two late leaders may take different times. */
+    /** It takes a slice sent since. Once other partitions have been prompt it must be of the same one, because two late leaders may take different times. */
     private boolean couldConfirm(Transmission sent) {
         return win != null
-                && sent.sentAtMicros >= win.atMicros - PROMPT_MICROS
+                && sent.sentAtMicros >= win.atMicros
                 && (promptAtMicros < win.atMicros || win.partition == sent.partition());
     }
 
@@ -243,8 +243,9 @@ final class PublishHedge {
                 mayHaveHelped && tookMicros < PATIENCE_MICROS && FACTOR * (tookMicros - leastMicros) < boundMicros;
         boolean isDecisive =
                 tookMicros < PATIENCE_MICROS / DECISIVE_DIVISOR && promptAtMicros > hedgedAtMicros - PROMPT_MICROS;
-        boolean isConfirmed =
-                win != null && couldConfirm(ended.judged) && ended.waitedMicros + tookMicros < win.waitedMicros;
+        // In an overload a standby may let a newcomer jump its queue, which gains nothing in all. So quicker is not
+        // enough.
+        boolean isConfirmed = couldConfirm(ended.judged) && ended.waitedMicros + tookMicros < PATIENCE_MICROS;
         boolean isReliedOn = mayHaveHelped && ++hedgesInARow > HEDGES_TOLERATED;
         hedgedAtMicros = now;
         if (mayHaveHelped) {
