@@ -15,8 +15,11 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.config.KeyFile;
 import org.tallystick.consensus.message.Envelope;
@@ -42,6 +45,7 @@ import org.tallystick.transport.TransportException.Reason;
 
 /** Three honest nodes, and a test that holds the fourth member's key. After each attack the exchange must still work. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class BadInputTest {
     private static final int TARGET = 0;
     private static final int LIAR = 3;
@@ -152,7 +156,9 @@ class BadInputTest {
         assertThat(counter("peers.messages-rejected")).isEqualTo(counter("peers.messages-rejected." + LIAR));
     }
 
+    /** It comes last, because the liar is ignored for a while afterwards, and the other attacks must reach the replica. */
     @Test
+    @Order(Integer.MAX_VALUE)
     void aFloodOfBadMessagesIsThrottledAndDoesNotFloodTheLog() throws InvalidProofException {
         long before = counter("peers.messages-rejected");
         long linesBefore = exchange.node(TARGET).log().lines().count();

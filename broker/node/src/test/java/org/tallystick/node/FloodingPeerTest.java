@@ -30,9 +30,7 @@ class FloodingPeerTest {
 
                 awaitHearing(exchange, other, false);
                 assertThat(exchange.node(TARGET).log()).contains("as if it were down");
-            }
-            try (RawLink reformed = asLiar(exchange, Lane.VIEWS)) {
-                awaitHearing(exchange, reformed, true);
+                awaitHearing(exchange, other, true);
             }
             assertThat(exchange.await(TARGET, "reachable", _ -> true).counters().get("peers.messages-rejected"))
                     .isLessThan(200);

@@ -10,7 +10,7 @@ import org.tallystick.transport.Loop;
 
 /**
  * One lane from one peer: its connection, and its own inbox. It stops reading while the replica is behind with that
- * inbox, or while the peer serves a penalty. Both outlast the connection, so connecting again gains nothing (P9).
+ * inbox. That outlasts the connection, so connecting again gains nothing (P9).
  */
 final class InboundLink {
     private static final long MAX_WAITING_BYTES = 4L * Limits.MIB;
@@ -22,7 +22,6 @@ final class InboundLink {
     final ReplicaInbox inbox;
     private @Nullable Connection connection;
     private long waitingBytes;
-    private boolean isPenalized;
     private int asideTasks;
 
     InboundLink(Loop loop, ReplicaThread replica) {
@@ -66,26 +65,6 @@ final class InboundLink {
         regulate();
     }
 
-    /** Stops reading for this long. What waits is dropped, or the peer would seem to be alive for as long as that lasts. */
-    synchronized void penalize(long micros) {
-        if (!isPenalized) {
-            isPenalized = true;
-            regulate();
-            inbox.clear();
-            Connection flooded = connection;
-            loop.schedule(() -> pardon(flooded), micros);
-        }
-    }
-
-    /** The rest of the flood goes with its connection. It would otherwise earn penalties long after the peer had stopped. */
-    private synchronized void pardon(@Nullable Connection flooded) {
-        if (flooded != null) {
-            flooded.close();
-        }
-        isPenalized = false;
-        regulate();
-    }
-
     private synchronized void onInboxEmpty() {
         waitingBytes = 0;
         regulate();
@@ -93,7 +72,7 @@ final class InboundLink {
 
     private void regulate() {
         if (connection != null) {
-            connection.setReading(!isPenalized && asideTasks == 0 && waitingBytes <= MAX_WAITING_BYTES);
+            connection.setReading(asideTasks == 0 && waitingBytes <= MAX_WAITING_BYTES);
         }
     }
 }

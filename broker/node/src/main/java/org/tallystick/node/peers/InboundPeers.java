@@ -193,6 +193,9 @@ public final class InboundPeers implements Acceptor {
     private void decode(int member, Lane lane, ByteBuffer payload) {
         int frameBytes = payload.remaining();
         bytesReceived.increment(frameBytes);
+        if (sender(member).offences.isIgnored(nowMicros())) {
+            return;
+        }
         try {
             PeerMessage message = ByteReader.decode(payload, PeerMessage::read);
             MalformedException.require(message.lane() == lane, "a message is in the wrong lane");
@@ -247,20 +250,22 @@ public final class InboundPeers implements Acceptor {
     private void reject(int member, @Nullable String problem, @Nullable Throwable cause) {
         Sender sender = sender(member);
         sender.rejected.increment();
-        long penaltyMicros = sender.offences.penaltyMicros(System.nanoTime() / 1000);
-        if (penaltyMicros > 0) {
-            sender.links.values().forEach(link -> link.penalize(penaltyMicros));
+        if (sender.offences.add(nowMicros())) {
+            // Otherwise it would seem to be alive for as long as the replica took to work through its inboxes.
+            sender.links.values().forEach(link -> link.inbox.clear());
             LOG.warn(
-                    LogLimiter.onceAPeriod("ignoring member " + member),
-                    "Ignoring {} for {} s, as if it were down, because it sends a flood of bad messages.",
-                    inspector.roster().memberName(member),
-                    penaltyMicros / 1_000_000);
+                    "Ignoring {} for 20 s, as if it were down, because it sends a flood of bad messages.",
+                    inspector.roster().memberName(member));
         }
         LOG.warn(
                 LogLimiter.onceAPeriod("member " + member),
                 "Rejected a message from " + inspector.roster().memberName(member) + ": " + problem
                         + ". It had no effect. An honest node never sends this, so tell that member's operator.",
                 cause);
+    }
+
+    private static long nowMicros() {
+        return System.nanoTime() / 1000;
     }
 
     private Sender sender(int member) {

@@ -12,17 +12,19 @@ class OffencesTest {
 
     @Test
     void aFewBadMessagesASecondCostTheirSenderNothing() {
-        assertThat(LongStream.range(0, 10_000).map(i -> offences.penaltyMicros(i * SECOND / 5)))
-                .containsOnly(0L);
+        assertThat(LongStream.range(0, 10_000).filter(i -> offences.add(i * SECOND / 5)))
+                .isEmpty();
     }
 
     @Test
-    void aFloodIsIgnoredUntilItHasPaidForEveryMessageAndThenStartsAfresh() {
-        assertThat(LongStream.range(0, 100).map(_ -> offences.penaltyMicros(0))).containsOnly(0L);
+    void aFloodIsIgnoredUntilItHasPaidForItsMessagesAndThenStartsAfresh() {
+        for (long now : new long[] {0, 20 * SECOND}) {
+            assertThat(offences.isIgnored(now)).isFalse();
 
-        long penalty = offences.penaltyMicros(0);
+            assertThat(LongStream.range(0, 1_000).filter(_ -> offences.add(now)))
+                    .containsExactly(100L);
 
-        assertThat(penalty).isEqualTo(101 * SECOND / 5);
-        assertThat(offences.penaltyMicros(penalty)).isZero();
+            assertThat(offences.isIgnored(now + 20 * SECOND - 1)).isTrue();
+        }
     }
 }

@@ -2,11 +2,11 @@ package org.tallystick.stories.rig;
 
 import java.util.Arrays;
 import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.bench.workload.Workload;
 import org.tallystick.consensus.inspect.InspectedMessage;
@@ -41,7 +41,8 @@ final class TimedLinks implements PeerSender {
     private final Map<Lane, Processor.TimedThread> readers = new EnumMap<>(Lane.class);
     private final Map<Lane, Processor.TimedThread> writers = new EnumMap<>(Lane.class);
     private final Inbound[][] inbound = new Inbound[Workload.MEMBERS][Lane.values().length];
-    private final Map<Integer, Offences> offences = new HashMap<>();
+    private final List<Offences> offences =
+            Stream.generate(Offences::new).limit(Workload.MEMBERS).toList();
     private long absent;
 
     TimedLinks(TimedNode node, TimedMachine machine) {
@@ -146,7 +147,7 @@ final class TimedLinks implements PeerSender {
         link.reader.after(delayMicros, () -> link.inspect(message));
     }
 
-    /** One lane from one peer. It is not read while its inbox is full, or while the peer serves a penalty. */
+    /** One lane from one peer. It is not read while its inbox is full. */
     private final class Inbound {
         private final int sender;
         private final Processor.TimedThread reader;
@@ -154,7 +155,6 @@ final class TimedLinks implements PeerSender {
         private Processor.@Nullable TimedThread signatures;
         private Pipe pipe;
         private int stops;
-        private boolean isPenalized;
         private long waitingBytes;
 
         Inbound(int sender, Lane lane) {
@@ -181,6 +181,11 @@ final class TimedLinks implements PeerSender {
         }
 
         void receive(PeerMessage message, long bytes) {
+            if (isIgnored()) {
+                // Decrypting a frame costs what encrypting it did.
+                processor.charge(rig.prices.toSend(bytes));
+                return;
+            }
             processor.charge(rig.prices.toInspect(message, bytes));
             machine.liar.hear(sender, message).forEach(this::inspect);
             boolean hadRoom = waitingBytes <= MAX_WAITING_BYTES;
@@ -233,7 +238,7 @@ final class TimedLinks implements PeerSender {
                     .deliver(
                             inspected,
                             input -> inbox.add(replica -> {
-                                if (!isPenalized) {
+                                if (!isIgnored()) {
                                     processor.charge(rig.prices.toApply(inspected.message()));
                                     input.accept(replica);
                                 }
@@ -241,27 +246,11 @@ final class TimedLinks implements PeerSender {
         }
 
         private void penalize() {
-            long micros = offences.computeIfAbsent(sender, _ -> new Offences()).penaltyMicros(rig.world.nowMicros());
-            if (micros > 0) {
-                for (Inbound lane : inbound[sender]) {
-                    lane.ignoreFor(micros);
-                }
-            }
+            offences.get(sender).add(rig.world.nowMicros());
         }
 
-        private void ignoreFor(long micros) {
-            if (!isPenalized) {
-                isPenalized = true;
-                stop();
-                Pipe flooded = pipe;
-                reader.after(micros, () -> {
-                    if (flooded.equals(pipe)) {
-                        connectAnew();
-                    }
-                    isPenalized = false;
-                    resume();
-                });
-            }
+        private boolean isIgnored() {
+            return offences.get(sender).isIgnored(rig.world.nowMicros());
         }
     }
 }
