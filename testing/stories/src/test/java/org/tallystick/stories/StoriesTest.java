@@ -23,6 +23,11 @@ class StoriesTest {
     }
 
     @Test
+    void spam() {
+        meetsItsTargets("spam");
+    }
+
+    @Test
     void cut() {
         meetsItsTargets("cut");
     }
