@@ -10,7 +10,7 @@ import org.tallystick.transport.Loop;
 
 /**
  * One lane from one peer: its connection, and its own inbox. It stops reading while the replica is behind with that
- * inbox, or while the peer serves a penalty. Both outlast the connection, so connecting again gains nothing (P9).
+ * inbox. That outlasts the connection, so connecting again gains nothing (P9).
  */
 final class InboundLink {
     private static final long MAX_WAITING_BYTES = 4L * Limits.MIB;
@@ -18,13 +18,10 @@ final class InboundLink {
     /** Each message is charged this on top of its bytes, because a small one takes more memory than that. */
     private static final int MESSAGE_OVERHEAD_BYTES = 256;
 
-    private static final long PENALTY_MICROS = 200_000;
-
     final Loop loop;
     final ReplicaInbox inbox;
     private @Nullable Connection connection;
     private long waitingBytes;
-    private boolean isPenalized;
     private int asideTasks;
 
     InboundLink(Loop loop, ReplicaThread replica) {
@@ -68,20 +65,6 @@ final class InboundLink {
         regulate();
     }
 
-    /** Stops reading for a while after a bad message, so a liar can waste the checks of only five a second. An honest peer sends none. */
-    synchronized void penalize() {
-        if (!isPenalized) {
-            isPenalized = true;
-            regulate();
-            loop.schedule(this::pardon, PENALTY_MICROS);
-        }
-    }
-
-    private synchronized void pardon() {
-        isPenalized = false;
-        regulate();
-    }
-
     private synchronized void onInboxEmpty() {
         waitingBytes = 0;
         regulate();
@@ -89,7 +72,7 @@ final class InboundLink {
 
     private void regulate() {
         if (connection != null) {
-            connection.setReading(!isPenalized && asideTasks == 0 && waitingBytes <= MAX_WAITING_BYTES);
+            connection.setReading(asideTasks == 0 && waitingBytes <= MAX_WAITING_BYTES);
         }
     }
 }
