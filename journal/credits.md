@@ -28,7 +28,7 @@ A *story* is [simulated](../docs/guides/stories.md) and repeats exactly. A *real
 | Real `flood`: the others' worst p99 | 244 ms | 311 ms, before guesses 3 and 4 below were mended | missed: 50 to 58 |
 | Real `one-writer`: the job's p99 in its first second | 232 ms | 191 ms, with the first version | missed |
 | Real `retries`: the backlog of a 15 s split is gone after | 18 s | 13 s | |
-| Real `storm` on two cores: leader changes in 10 s of overload alone | not run | 0 | met |
+| Real `storm` on two cores: leader changes in 10 s of overload alone | not run | 0; with the new timers for leaders, about 500 | missed |
 | The same: the worst 10 s of the double freeze | not run | 4,300 a second, against 9,200 just before the faults | missed |
 
 **The flood's target is missed.** In the steady state the others' median doubles, from 18 to about 40 ms, by design: the target is 1.5 times the usual delay plus 10 ms. In a trial with 1.25 times
