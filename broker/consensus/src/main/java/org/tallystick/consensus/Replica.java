@@ -76,7 +76,6 @@ import org.tallystick.consensus.message.Relay;
 import org.tallystick.consensus.message.Signed;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.message.ViewQuery;
-import org.tallystick.consensus.message.WaitNotice;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.governance.ApprovedRecovery;
 import org.tallystick.ledger.log.Batch;
@@ -153,7 +152,6 @@ public final class Replica {
                 new HeardStatus(),
                 new CoreEvents());
         partitions = core.partitions();
-        evidence = new EvidenceFinder(env, core.epochs());
 
         sendInterval = new SendInterval(tuning.paceMicros());
         disk = new DiskState(seat.size(), core.groupCommit());
@@ -162,6 +160,7 @@ public final class Replica {
         var usual = new UsualDelay(env, strain);
         timeout = new LeaderTimeout(env, usual, recovered.counter() > 0);
         lateness = new Lateness(env, core.epochs(), usual, timeout);
+        evidence = new EvidenceFinder(env, core.epochs(), lateness::onOffence);
         var shortage = new Shortage(env, strain, disk, usual);
         peers = new Peers(env, timeout, usual, lateness, shortage);
         var heights = new HeightTable();
@@ -172,7 +171,8 @@ public final class Replica {
         diskShares = new DiskShares(core.holdings(), seat.size());
         quotas = new RateQuotas(env, partitions.catalog());
         relays = new RelaySender(env, sendInterval);
-        requests = new Requests(env, partitions, core.epochs(), backlogs, timeout, disk, diskShares, quotas, relays);
+        requests = new Requests(
+                env, partitions, core.epochs(), backlogs, peers, timeout, disk, diskShares, quotas, relays);
 
         pacemaker = new Pacemaker(env, core, peers, timeout, requests::oldestLoggableSince, evidence::onBlamingLeader);
         checkpointSchedule = new CheckpointSchedule(env, partitions, core.checkpoints(), pacemaker, timeout);
@@ -251,10 +251,6 @@ public final class Replica {
         switch (inspected.message()) {
             case Relay _ -> inspected.slices().forEach(slice -> requests.add(slice, sender));
             case BadSignature _ -> {}
-            case WaitNotice notice -> {
-                peers.onWaitReported(peer, notice.report().waitMillis());
-                env.effects().waitReported(notice.report());
-            }
             case Proposal proposal -> {
                 catchUp.onProposal(proposal);
                 deferred.takeOrDefer(sender, proposal, inspected.admitted());
@@ -263,8 +259,8 @@ public final class Replica {
             case Heartbeat heartbeat -> {
                 heartbeats.receive(peer, heartbeat);
                 core.onHeartbeat(sender, heartbeat);
-                catchUp.onHeartbeat(sender, heartbeat);
                 lag.onHeights(peer, heartbeat.heights());
+                catchUp.onHeartbeat(sender, heartbeat);
             }
             case NewViews starts -> {
                 for (int i = 0; i < starts.views().size(); i++) {

@@ -84,6 +84,21 @@ class ReplicaThreadTest {
         return !proposals.isEmpty();
     }
 
+    @Test
+    void aClearedInboxDropsWhatWaitsAndIsReportedAsEmpty(@TempDir Path folder) {
+        var taken = new AtomicInteger();
+        var emptied = new AtomicInteger();
+        var thread = new ReplicaThread(new SimpleMeterRegistry(), (_, _) -> {}, () -> 0);
+        ReplicaInbox inbox = thread.newInbox(Lane.VOTES, emptied::incrementAndGet);
+        inbox.add(_ -> taken.incrementAndGet());
+
+        inbox.clear();
+        thread.takeShares(idleReplica(Founding.onLoopback(folder, 4).roster()));
+
+        assertThat(taken).hasValue(0);
+        assertThat(emptied).hasValue(1);
+    }
+
     private static Replica idleReplica(Roster roster) {
         var ignored = (Effects) java.lang.reflect.Proxy.newProxyInstance(
                 Effects.class.getClassLoader(), new Class<?>[] {Effects.class}, (_, _, _) -> null);

@@ -14,32 +14,26 @@ final class PartitionPicker {
     /** Small, because a node admits whole slices and others wait behind them. */
     static final int SLICE_BYTES = 64 * Limits.KIB;
 
+    /** Enough for a partition that has no slice out. One that has needs eight times as many. */
+    private static final int GATHERED_MESSAGES = 4;
+
     /** Bounds the work for one slice. A partition that has had its turn goes to the back, so every partition comes into view. */
     private static final int PARTITIONS_COMPARED = 32;
 
     /** Partitions that may have a slice to cut. */
     private final Set<Sequencer<PendingMessage>> ready = new LinkedHashSet<>(2);
-    /** Those that may be able to go past {@link CongestionWindow}. */
-    private final Set<Sequencer<PendingMessage>> gathered = new LinkedHashSet<>(2);
 
     /** The partition has messages waiting. */
     void add(Sequencer<PendingMessage> sequencer) {
         ready.add(sequencer);
-        if (hasGathered(sequencer)) {
-            gathered.add(sequencer);
-        }
     }
 
     void remove(Sequencer<PendingMessage> sequencer) {
         ready.remove(sequencer);
-        if (!gathered.isEmpty()) {
-            gathered.remove(sequencer);
-        }
     }
 
     void clear() {
         ready.clear();
-        gathered.clear();
     }
 
     boolean isEmpty() {
@@ -50,30 +44,17 @@ final class PartitionPicker {
     }
 
     @Nullable
-    Sequencer<PendingMessage> next(boolean isRoomShort) {
-        return isRoomShort ? oldestOf(ready) : first();
-    }
-
-    @Nullable
-    Sequencer<PendingMessage> nextGathered() {
-        for (Sequencer<PendingMessage> sequencer;
-                (sequencer = oldestOf(gathered)) != null;
-                gathered.remove(sequencer)) {
-            if (hasGathered(sequencer)) {
-                return sequencer;
-            }
+    Sequencer<PendingMessage> next(boolean isRoomShort, boolean mayBeThin) {
+        if (mayBeThin && !isRoomShort) {
+            return first();
         }
-        return null;
-    }
-
-    private static @Nullable Sequencer<PendingMessage> oldestOf(Iterable<Sequencer<PendingMessage>> sequencers) {
         Sequencer<PendingMessage> oldest = null;
         long oldestMicros = Long.MAX_VALUE;
         int compared = 0;
-        for (Sequencer<PendingMessage> sequencer : sequencers) {
+        for (Sequencer<PendingMessage> sequencer : ready) {
             PendingMessage first = sequencer.firstQueued();
             long micros = first == null ? Long.MIN_VALUE : first.acceptedAtMicros;
-            if (micros < oldestMicros) {
+            if (micros < oldestMicros && (mayBeThin || !isThin(sequencer))) {
                 oldest = sequencer;
                 oldestMicros = micros;
             }
@@ -84,16 +65,18 @@ final class PartitionPicker {
         return oldest;
     }
 
-    private @Nullable Sequencer<PendingMessage> first() {
-        return ready.isEmpty() ? null : ready.iterator().next();
-    }
-
-    /** Whether enough messages wait for a slice of them to go past the {@link CongestionWindow}. */
-    private static boolean hasGathered(Sequencer<PendingMessage> sequencer) {
+    /**
+     * Whether so few messages wait that more should gather in an overload. Without the exception for the rest, a busy publisher's
+     * many partitions would take turns at a few slices, and each message would wait several slow round trips.
+     */
+    static boolean isThin(Sequencer<PendingMessage> sequencer) {
         PendingMessage first = sequencer.firstQueued();
         boolean mayFillASlice = first != null && (long) sequencer.queuedCount() * first.sizeBytes() >= SLICE_BYTES / 2;
-        return (mayFillASlice
-                        || sequencer.queuedCount() >= CongestionWindow.messagesToGather(sequencer.pipelinedCount()))
-                && !sequencer.hasResends();
+        int enough = sequencer.pipelinedCount() == 0 ? GATHERED_MESSAGES : 8 * GATHERED_MESSAGES;
+        return sequencer.hasResends() || (!mayFillASlice && sequencer.queuedCount() < enough);
+    }
+
+    private @Nullable Sequencer<PendingMessage> first() {
+        return ready.isEmpty() ? null : ready.iterator().next();
     }
 }
