@@ -177,14 +177,18 @@ class LyingLeaderTest extends SevenMemberStory {
         victimsAre(EAST_BANK, WEST_BANK);
         Runnable lift = loseVotes(Phase.COMMIT, exchange.machines());
         List<Statement.Vote> votes = statementsOf(CUSTOMS, Statement.Vote.class);
+        List<List<Statement.Vote>> victimsVotes =
+                List.of(statementsOf(EAST_BANK, Statement.Vote.class), statementsOf(WEST_BANK, Statement.Vote.class));
 
         Publication release = publish("release");
         exchange.runUntil(() -> votes.stream().anyMatch(vote -> vote.phase() == Phase.COMMIT));
         lift.run();
-        exchange.runUntil(release::isAcknowledged);
+        exchange.runUntil(() -> release.isAcknowledged() && member(CUSTOMS).height(RELEASES) == 1);
 
         assertHappened(Lie.GOOD_TAGS_ON_A_BAD_SIGNATURE, Milestone.CHAIN_INHERITED);
-        assertThat(release.receipt().signers()).contains(EAST_BANK, WEST_BANK);
+        // The receipt's signers do not show it: a liar that got a hedge may answer first, with the vote that it
+        // withheld.
+        assertThat(victimsVotes).allMatch(cast -> cast.stream().anyMatch(vote -> vote.phase() == Phase.ATTEST));
         assertThat(release.receipt().proof().batch().header().sliceCount()).isEqualTo(2);
     }
 

@@ -374,6 +374,21 @@ class HedgingTest {
         assertThat(app.member).isEqualTo(HOME);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {10, 20, 30, 40})
+    void aBusySubscriberLeavesAFrozenMemberInAQuarterOfASecondWheneverItFreezes(int deliveries) {
+        app.subscriber().subscribe(TOPIC, Start.beginning());
+        exchange.runFor(3_000);
+        for (int i = 0; i < deliveries; i++) {
+            exchange.write(FIRST_ID, "trade");
+            exchange.runFor(10);
+        }
+        exchange.home().isFrozen = true;
+        exchange.write(FIRST_ID, "news");
+
+        assertThat(exchange.runUntil(() -> app.messages.size() > deliveries)).isLessThan(250);
+    }
+
     @Test
     void aDeadConnectionIsNoticedThoughEveryStandbyHidesTheNews() {
         app.subscriber().subscribe(TOPIC, Start.beginning());
