@@ -57,20 +57,20 @@ final class ReadHedge {
         if (fetcher.assignments().isEmpty()) {
             return;
         }
-        long dueMicros = askedAtMicros + ROUND_MICROS;
-        if (deliveredAtMicros > askedAtMicros) {
-            dueMicros = Math.min(dueMicros, deliveredAtMicros + route.delay.quietMicros());
+        if (scheduler.now() >= dueMicros()) {
+            askedAtMicros = scheduler.now();
+            if (fetcher.hasBeenFreeSince(scheduler.now())) {
+                route.wake();
+                askStandbys();
+            }
         }
-        if (scheduler.now() < dueMicros) {
-            check.setIn(dueMicros - scheduler.now());
-            return;
-        }
-        askedAtMicros = scheduler.now();
-        check.setIn(ROUND_MICROS);
-        if (fetcher.hasBeenFreeSince(scheduler.now())) {
-            route.wake();
-            askStandbys();
-        }
+        check.setIn(dueMicros() - scheduler.now());
+    }
+
+    private long dueMicros() {
+        long pausedAtMicros = deliveredAtMicros + route.delay.quietMicros();
+        return Math.min(
+                askedAtMicros + ROUND_MICROS, pausedAtMicros > askedAtMicros ? pausedAtMicros : Scheduler.NEVER);
     }
 
     private void askStandbys() {
