@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -18,6 +19,7 @@ import org.tallystick.consensus.inspect.AuthenticSlice;
 import org.tallystick.consensus.inspect.InspectedMessage;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.HistoryQuery;
+import org.tallystick.consensus.message.Lane;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.crypto.MerkleTree;
@@ -60,12 +62,18 @@ final class ReplicaBenchmark {
             .mapToObj(publisher -> group.issue(publisher % 7, "publisher-" + publisher))
             .toList();
     private long now;
-    private long busyNanos;
+    private int lateMicros;
+    private Lane lateLane = Lane.PROPOSALS;
     private long batches;
 
-    /** Arguments: messages a second, and the topics' retention in seconds. */
+    /** Arguments: messages a second, and the topics' retention in seconds. Then, if the last node is to be behind: the lane in which it is, and by how many milliseconds. */
     public static void main(String[] args) {
-        new ReplicaBenchmark().run(Integer.parseInt(args[0]), Integer.parseInt(args[1]));
+        var benchmark = new ReplicaBenchmark();
+        if (args.length > 2) {
+            benchmark.lateLane = Lane.valueOf(args[2]);
+            benchmark.lateMicros = 1000 * Integer.parseInt(args[3]);
+        }
+        benchmark.run(Integer.parseInt(args[0]), Integer.parseInt(args[1]));
     }
 
     private void run(int rate, int retentionSeconds) {
@@ -77,15 +85,15 @@ final class ReplicaBenchmark {
         nodes.getFirst().submit(group.slices(0, 0, IntStream.of(0), 0, command).getFirst());
         idle();
         for (int second = 3; second <= 9; second += 3) {
-            busyNanos = 0;
+            nodes.forEach(node -> node.busyNanos = 0);
             batches = 0;
             for (int step = 0; step < 3_000_000 / STEP_MICROS; step++) {
                 IntStream.range(0, rate / (1_000_000 / STEP_MICROS)).forEach(_ -> publish());
                 step();
             }
             System.out.printf(
-                    "to %d s: %.2f us a message on each node; %.2f batches a message%n",
-                    second, busyNanos / 7e3 / (3 * rate), batches / 7.0 / (3 * rate));
+                    "to %d s: %.2f us a message on each node, and %.2f on the last; %.2f batches a message%n",
+                    second, nodes.stream().mapToLong(node -> node.busyNanos).sum() / 7e3 / (3 * rate), nodes.getLast().busyNanos / 1e3 / (3 * rate), batches / 7.0 / (3 * rate));
         }
     }
 
@@ -133,6 +141,9 @@ final class ReplicaBenchmark {
         private final List<Runnable> inputs = new ArrayList<>();
         private final ArrayDeque<Runnable> outputs = new ArrayDeque<>();
 
+        private final ArrayDeque<Map.Entry<Long, Runnable>> lateInputs = new ArrayDeque<>();
+        private long busyNanos;
+
         Node(int member) {
             super(new Seat(group.roster, 0, member), group.inspectorOf(member));
             envelopeSigner = new EnvelopeSigner(seat, group.signingKeyOf(member), _ -> {});
@@ -145,6 +156,9 @@ final class ReplicaBenchmark {
         }
 
         void turn() {
+            while (!lateInputs.isEmpty() && lateInputs.peek().getKey() <= now) {
+                inputs.add(lateInputs.remove().getValue());
+            }
             long start = THREADS.getCurrentThreadCpuTime();
             replica.setTime(now, 1_800_000_000_000L + now / 1000);
             inputs.forEach(Runnable::run);
@@ -161,7 +175,12 @@ final class ReplicaBenchmark {
             outputs.add(() -> {
                 Node peer = nodes.get(to);
                 InspectedMessage inspectedMessage = peer.receive(this, message);
-                peer.inputs.add(() -> peer.replica.onPeerMessage(inspectedMessage));
+                Runnable input = () -> peer.replica.onPeerMessage(inspectedMessage);
+                if (peer == nodes.getLast() && message.lane() == lateLane && lateMicros > 0) {
+                    peer.lateInputs.add(Map.entry(now + lateMicros, input));
+                } else {
+                    peer.inputs.add(input);
+                }
             });
         }
 
