@@ -119,10 +119,11 @@ final class Witness {
             return;
         }
         long leftMicros = deadlineMicros(running) - scheduler.now();
-        if (route.probe(Long.MIN_VALUE) == 0) {
+        long untilSilentMicros = route.probe(Long.MIN_VALUE);
+        if (untilSilentMicros == 0) {
             win(running, Reason.FROZEN);
         } else if (leftMicros > 0) {
-            check.setIn(Math.min(leftMicros, route.delay.pongMicros()));
+            check.setIn(Math.min(leftMicros, untilSilentMicros));
         } else if (!isOverdue) {
             // A pong comes after all that the member had sent, so a client that is slow to read does not blame it.
             isOverdue = true;
