@@ -161,11 +161,12 @@ public final class Pacemaker {
     }
 
     public void onAsk(int member, Partition partition, long view, boolean blames) {
+        // A complaint that names the present view may itself be a reminder.
+        boolean isPast = view < partition.view() || (view == partition.view() && !blames);
+        if (isPast || (member != env.self() && differsFromFutilePlan(partition, view))) {
+            remindOfView(partition);
+        }
         if (view <= partition.view()) {
-            // A complaint that names the present view may itself be a reminder.
-            if (!blames || view < partition.view()) {
-                remindOfView(partition);
-            }
             return;
         }
         if (blames && leavesAtOnce(partition) && peers.isCaughtUp()) {
@@ -219,6 +220,20 @@ public final class Pacemaker {
                 core.repeatViewChange(partition);
             }
         }
+    }
+
+    /**
+     * True if this replica keeps planning another view, to no avail. The asker may be in an earlier view than it. A complaint would
+     * bring that member along, but a plan supports no view but its own, so in an idle partition the two would never meet.
+     */
+    private boolean differsFromFutilePlan(Partition partition, long view) {
+        PartitionTimes times = timeout.timesOf(partition);
+        ViewVotes.Ask own = times.ownAsk;
+        return own != null
+                && !own.blames()
+                && own.view() != view
+                && times.repeats > 0
+                && env.since(own.at()) < 2 * gapMicros(partition);
     }
 
     private void ask(Partition partition, long view, boolean blames) {
