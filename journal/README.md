@@ -114,6 +114,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | Page | What it records | State |
 |---|---|---|
 | [simulating-the-exchange](simulating-the-exchange.md) | The simulator checks the rules as well as the promises. | Amended by [simulating-halts](simulating-halts.md) and [one-assembly-and-one-set-of-lies](one-assembly-and-one-set-of-lies.md) |
+| [two-stalls-of-a-rejoin](two-stalls-of-a-rejoin.md) | Two ways in which a wiped member could not rejoin an idle partition. | Holds |
 | [stories-with-costs](stories-with-costs.md) | Simulated machines whose work takes time, and how close they come to real ones. | Holds |
 | [simulating-halts](simulating-halts.md) | Why the simulator missed two halts, and how it now finds them. | Holds |
 | [modelling-the-core](modelling-the-core.md) | A model in Spin tries every run of the core within its bounds. | Holds |

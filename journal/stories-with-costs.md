@@ -21,6 +21,9 @@ At the full rate of 25,000 messages a second, a simulated second takes ten real 
 At first such a message kept its usual size. Every return of a member then raised everybody's p99 from 28 to 100 ms for ten seconds, and we went looking for the cause in the node. It was the rig.
 An answer to a peer that is catching up is bounded in bytes, so it held 25 times the traffic that it should, and was paid for in one lump. Now a thinned message is also 25 times as large, and that p99 is 29 ms.
 
+Two more prices were thickened that should not have been. More traffic makes the ranges of history longer, and hardly more numerous, and a busy connection's frames share their system calls.
+With those mended, `peak` has a p50 and p99 of 34 and 62 ms at a thinning of 25, and 37 and 64 ms at 4. The table below is from before that.
+
 ## Where the prices come from
 
 The first prices were the threads' shares in [a profile](where-the-brokers-cpu-goes.md) on a 32-core machine. On the 4-core virtual machines of the real runs, a beat cost 1.6 times as much and a message twice, so they were scaled by that.
@@ -48,6 +51,7 @@ Both columns are from before the controls were replaced, with one run each at th
 **Stories mostly miss the same targets as real runs, but their figures can be off by a factor of two or more, and are usually the better ones.** The misses:
 
 - Real machines differ in speed by a factor of two, and their network takes a core. A slow one falls a second behind without any fault. A story's machines are all alike, so its calm p99 is half the real one.
+  With two of them at two thirds of the speed, `peak` had a p99 of 3 to 4 s, much as the real runs did.
 - The real machine with one core had about half of one, and drowned in the handshakes of 4,500 clients. A story has 900, which have connected before it begins.
 - A story is short, so a restart has little journal to replay, and a lie has less time to meet a second accident.
 
