@@ -6,8 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.tallystick.consensus.env.Tuning;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.proof.Leaf;
@@ -42,9 +40,14 @@ class InterruptedViewChangeTest {
      * leader has forgotten that it started, and complains. One is still in view 0, and the fifth is either with it or with the leader. No three
      * ask for the same view, unless those who are behind are told where the others are. Members are named by the first view that they lead.
      */
-    @ParameterizedTest
-    @CsvSource({"0, 1, 2", "1, 0, 2", "1, 3, 0"})
-    void aWipedMemberRejoinsThoughTheOthersAreInDifferentViews(int wiped, int down, int viewOfTheFifth) {
+    @Test
+    void aWipedMemberRejoinsThoughTheOthersAreInDifferentViews() {
+        rejoins(0, 1, 2);
+        rejoins(1, 0, 2);
+        rejoins(1, 3, 0);
+    }
+
+    private static void rejoins(int wiped, int down, int viewOfTheFifth) {
         var group = new MemoryGroup(MEMBERS);
         group.createPartitions(1);
         group.runFor(1_000_000);
