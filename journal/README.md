@@ -37,6 +37,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [the-first-failover](the-first-failover.md) | A process's first failover is slow because it throws away compiled code. | Holds |
 | [leader-changes-that-do-not-feed-themselves](leader-changes-that-do-not-feed-themselves.md) | Timeouts have no ceiling, and view changes take turns. | Amended by [attacking-the-vetoes](attacking-the-vetoes.md) |
 | [every-veto-lets-go](every-veto-lets-go.md) | Every reason to withhold a vote has a release that needs no vote. | Amended by [attacking-the-vetoes](attacking-the-vetoes.md) |
+| [floods-rivals-and-dead-links](floods-rivals-and-dead-links.md) | A flooding peer counts as down, evidence sentences a leader, and slices go round a dead link. | Holds |
 | [stopping-gracefully](stopping-gracefully.md) | A stopping node gives its partitions and its clients away first. | Amended by [walling-off-the-client](walling-off-the-client.md) |
 
 ## Overload and shares

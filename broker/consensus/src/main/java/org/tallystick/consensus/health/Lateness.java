@@ -7,6 +7,7 @@ import org.tallystick.consensus.core.Slot;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Environment;
 import org.tallystick.consensus.env.Timings;
+import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.proof.Leaf;
 
 /**
@@ -163,9 +164,20 @@ public final class Lateness {
         }
     }
 
+    /** An equivocator can deceive the same two replicas each time, who are too few to shun it. Its signatures convince all the others. */
+    public void onOffence(ProvenOffence offence) {
+        for (ProvenOffence.Culprit culprit : offence.culprits()) {
+            if (!culprit.isKeyRetired()) {
+                sentence(
+                        culprit.member(),
+                        "there is evidence that it " + offence.offence().deed());
+            }
+        }
+    }
+
     private void sentence(int member, String charge) {
         Account account = accounts[member];
-        if (member != env.self() && env.now() >= account.sentencedUntil) {
+        if (member != env.self() && !isSentenced(member)) {
             account.relapses.onTrouble(env.since(account.sentencedUntil));
             account.sentencedUntil = env.now() + account.relapses.stretch(Timings.SENTENCE_MICROS);
             env.effects()
@@ -175,7 +187,11 @@ public final class Lateness {
     }
 
     boolean accuses(int member) {
-        return accounts[member].isLate || env.now() < accounts[member].sentencedUntil;
+        return accounts[member].isLate || isSentenced(member);
+    }
+
+    boolean isSentenced(int member) {
+        return env.now() < accounts[member].sentencedUntil;
     }
 
     long equivocations(int member) {

@@ -135,6 +135,11 @@ public final class Peers {
                 && Long.bitCount(widelyAccused) <= env.seat().maxFaulty();
     }
 
+    /** True if it is shunned, and this node has reason of its own to think that it would misuse a slice. */
+    public boolean isDistrusted(int member) {
+        return isShunned(member) && lateness.isSentenced(member);
+    }
+
     public MemberConduct conduct(int member) {
         return new MemberConduct(isShunned(member), lateness.equivocations(member));
     }
@@ -146,6 +151,27 @@ public final class Peers {
     /** True if the fault seems to be in the link from here, since the others have had time to miss it and do not. */
     public boolean isLostOnlyHere(int member) {
         return !isAlive(member) && (widelyAccused >> member & 1) == 0;
+    }
+
+    /** A third member that is in touch with both, if the link with this member seems dead in either direction. Otherwise the member itself. */
+    public int detourTo(int member) {
+        Peer target = get(member);
+        if (isAlive(member) ? target.missesThisNode : isLostOnlyHere(member)) {
+            for (int step = 0; step < others.size(); step++) {
+                Peer third = others.get((member + step) % others.size());
+                if (third.member != member && links(third, target)) {
+                    return third.member;
+                }
+            }
+        }
+        return member;
+    }
+
+    private boolean links(Peer third, Peer target) {
+        return isFit(third.member)
+                && !third.missesThisNode
+                && !third.objectsTo(target.member)
+                && !target.objectsTo(third.member);
     }
 
     /** One bit for each member that this node thinks should lead nothing. */
@@ -203,11 +229,6 @@ public final class Peers {
         return unfit;
     }
 
-    public void onWaitReported(Peer peer, int waitMillis) {
-        peer.waitMicros = waitMillis * 1000L;
-        peer.waitReportedAt = env.now();
-    }
-
     private void countAccusers() {
         long own = accused() | (isLeaving ? 1L << env.self() : 0);
         widelyAccused = 0;
@@ -245,13 +266,13 @@ public final class Peers {
 
     /**
      * A node is current, and answers clients, only once it holds what the rest of a quorum had (P7). Without a quorum in reach it is
-     * cut off (P5). A liar that overstates what it holds is never caught up with, but the honest members are enough without it.
+     * cut off (P5), and a peer that does not hear it is out of reach too. A liar that overstates what it holds is never caught up with, but the honest members are enough without it.
      */
     private Standing judge() {
         int inTouch = 1;
         int caughtUpWith = 1;
         for (Peer peer : others) {
-            if (isAlive(peer.member)) {
+            if (isAlive(peer.member) && !peer.missesThisNode) {
                 inTouch++;
                 caughtUpWith += peer.isCaughtUpWith() ? 1 : 0;
             }

@@ -1,5 +1,7 @@
 package org.tallystick.client.engine.metadata;
 
+import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
+
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -28,8 +30,6 @@ import org.tallystick.ledger.roster.GroupTree;
  * group 0 only to create topics or to learn that one does not exist.
  */
 public final class TopicDirectory {
-    /** How long the group first asked has to itself. */
-    private static final long HEAD_START_MICROS = 3 * Scheduler.SECONDS;
 
     /** A partition by its name, its ID and the group that hosts it. */
     public record Place(TopicPartition name, int partition, int group) {}
@@ -166,7 +166,8 @@ public final class TopicDirectory {
         }
 
         void askFollower() {
-            headStart.setIn(HEAD_START_MICROS);
+            // The group first asked has this long to itself.
+            headStart.setIn(SLOW_RETRY_MICROS);
             follower()
                     .await(
                             this::isAnsweredBy,

@@ -1,5 +1,7 @@
 package org.tallystick.client.engine.route;
 
+import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
+
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
@@ -12,9 +14,6 @@ import org.tallystick.ledger.wire.ToNode;
 
 /** Puts one question to every member, for when one member's "there is nothing more" cannot be believed. */
 public final class QuorumQuery {
-    /** How long the rest get once one member has answered. */
-    private static final long STRAGGLER_MICROS = 2 * Scheduler.SECONDS;
-
     public interface AnswerCheck {
         /** Checks an answer and takes what it proves. Returns false if it is not an answer to the question. */
         boolean accept(int member, ToClient answer) throws InvalidProofException;
@@ -63,7 +62,8 @@ public final class QuorumQuery {
                             && (link.standing() != Standing.CATCHING_UP || answer instanceof ToClient.Status);
                     if (counts && answer != null && check.accept(member, answer)) {
                         query.answers++;
-                        query.timeout.setIn(STRAGGLER_MICROS);
+                        // The rest get only so long once one member has answered.
+                        query.timeout.setIn(SLOW_RETRY_MICROS);
                     }
                 } finally {
                     if (isEnough.test(query.answers) || --query.outstanding == 0) {

@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.TrustedRoster;
 import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.ControlState;
 import org.tallystick.client.model.MemberListener;
 
 /** The client's routes. Each group has a main one, and a further one for each subscriber after the first. */
@@ -71,6 +72,10 @@ public final class Routes {
         var route = new Route(this, group, ranking);
         all.add(route);
         return route;
+    }
+
+    public List<ControlState> states() {
+        return all.stream().map(Route::state).toList();
     }
 
     public void disconnect() {
