@@ -37,6 +37,46 @@ class StoriesTest {
         meetsItsTargets("deaf");
     }
 
+    @Test
+    void tamper() {
+        meetsItsTargets("tamper");
+    }
+
+    @Test
+    void censor() {
+        meetsItsTargets("censor");
+    }
+
+    @Test
+    void stale() {
+        meetsItsTargets("stale");
+    }
+
+    @Test
+    void drag() {
+        meetsItsTargets("drag");
+    }
+
+    @Test
+    void relapse() {
+        meetsItsTargets("relapse");
+    }
+
+    @Test
+    void relapseCensor() {
+        meetsItsTargets("relapse-censor");
+    }
+
+    @Test
+    void resends() {
+        meetsItsTargets("resends");
+    }
+
+    @Test
+    void oneWriter() {
+        meetsItsTargets("one-writer");
+    }
+
     private static void meetsItsTargets(String name) {
         Story story = Stories.named(name).orElseThrow();
         Playback playback = story.play();
