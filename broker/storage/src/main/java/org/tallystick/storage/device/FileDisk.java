@@ -35,6 +35,7 @@ public final class FileDisk implements Disk {
     private static final int REST_FACTOR = 2;
 
     private static final long MAX_REST_NANOS = 50_000_000;
+    private static final ThreadLocal<Long> BULK_WRITTEN_AT_NANOS = ThreadLocal.withInitial(System::nanoTime);
 
     private final SyncMonitor syncs = new SyncMonitor(System.nanoTime());
     private final Path folder;
@@ -119,6 +120,8 @@ public final class FileDisk implements Disk {
     /** Direct I/O takes no fresh pages of memory, and leaves nothing for the kernel to write back in one burst. */
     @Override
     public void writeInBulk(String file, long position, ByteBuffer bytes) throws IOException {
+        // Gathering the bytes takes a whole core, and a busy replica would fall behind for the length of each archive pass.
+        restAfter(System.nanoTime() - BULK_WRITTEN_AT_NANOS.get());
         long startNanos = System.nanoTime();
         long block = directBlockBytes;
         FileChannel direct =
@@ -130,12 +133,19 @@ public final class FileDisk implements Disk {
             sync(file);
         }
         giveWay(startNanos);
+        BULK_WRITTEN_AT_NANOS.set(System.nanoTime());
     }
 
     private void giveWay(long busySinceNanos) {
         long now = System.nanoTime();
-        if (!isHurried && syncs.areSyncsSlow(now)) {
-            LockSupport.parkNanos(Math.min(REST_FACTOR * (now - busySinceNanos), MAX_REST_NANOS));
+        if (syncs.areSyncsSlow(now)) {
+            restAfter(now - busySinceNanos);
+        }
+    }
+
+    private void restAfter(long busyNanos) {
+        if (!isHurried) {
+            LockSupport.parkNanos(Math.min(REST_FACTOR * busyNanos, MAX_REST_NANOS));
         }
     }
 
