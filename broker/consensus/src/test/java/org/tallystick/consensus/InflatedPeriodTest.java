@@ -1,0 +1,78 @@
+package org.tallystick.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.tallystick.consensus.env.Tuning;
+import org.tallystick.consensus.message.Proposal;
+import org.tallystick.consensus.message.Relay;
+import org.tallystick.ledger.roster.LeaderSchedule;
+
+/**
+ * The period is twice what f + 1 leaders have taken, and a slice may wait for two periods. So liars that could charge a wait of their
+ * own making to honest leaders would multiply the period at each go, and then hold anyone's slices for minutes.
+ */
+class InflatedPeriodTest {
+    private static final long MILLISECOND = 1_000;
+    private static final long SECOND = 1_000_000;
+    private static final int MEMBERS = 7;
+    private static final int PARTITIONS = 10 * MEMBERS;
+    private static final int HOME = 0;
+    private static final int LIAR = 6;
+
+    private record Shown(long at, int leader, Relay relay) {}
+
+    private final MemoryGroup group = new MemoryGroup(MEMBERS);
+    private final MemoryGroup.Host home = group.hosts.get(HOME);
+    private final MemoryGroup.Host liar = group.hosts.get(LIAR);
+
+    InflatedPeriodTest() {
+        group.createPartitions(PARTITIONS);
+    }
+
+    private static List<Integer> partitionsOf(int member) {
+        return IntStream.rangeClosed(1, PARTITIONS)
+                .filter(partition -> LeaderSchedule.leader(partition, 0, MEMBERS) == member)
+                .boxed()
+                .toList();
+    }
+
+    private long period() {
+        return home.replica.leaderGauges().periodMicros();
+    }
+
+    /** Nobody times or passes on a slice whose ID is about to expire, but a leader that is given one logs it. */
+    @Test
+    void slicesThatALiarShowsToFollowersLongBeforeTheirLeadersDoNotLengthenThePeriod() {
+        var shown = new ArrayDeque<Shown>();
+        for (int step = 0; step < 1_800; step++) {
+            for (int leader = 0; leader < 4 && step % 14 == 0; leader++) {
+                int partition = partitionsOf(leader).getFirst();
+                var relay = new Relay(group.expiringSlice(LIAR, partition, group.wallMillis() + 55_000), true);
+                shown.add(new Shown(group.now, leader, relay));
+                for (int follower = 0; follower < LIAR; follower++) {
+                    if (follower != leader) {
+                        liar.deliver(follower, relay);
+                    }
+                }
+            }
+            while (!shown.isEmpty() && group.now - shown.element().at() >= Math.min(period() * 3 / 2, 20 * SECOND)) {
+                liar.deliver(shown.element().leader(), shown.remove().relay());
+            }
+            group.runFor(50 * MILLISECOND);
+        }
+        assertThat(home.height(partitionsOf(1).getFirst())).isGreaterThan(50);
+        long inflated = period();
+
+        liar.sends = message -> !(message instanceof Proposal);
+        int partition = partitionsOf(LIAR).getFirst();
+        group.submit(HOME, 0, 0, List.of(partition), new byte[1]);
+        long took = group.runUntil(() -> home.height(partition) > 0);
+
+        assertThat(took).as("with a period of %d µs", inflated).isLessThan(300 * MILLISECOND);
+        assertThat(inflated).isEqualTo(Tuning.DEFAULT.minPatienceMicros());
+    }
+}
