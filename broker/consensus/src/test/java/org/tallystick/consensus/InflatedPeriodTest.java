@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.env.Tuning;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Relay;
+import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.roster.LeaderSchedule;
 
 /**
@@ -19,7 +20,6 @@ class InflatedPeriodTest {
     private static final long MILLISECOND = 1_000;
     private static final long SECOND = 1_000_000;
     private static final int MEMBERS = 7;
-    private static final int PARTITIONS = 10 * MEMBERS;
     private static final int HOME = 0;
     private static final int LIAR = 6;
 
@@ -29,12 +29,8 @@ class InflatedPeriodTest {
     private final MemoryGroup.Host home = group.hosts.get(HOME);
     private final MemoryGroup.Host liar = group.hosts.get(LIAR);
 
-    InflatedPeriodTest() {
-        group.createPartitions(PARTITIONS);
-    }
-
     private static List<Integer> partitionsOf(int member) {
-        return IntStream.rangeClosed(1, PARTITIONS)
+        return IntStream.rangeClosed(1, 40 * MEMBERS)
                 .filter(partition -> LeaderSchedule.leader(partition, 0, MEMBERS) == member)
                 .boxed()
                 .toList();
@@ -47,6 +43,7 @@ class InflatedPeriodTest {
     /** Nobody times or passes on a slice whose ID is about to expire, but a leader that is given one logs it. */
     @Test
     void slicesThatALiarShowsToFollowersLongBeforeTheirLeadersDoNotLengthenThePeriod() {
+        group.createPartitions(10 * MEMBERS);
         var shown = new ArrayDeque<Shown>();
         for (int step = 0; step < 1_800; step++) {
             for (int leader = 0; leader < 4 && step % 14 == 0; leader++) {
@@ -74,5 +71,31 @@ class InflatedPeriodTest {
 
         assertThat(took).as("with a period of %d µs", inflated).isLessThan(300 * MILLISECOND);
         assertThat(inflated).isEqualTo(Tuning.DEFAULT.minPatienceMicros());
+    }
+
+    /** A leader may hand a partition to whom it likes, with whatever waits there. */
+    @Test
+    void slicesThatALiarHoldsAndThenHandsToHonestLeadersDoNotLengthenThePeriod() {
+        group.createPartitions(40 * MEMBERS);
+        liar.sends = message -> !(message instanceof Proposal);
+        List<Integer> its = partitionsOf(LIAR);
+        long longest = 0;
+        for (int round = 0; round < 10; round++) {
+            List<Integer> handed = its.subList(4 * round, 4 * round + 4);
+            for (int partition : handed) {
+                liar.broadcast(new Relay(group.firstSlices(LIAR, partition, IntStream.of(0), new byte[1]), true));
+            }
+            long shownAt = group.now;
+            group.runUntil(() -> group.now - shownAt > home.replica.leaderGauges().allowanceMicros() + 40 * MILLISECOND);
+            for (int i = 0; i < handed.size(); i++) {
+                liar.lie(new Statement.AskView(handed.get(i), 2 + i, false));
+            }
+            group.runUntil(() -> handed.stream().allMatch(partition -> home.height(partition) > 0));
+            group.runFor(30 * MILLISECOND);
+            longest = Math.max(longest, period());
+        }
+
+        assertThat(longest).isEqualTo(Tuning.DEFAULT.minPatienceMicros());
+        assertThat(home.replica.viewOf(its.get(3))).as("the view that the liar chose").isEqualTo(5);
     }
 }

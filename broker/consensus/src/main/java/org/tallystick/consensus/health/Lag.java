@@ -81,12 +81,12 @@ public final class Lag {
             }
             peer.claims.entrySet().removeIf(entry -> !renew(entry.getValue(), certified.get(entry.getKey())));
         }
-        if (shortage.isAway() && isOutrun()) {
+        if (shortage.mayStayAway() && isOutrun()) {
             shortage.stayAway();
         }
     }
 
-    /** Liars can bring this about, so it only keeps a node away that has found itself short. */
+    /** Liars can bring this about, so it only keeps a node away that has lately found itself short. */
     private boolean isOutrun() {
         return peers.others().stream()
                         .filter(peer -> peers.isAlive(peer.member))

@@ -28,8 +28,12 @@ public final class LeaderTimeout {
         measured.add(Math.max(usual.expectedMicros(), 2 * usual.achievedMicros()));
     }
 
+    /**
+     * Only the wait in this view is measured. A liar could otherwise sit on a slice and then hand the partition to an honest leader,
+     * and so multiply the period at each go.
+     */
     public void onCertified(Partition partition, long waitingSince) {
-        usual.onCertified(partition, waited(partition, waitingSince));
+        usual.onCertified(partition, waitedInAll(Math.max(waitingSince, timesOf(partition).viewEnteredAt)));
     }
 
     /** How much of a wait falls to the partition's present leader. A wait for a planned change does. */

@@ -15,6 +15,7 @@ public final class Shortage {
     private final UsualDelay usual;
     private final Relapses relapses = new Relapses();
     private long copedAt = Clock.NEVER;
+    private long shortAt = Clock.NEVER;
     private long awayUntil = Clock.NEVER;
 
     public Shortage(Environment env, Strain strain, DiskState disk, UsualDelay usual) {
@@ -38,6 +39,7 @@ public final class Shortage {
                         .note("This node steps down until it keeps up again: it is short of "
                                 + (disk.isBehind() ? "disk speed." : "CPU."));
             }
+            shortAt = env.now();
             stayAway();
         }
     }
@@ -60,6 +62,14 @@ public final class Shortage {
         return usual.highest(
                 env.seat().quorum() - 1,
                 peer -> env.since(peer.waitReportedAt) < 3 * env.tuning().silenceMicros() ? peer.waitMicros : 0);
+    }
+
+    /**
+     * True while it may stay away merely to fetch what it has missed. That must end, because liars can keep every honest node a little
+     * behind for ever, and nobody would be left to take a slice (P8).
+     */
+    boolean mayStayAway() {
+        return isAway() && env.since(shortAt) < Timings.SENTENCE_MICROS;
     }
 
     void stayAway() {

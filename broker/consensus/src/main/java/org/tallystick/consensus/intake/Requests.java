@@ -326,8 +326,9 @@ public final class Requests {
 
     private void dropPassed(Partition partition, PublisherQueue queue, Slice logged) {
         SequenceState state = SequenceState.after(logged.header());
-        // Any other slice may have been waiting for its publisher, who can make that as long as it likes.
-        boolean wasAwaited = queue.first().submission().slice().digest().equals(logged.digest());
+        // Any other slice, or one that was held back, may have been waiting for its publisher, who can make that as long as it likes.
+        boolean wasAwaited = !queue.wasHeldBack
+                && queue.first().submission().slice().digest().equals(logged.digest());
         while (!queue.byFirstSequence.isEmpty() && state.hasPassed(queue.first().header())) {
             PublisherQueue.Request request =
                     queue.byFirstSequence.pollFirstEntry().getValue();
