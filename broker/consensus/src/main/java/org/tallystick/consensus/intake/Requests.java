@@ -15,6 +15,7 @@ import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Environment;
 import org.tallystick.consensus.health.DiskState;
 import org.tallystick.consensus.health.LeaderTimeout;
+import org.tallystick.consensus.health.Peers;
 import org.tallystick.consensus.health.PerPartition;
 import org.tallystick.consensus.inspect.AuthenticSlice;
 import org.tallystick.consensus.rules.Sequences;
@@ -33,6 +34,7 @@ public final class Requests {
     private final Partitions partitions;
     private final Epochs epochs;
     private final PerPartition<Backlog> backlogs;
+    private final Peers peers;
     private final LeaderTimeout timeout;
     private final DiskState disk;
     private final DiskShares diskShares;
@@ -55,6 +57,7 @@ public final class Requests {
             Partitions partitions,
             Epochs epochs,
             PerPartition<Backlog> backlogs,
+            Peers peers,
             LeaderTimeout timeout,
             DiskState disk,
             DiskShares diskShares,
@@ -64,6 +67,7 @@ public final class Requests {
         this.partitions = partitions;
         this.epochs = epochs;
         this.backlogs = backlogs;
+        this.peers = peers;
         this.timeout = timeout;
         this.disk = disk;
         this.diskShares = diskShares;
@@ -164,11 +168,45 @@ public final class Requests {
         }
         memory.take(request);
         backlogs.of(partition).drainedAt = -1;
-        // What is passed on counts against this node at the leader, so a peer's slice goes only if it can be logged.
-        if (request.origin() != partition.leader() && (isNext || isLocal(request))) {
-            relays.send(partition.leader(), request.submission());
+        if (!isLocal(request)) {
+            if (isNext && header.firstSequence() < queue.passedOnUpTo && request.origin() != partition.leader()) {
+                relays.send(partition.leader(), request.submission());
+            }
+            passOn(queue);
+        } else if (!peers.isDistrusted(partition.leader())) {
+            // Otherwise it waits for the next leader, who would first have to untangle what this one had made of it.
+            relay(partition.leader(), request);
         }
         partition.markChanged();
+    }
+
+    /** A home whose link with the leader seems dead also sends through a third member. Only a home does, so no slice goes in circles. */
+    private void relay(int leader, PublisherQueue.Request request) {
+        relays.send(leader, request.submission());
+        int third = peers.detourTo(leader);
+        if (third != leader) {
+            relays.send(third, request.submission());
+        }
+    }
+
+    /**
+     * What is passed on counts against this node at the leader. So a peer's slice goes only if it can be logged at once, or else if it
+     * follows without a gap and that peer has little waiting here: its publisher could still keep it out of the log.
+     */
+    private void passOn(PublisherQueue queue) {
+        if (queue.partition.isLeader() || !isNext(queue.partition, queue.first())) {
+            return;
+        }
+        queue.passedOnUpTo = Math.max(queue.passedOnUpTo, queue.first().header().firstSequence());
+        for (PublisherQueue.Request next; (next = queue.byFirstSequence.get(queue.passedOnUpTo)) != null; ) {
+            if (!next.equals(queue.first()) && !memory.holdsLittleOf(next.origin())) {
+                return;
+            }
+            queue.passedOnUpTo += next.header().count();
+            if (!isLocal(next) && next.origin() != queue.partition.leader()) {
+                relays.send(queue.partition.leader(), next.submission());
+            }
+        }
     }
 
     /** Of two slices for one sequence number only one can be logged, and its proof answers both. */
@@ -339,6 +377,8 @@ public final class Requests {
         }
         if (queue.byFirstSequence.isEmpty()) {
             backlogs.of(partition).queues.remove(logged.header().publisher());
+        } else if (!isLocal(queue.first())) {
+            passOn(queue);
         }
         timeout.onCertified(partition, wasAwaited ? queue.since : env.now());
         waiting.restart(queue, env.now());
@@ -515,7 +555,7 @@ public final class Requests {
     private void sendLocal(int member, PublisherQueue queue) {
         for (PublisherQueue.Request request : queue.byFirstSequence.values()) {
             if (isLocal(request)) {
-                relays.send(member, request.submission());
+                relay(member, request);
             }
         }
     }

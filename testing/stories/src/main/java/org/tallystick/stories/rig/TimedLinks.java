@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.bench.workload.Workload;
 import org.tallystick.consensus.inspect.InspectedMessage;
@@ -16,6 +17,7 @@ import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.node.assembly.PeerSender;
+import org.tallystick.node.work.Offences;
 import org.tallystick.node.work.ReplicaQueue;
 
 /**
@@ -26,7 +28,6 @@ final class TimedLinks implements PeerSender {
     private static final long MAX_UNSENT_BYTES = 16L * Limits.MIB;
     private static final long MAX_WAITING_BYTES = 4L * Limits.MIB;
     private static final int MESSAGE_OVERHEAD_BYTES = 256;
-    private static final long PENALTY_MICROS = 200_000;
 
     /** Proposals come first in a turn, so that votes find the bundles that they are for. */
     private static final List<Lane> LANES_IN_TURN =
@@ -40,6 +41,8 @@ final class TimedLinks implements PeerSender {
     private final Map<Lane, Processor.TimedThread> readers = new EnumMap<>(Lane.class);
     private final Map<Lane, Processor.TimedThread> writers = new EnumMap<>(Lane.class);
     private final Inbound[][] inbound = new Inbound[Workload.MEMBERS][Lane.values().length];
+    private final List<Offences> offences =
+            Stream.generate(Offences::new).limit(Workload.MEMBERS).toList();
     private long absent;
 
     TimedLinks(TimedNode node, TimedMachine machine) {
@@ -144,7 +147,7 @@ final class TimedLinks implements PeerSender {
         link.reader.after(delayMicros, () -> link.inspect(message));
     }
 
-    /** One lane from one peer. It is not read while its inbox is full, or while the peer serves a penalty. */
+    /** One lane from one peer. It is not read while its inbox is full. */
     private final class Inbound {
         private final int sender;
         private final Processor.TimedThread reader;
@@ -178,6 +181,11 @@ final class TimedLinks implements PeerSender {
         }
 
         void receive(PeerMessage message, long bytes) {
+            if (isIgnored()) {
+                // Decrypting a frame costs what encrypting it did.
+                processor.charge(rig.prices.toSend(bytes));
+                return;
+            }
             processor.charge(rig.prices.toInspect(message, bytes));
             machine.liar.hear(sender, message).forEach(this::inspect);
             boolean hadRoom = waitingBytes <= MAX_WAITING_BYTES;
@@ -230,14 +238,19 @@ final class TimedLinks implements PeerSender {
                     .deliver(
                             inspected,
                             input -> inbox.add(replica -> {
-                                processor.charge(rig.prices.toApply(inspected.message()));
-                                input.accept(replica);
+                                if (!isIgnored()) {
+                                    processor.charge(rig.prices.toApply(inspected.message()));
+                                    input.accept(replica);
+                                }
                             }));
         }
 
         private void penalize() {
-            stop();
-            reader.after(PENALTY_MICROS, this::resume);
+            offences.get(sender).add(rig.world.nowMicros());
+        }
+
+        private boolean isIgnored() {
+            return offences.get(sender).isIgnored(rig.world.nowMicros());
         }
     }
 }
