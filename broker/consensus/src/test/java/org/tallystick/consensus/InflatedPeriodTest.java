@@ -64,13 +64,20 @@ class InflatedPeriodTest {
         assertThat(home.height(partitionsOf(1).getFirst())).isGreaterThan(50);
         long inflated = period();
 
-        liar.sends = message -> !(message instanceof Proposal);
-        int partition = partitionsOf(LIAR).getFirst();
-        group.submit(HOME, 0, 0, List.of(partition), new byte[1]);
-        long took = group.runUntil(() -> home.height(partition) > 0);
-
-        assertThat(took).as("with a period of %d µs", inflated).isLessThan(300 * MILLISECOND);
+        var undisturbed = new MemoryGroup(MEMBERS);
+        undisturbed.createPartitions(10 * MEMBERS);
+        IntStream.range(0, 90).forEach(_ -> undisturbed.runFor(SECOND));
+        assertThat(timeToBypassTheLiar(group))
+                .as("with a period of %d µs", inflated)
+                .isLessThanOrEqualTo(timeToBypassTheLiar(undisturbed));
         assertThat(inflated).isEqualTo(Tuning.DEFAULT.minPatienceMicros());
+    }
+
+    private static long timeToBypassTheLiar(MemoryGroup in) {
+        in.hosts.get(LIAR).sends = message -> !(message instanceof Proposal);
+        int partition = partitionsOf(LIAR).getFirst();
+        in.submit(HOME, 0, 0, List.of(partition), new byte[1]);
+        return in.runUntil(() -> in.hosts.get(HOME).height(partition) > 0);
     }
 
     /** A leader may hand a partition to whom it likes, with whatever waits there. */

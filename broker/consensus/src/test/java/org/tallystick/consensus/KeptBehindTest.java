@@ -2,6 +2,7 @@ package org.tallystick.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -32,6 +33,9 @@ class KeptBehindTest {
             .boxed()
             .toList();
 
+    private record Held(long until, MemoryGroup.Host from, int to, PeerMessage message) {}
+
+    private final ArrayDeque<Held> held = new ArrayDeque<>();
     private final MemoryGroup group = new MemoryGroup(MEMBERS);
     private final List<MemoryGroup.Host> honest = group.hosts.subList(0, HONEST);
     private int slices;
@@ -71,6 +75,10 @@ class KeptBehindTest {
                     .get(liar)
                     .submit(group.slices(liar, partition, IntStream.of(0), slices / THEIRS.size(), new byte[1]));
             group.runFor(10 * MILLISECOND);
+            while (!held.isEmpty() && held.element().until() <= group.now) {
+                Held due = held.remove();
+                due.from().deliver(due.to(), due.message());
+            }
         }
     }
 
@@ -91,10 +99,36 @@ class KeptBehindTest {
             group.runUntil(() -> honest.stream().allMatch(KeptBehindTest::isCurrent));
             honest.forEach(this::stepDown);
         }
+        beginToLie();
+
+        assertThatPublishingResumes();
+    }
+
+    /** Full answers to queries for history take a little over a second, as they do on a thin link. */
+    @Test
+    void nodesThatHaveBeenCutOffInTurnAllCatchUp() {
+        beginToLie();
+        for (MemoryGroup.Host host : honest) {
+            host.reaches = (to, message) -> !(message instanceof HistoryReply
+                    && held.add(new Held(group.now + 1_100 * MILLISECOND, host, to, message)));
+        }
+        for (MemoryGroup.Host host : honest) {
+            host.isUp = false;
+            runUntil(() -> false, 1_200 * MILLISECOND);
+            host.isUp = true;
+            runUntil(() -> false, SECOND);
+        }
+
+        assertThatPublishingResumes();
+    }
+
+    private void beginToLie() {
         for (MemoryGroup.Host liar : group.hosts.subList(HONEST, MEMBERS)) {
             liar.reaches = (to, message) -> to >= HONEST || isSentAsItIs(liar, to, message);
         }
+    }
 
+    private void assertThatPublishingResumes() {
         runUntil(() -> honest.stream().allMatch(KeptBehindTest::isCurrent), 120 * SECOND);
 
         assertThat(honest.stream().map(host -> host.replica.status().standing()))
