@@ -93,7 +93,8 @@ class InflatedPeriodTest {
                 liar.broadcast(new Relay(group.firstSlices(LIAR, partition, IntStream.of(0), new byte[1]), true));
             }
             long shownAt = group.now;
-            group.runUntil(() -> group.now - shownAt > home.replica.leaderGauges().allowanceMicros() + 40 * MILLISECOND);
+            group.runUntil(
+                    () -> group.now - shownAt > home.replica.leaderGauges().allowanceMicros() + 40 * MILLISECOND);
             for (int i = 0; i < handed.size(); i++) {
                 liar.lie(new Statement.AskView(handed.get(i), 2 + i, false));
             }
@@ -103,6 +104,8 @@ class InflatedPeriodTest {
         }
 
         assertThat(longest).isEqualTo(Tuning.DEFAULT.minPatienceMicros());
-        assertThat(home.replica.viewOf(its.get(3))).as("the view that the liar chose").isEqualTo(5);
+        assertThat(home.replica.viewOf(its.get(3)))
+                .as("the view that the liar chose")
+                .isEqualTo(5);
     }
 }

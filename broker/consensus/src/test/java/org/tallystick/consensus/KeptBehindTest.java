@@ -57,7 +57,13 @@ class KeptBehindTest {
             liar.deliver(
                     to,
                     new Heartbeat(
-                            beat.boot(), beat.number(), true, beat.wantsSurvey(), beat.survey(), beat.opinion(), claimed));
+                            beat.boot(),
+                            beat.number(),
+                            true,
+                            beat.wantsSurvey(),
+                            beat.survey(),
+                            beat.opinion(),
+                            claimed));
             return false;
         }
         return !(message instanceof HistoryReply)

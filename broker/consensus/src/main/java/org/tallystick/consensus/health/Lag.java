@@ -96,9 +96,14 @@ public final class Lag {
                 > env.seat().maxFaulty();
     }
 
-    /** After a long catch-up the peer has moved on. Calling this node current would draw clients to stale data. */
+    /**
+     * After a long catch-up the peer has moved on. Calling this node current would draw clients to stale data. But each lap must be
+     * clearly shorter than the last, because liars that lead can hide new batches as fast as this node fetches the old (P8).
+     */
     private void raiseTarget(Peer peer) {
-        if (!peers.isCaughtUp() && env.since(peer.headAt) > LAST_LAP_MICROS) {
+        long lapMicros = env.since(peer.headAt);
+        if (!peers.isCaughtUp() && lapMicros > LAST_LAP_MICROS && lapMicros < peer.lastLapMicros / 4 * 3) {
+            peer.lastLapMicros = lapMicros;
             var head = new ArrayList<Height>();
             peer.claims.forEach((partition, claim) -> head.add(new Height(partition, claim.latest)));
             head.removeIf(this::has);

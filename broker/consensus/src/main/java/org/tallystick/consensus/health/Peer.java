@@ -71,6 +71,9 @@ public final class Peer {
 
     long headAt;
 
+    /** How long it took to fetch the head before this one. */
+    long lastLapMicros = Long.MAX_VALUE;
+
     /** By partition, where it says that it is ahead of this replica. They stand in the order in which to fetch them. */
     public final LinkedHashMap<Integer, Claim> claims = new LinkedHashMap<>();
 
@@ -115,6 +118,7 @@ public final class Peer {
         isSurveyed = false;
         governanceHeight = 0;
         head = null;
+        lastLapMicros = Long.MAX_VALUE;
         claims.clear();
     }
 

@@ -364,7 +364,8 @@ public final class Requests {
 
     private void dropPassed(Partition partition, PublisherQueue queue, Slice logged) {
         SequenceState state = SequenceState.after(logged.header());
-        // Any other slice, or one that was held back, may have been waiting for its publisher, who can make that as long as it likes.
+        // Any other slice, or one that was held back, may have been waiting for its publisher, who can make that as
+        // long as it likes.
         boolean wasAwaited = !queue.wasHeldBack
                 && queue.first().submission().slice().digest().equals(logged.digest());
         while (!queue.byFirstSequence.isEmpty() && state.hasPassed(queue.first().header())) {
