@@ -15,7 +15,7 @@ all that its peers had when it got in touch with them (P7).
 
 A fixed number of laps was the first idea. But the laps grow when liars hide batches faster than a node fetches them, so five of them could last for hours.
 
-Without the relapses that stretch an absence to 16 s, the same liars kept nodes away for 12 to 70 s, and not for ever. They write blindly, and liars that timed their writes might do better.
+Without the relapses that stretch an absence to 16 s, the same liars kept nodes away for 6 to 72 s, and not for ever. They write blindly, and liars that timed their writes might do better.
 
 ## Not reproduced
 
