@@ -17,6 +17,12 @@ A fixed number of laps was the first idea. But the laps grow when liars hide bat
 
 Without the relapses that stretch an absence to 16 s, the same liars kept nodes away for 6 to 72 s, and not for ever. They write blindly, and liars that timed their writes might do better.
 
+## Slices that are passed on
+
+A replica passes on a peer's slices ahead of their turn while it holds at most 5 MiB of that peer's. A liar sent 4 MB, had a rival of the first slice logged so that the rest stayed behind a gap, and then
+displaced them at that replica with tiny rivals. Twelve rounds filled the replica's 40 MiB at the leader, and 30 slices of its own clients took 1,156 ms in place of 9.
+A slice that has been passed on now stays until its turn, or until it is given up, so the replica's count follows what the leader holds.
+
 ## Not reproduced
 
 - A slice whose member is in debt is excused, and its timer starts again only once a period. If followers hold one that the leader has dropped, its wait may still count as taken. That needs an agreed rate that a liar can exhaust.

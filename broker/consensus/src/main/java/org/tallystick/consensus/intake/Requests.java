@@ -144,7 +144,8 @@ public final class Requests {
             refuse(request, Refusal.THROTTLED);
             return;
         }
-        if (!memory.hasRoom(request, isNext)) {
+        boolean displaces = !isNext && queue != null && rival != null && mustKeep(queue, rival, request);
+        if (displaces || !memory.hasRoom(request, isNext)) {
             refuse(request, Refusal.BUSY);
             return;
         }
@@ -207,6 +208,16 @@ public final class Requests {
                 relays.send(queue.partition.leader(), next.submission());
             }
         }
+    }
+
+    /** The leader still holds what was passed on ahead of its turn. If a small rival could displace it here, any amount would pass (P9). */
+    private boolean mustKeep(PublisherQueue queue, PublisherQueue.Request held, PublisherQueue.Request rival) {
+        return !isLocal(held)
+                && held.header().firstSequence() < queue.passedOnUpTo
+                && !held.submission()
+                        .slice()
+                        .digest()
+                        .equals(rival.submission().slice().digest());
     }
 
     /** Of two slices for one sequence number only one can be logged, and its proof answers both. */
