@@ -30,11 +30,23 @@ class FloodingPeerTest {
 
                 awaitHearing(exchange, other, false);
                 assertThat(exchange.node(TARGET).log()).contains("as if it were down");
+                long rejected = rejected(exchange);
+                exchange.await(TARGET, "sampling the flood", _ -> {
+                    flooded.send(out -> out.u8(99));
+                    return rejected(exchange) > rejected;
+                });
+                assertThat(exchange.await(TARGET, "reachable", _ -> true)
+                                .alive()
+                                .get(LIAR))
+                        .isFalse();
                 awaitHearing(exchange, other, true);
             }
-            assertThat(exchange.await(TARGET, "reachable", _ -> true).counters().get("peers.messages-rejected"))
-                    .isLessThan(200);
+            assertThat(rejected(exchange)).isLessThan(200);
         }
+    }
+
+    private static long rejected(LocalExchange exchange) {
+        return exchange.await(TARGET, "reachable", _ -> true).counters().getOrDefault("peers.messages-rejected", 0L);
     }
 
     private static void awaitHearing(LocalExchange exchange, RawLink link, boolean isHeard) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -48,14 +49,21 @@ class LiesOnProcessesTest {
         }
         try (ActiveFault lie = bed.exchange.begin(Fault.SPAM, LIARS, 0)) {
             desk.publishUntil(() -> lie.fired() > 20_000 && rejectedBy(0) > 20);
+            List<Boolean> isHonest = IntStream.range(0, 7)
+                    .mapToObj(member -> !LIARS.contains(member))
+                    .toList();
             bed.exchange
                     .local()
                     .await(
                             0,
-                            "aware that all are alive",
-                            status -> !status.alive().contains(false));
+                            "ignoring just the liars",
+                            status -> status.alive().equals(isHonest));
+            desk.publishRound();
         }
         // The flood ends with the fault: the liars take part in the log again.
+        bed.exchange
+                .local()
+                .await(0, "aware that all are alive", status -> !status.alive().contains(false));
         desk.publishRound();
         bed.assertSameLogAt(0, 1, 6);
     }

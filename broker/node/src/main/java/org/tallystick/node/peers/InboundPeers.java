@@ -196,7 +196,7 @@ public final class InboundPeers implements Acceptor {
     private void decode(int member, Lane lane, ByteBuffer payload) {
         int frameBytes = payload.remaining();
         bytesReceived.increment(frameBytes);
-        if (sender(member).offences.isIgnored(nowMicros())) {
+        if (!sender(member).offences.mayOpen(nowMicros())) {
             return;
         }
         try {
@@ -239,8 +239,10 @@ public final class InboundPeers implements Acceptor {
     }
 
     private void deliver(InspectedMessage inspected) {
-        assembly.deliver(
-                inspected, sender(inspected.sender()).link(inspected.message().lane()).inbox);
+        Sender sender = sender(inspected.sender());
+        if (!sender.offences.isIgnored(nowMicros())) {
+            assembly.deliver(inspected, sender.link(inspected.message().lane()).inbox);
+        }
     }
 
     /** A peer that has yet to hear of a change of the roster is no liar. */
@@ -257,7 +259,7 @@ public final class InboundPeers implements Acceptor {
             // Otherwise it would seem to be alive for as long as the replica took to work through its inboxes.
             sender.links.values().forEach(link -> link.inbox.clear());
             LOG.warn(
-                    "Ignoring {} for 20 s, as if it were down, because it sends a flood of bad messages.",
+                    "Ignoring {} as if it were down, until 20 s after its flood of bad messages has ended.",
                     inspector.roster().memberName(member));
         }
         LOG.warn(

@@ -17,6 +17,21 @@ class OffencesTest {
     }
 
     @Test
+    void aFloodThatGoesOnIsSampledAndStaysIgnored() {
+        long opened = 0;
+        for (long now = 0; now < 60 * SECOND; now += SECOND / 1000) {
+            if (offences.mayOpen(now)) {
+                opened++;
+                offences.add(now);
+            }
+            assertThat(now < SECOND || offences.isIgnored(now)).isTrue();
+        }
+
+        assertThat(opened).isBetween(395L, 400L);
+        assertThat(offences.isIgnored(80 * SECOND)).isFalse();
+    }
+
+    @Test
     void aFloodIsIgnoredUntilItHasPaidForItsMessagesAndThenStartsAfresh() {
         for (long now : new long[] {0, 20 * SECOND}) {
             assertThat(offences.isIgnored(now)).isFalse();

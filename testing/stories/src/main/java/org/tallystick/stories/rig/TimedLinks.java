@@ -181,7 +181,7 @@ final class TimedLinks implements PeerSender {
         }
 
         void receive(PeerMessage message, long bytes) {
-            if (isIgnored()) {
+            if (!offences.get(sender).mayOpen(rig.world.nowMicros())) {
                 // Decrypting a frame costs what encrypting it did.
                 processor.charge(rig.prices.toSend(bytes));
                 return;
