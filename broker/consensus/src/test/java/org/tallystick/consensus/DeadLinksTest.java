@@ -64,7 +64,7 @@ class DeadLinksTest {
         cut(LEADER, HOME);
 
         for (int i = 0; i < 10; i++) {
-            long height = i + 1;
+            long height = i + 1L;
             group.submit(LEADER, 0, i, List.of(PARTITION), new byte[1]);
             group.runUntil(() -> leader.height(PARTITION) == height);
 
