@@ -25,7 +25,11 @@ down for a sixth of the time. The long-run bound is what it was, five wasted che
 The 22 s were publishers at home with an ignored node, which went on calling itself current. Their first hedge went to the other spammer, and after that they backed off.
 A liar need not say that it is cut off, so the client must cope without that too. The 2,104 ms were a full inbox, which kept the spammer alive for another second.
 
-We first stopped *reading* from such a peer. TCP then gave the connections up after 10 s, and the rest of the flood waited in the sockets to earn the next penalty. Dropping frames unopened needs no timer and leaves nothing behind.
+We first stopped *reading* from such a peer. TCP then gave the connections up after 10 s, and the rest of the flood waited in the sockets to earn the next penalty. Dropping frames needs no timer and leaves nothing behind.
+A fixed 20 s was not enough either. With 25 s of spam, the spammers' return cost 1,958 and 1,331. Inspecting a sample, and starting the 20 s again at each bad one, gives 1,121 and 98.
+
+On real machines, at the small size and in one run each, the worst delay under spam fell from 8.8 s to 2.8 s, before the sample was added. That still misses the target. It all falls in the first 5 s, and begins
+before the first bad message, in the well-signed flood. From 7 s in, each second's p99 was 110 to 370 ms.
 
 **Not solved.** A spammer that signs everything well is never ignored. It costs each node 0.8 of a core and triples the p99, though no message takes half a second. Its rates are those of an honest peer in a
 failover or a rebuild, so a budget tight enough to matter would also slow those, and liars can make honest peers spend theirs. The table shows that no single kind of demand is to blame.
@@ -47,6 +51,9 @@ The time went into waiting. A deceived replica held the rival batch, and so gave
 are deceived at a time, who are too few to shun a leader: every node held signed evidence within 0.7 s, and no rule used it. A node keeps one case for each key and offence, so evidence brings one sentence.
 When the liar returns, the deceived accuse it as before.
 
+**On real machines the worst delay did not fall:** 5.1 s before, and 5.2 s after. A real liar pays for making up its rival batches, and one of the two ran out of CPU. Slices waited up to 4.2 s for admission
+at that node, and its publishers stayed with it for 6 s. Stories charge nothing for a lie, so they cannot show this. It is the case of a home that is slow and still answers.
+
 ## Two members unheard by two others
 
 The target is 1,000 and 3 times. No leader may change.
@@ -61,6 +68,8 @@ The target is 1,000 and 3 times. No leader may change.
 
 The members that a late slice was shown to already passed it on, but only if it was next in line, so a busy publisher moved one slice for each round trip. They now pass on what follows it too.
 A liar's app can still orphan such slices at the leader, where they count against the honest member that passed them on, so their bytes are bounded.
+
+These rules have not been measured on real machines. Without them the worst delay there was 20 s, and it was spent between the two unheard homes and their leaders.
 
 Two other ways were rejected on paper.
 
