@@ -290,6 +290,11 @@ public final class Replica {
         }
     }
 
+    /** The member's next proposal has waited so long for this replica's thread. */
+    public void onProposalWaited(int member, long micros) {
+        peers.get(member).onProposalWaited(micros, clock.now);
+    }
+
     /** Evidence that a client has brought, or that this node kept before its start. */
     public void onEvidence(ProvenOffence proven) {
         evidence.keep(proven);

@@ -71,8 +71,16 @@ public final class Peer {
 
     long headAt;
 
+    /** How long it took to fetch the head before this one. */
+    long lastLapMicros = Long.MAX_VALUE;
+
     /** By partition, where it says that it is ahead of this replica. They stand in the order in which to fetch them. */
     public final LinkedHashMap<Integer, Claim> claims = new LinkedHashMap<>();
+
+    /** How long its last proposal waited for this replica's thread, and when that was. */
+    private long proposalWaitMicros;
+
+    private long proposalReadAt = Clock.NEVER;
 
     Peer(int member) {
         this.member = member;
@@ -96,6 +104,16 @@ public final class Peer {
         return lastRoundTripMicros + Math.max(0, now - heartbeatAt - heartbeatMicros);
     }
 
+    public void onProposalWaited(long micros, long now) {
+        proposalWaitMicros = micros;
+        proposalReadAt = now;
+    }
+
+    /** While any of its proposals wait, one is read in nearly every turn. */
+    public long proposalWaitMicros(long now) {
+        return now - proposalReadAt < Lag.GRACE_MICROS ? proposalWaitMicros : 0;
+    }
+
     boolean isLeaving() {
         return isLeaving;
     }
@@ -115,6 +133,7 @@ public final class Peer {
         isSurveyed = false;
         governanceHeight = 0;
         head = null;
+        lastLapMicros = Long.MAX_VALUE;
         claims.clear();
     }
 
