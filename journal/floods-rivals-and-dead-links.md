@@ -69,7 +69,8 @@ The target is 1,000 and 3 times. No leader may change.
 The members that a late slice was shown to already passed it on, but only if it was next in line, so a busy publisher moved one slice for each round trip. They now pass on what follows it too.
 A liar's app can still orphan such slices at the leader, where they count against the honest member that passed them on, so their bytes are bounded.
 
-These rules have not been measured on real machines. Without them the worst delay there was 20 s, and it was spent between the two unheard homes and their leaders.
+**On real machines the target is still missed.** In one run each, the worst delay fell from 20 s to 7.1 s. Before, slices waited up to 5.8 s between the unheard homes and their leaders. Now they mostly wait under 1 s
+there, but up to 2.7 s for admission, at every node in turn, and about 3,000 leaders changed. Our guess, not tested, is that slices that take the long way hold a node's credits, and so look like an overload.
 
 Two other ways were rejected on paper.
 
