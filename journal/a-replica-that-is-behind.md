@@ -39,7 +39,14 @@ The same member stalled at the same second in most runs. In one, most of the sta
 on one more thread, and the node went from 1.7 to 2.5 cores on a machine that had little to spare. So a bulk writer now rests twice as long as it took to gather its bytes, unless the store is in a hurry. The price is that
 a restart may have some seconds more of journal to replay.
 
-RESULT
+| The small peak on real machines | Worst p99 of any 5 s in the ramp (10 to 25 s) | After it | Seconds in which some node's inbox was over 150 ms late, summed over nodes |
+|---|---|---|---|
+| A pass runs flat out | 4,620 ms | 350 ms | 30 |
+| It rests, first run | 326 ms | 1,507 ms | 20 |
+| It rests, second run | 2,884 ms | 446 ms | 24 |
+
+That is a hint, and no proof. The first of those two is the only run here whose ramp had no spike. In both, one node was still half a second behind once, and the moving of its partitions then cost everyone seconds.
+No test fails without the rest, so it should stay only if further runs bear it out.
 
 ## The storm
 
