@@ -113,23 +113,25 @@ class SlowViewsTest extends SevenMemberStory {
                 .isBetween((long) PARTITIONS, PARTITIONS * 11L / 10);
     }
 
-    /** Nothing has been measured yet, and the renewals take longer than the least timeout. */
     @Test
-    void theFirstRenewalsAfterAPowerCutMayBeSlowAndLaterOnesMayNot() {
-        Topic wide = topicOf("wide", 7);
+    void afterAPowerCutLeadersHaveAGraceForAsLongAsViewsAreBeingRenewed() {
+        Topic wide = topicOf("wide", 35);
         exchange.cutPowerEverywhere();
-        viewsTakeToStart(2 * SECOND);
+        viewsTakeToStart(5 * SECOND);
         exchange.startAll();
 
         for (int i = 0; i < wide.partitionCount(); i++) {
-            exchange.publisherAt(i, true).publish(wide, i, "trade " + i, 10);
+            // A publisher of its own, as one that has met slow answers holds its messages back.
+            exchange.publisherAt(i % 7, true).publish(wide, i, "trade " + i, 10);
+            if (i % 7 == 6) {
+                exchange.runUntilAppsAreDone();
+            }
         }
-        exchange.runUntilAppsAreDone();
-        assertThat(member(CUSTOMS).views().values()).allMatch(view -> view <= 7 && view % 7 == 0);
+        assertThat(member(CUSTOMS).views().values()).allMatch(view -> view % 7 == 0);
 
-        exchange.runFor(12 * SECOND);
-        publish("long after");
-        exchange.runFor(3 * SECOND / 2);
+        exchange.runFor(3 * SECOND);
+        publish("after the grace");
+        exchange.runFor(3 * SECOND);
         assertThat(exchange.leaderOf(RELEASES)).isNotEqualTo(NORTH_PORT);
     }
 

@@ -9,6 +9,7 @@ import org.tallystick.consensus.core.Partition;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.DiskSpace;
 import org.tallystick.consensus.env.Environment;
+import org.tallystick.consensus.env.Timings;
 import org.tallystick.consensus.health.DiskState;
 import org.tallystick.consensus.health.Lag;
 import org.tallystick.consensus.health.Peer;
@@ -27,11 +28,11 @@ import org.tallystick.ledger.wire.Standing;
 /** Fetches the certified batches that peers say they have. A false claim wastes only the liar's own turn. */
 public final class CatchUp {
     /** If the next batch is here already, its certificate is probably on its way too. */
-    private static final long GRACE_IN_ROUND_MICROS = 400_000;
+    private static final long GRACE_IN_ROUND_MICROS = 4 * Timings.HEARTBEAT_MICROS;
 
-    private static final long RESERVATION_MICROS = 1_000_000;
+    private static final long RESERVATION_MICROS = Timings.SILENCE_MICROS;
     private static final long LEFT_TO_OTHERS_MICROS = 2 * Lag.GRACE_MICROS;
-    private static final long REPLY_TIMEOUT_MICROS = 2_000_000;
+    private static final long REPLY_TIMEOUT_MICROS = 2 * Timings.SILENCE_MICROS;
 
     /** The one query that may be open with a peer, and when the next may go. */
     private static final class Source {

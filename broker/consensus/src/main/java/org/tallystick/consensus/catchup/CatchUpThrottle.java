@@ -3,6 +3,7 @@ package org.tallystick.consensus.catchup;
 import java.util.Arrays;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Environment;
+import org.tallystick.consensus.env.Timings;
 import org.tallystick.consensus.health.Peer;
 import org.tallystick.consensus.health.Peers;
 import org.tallystick.ledger.log.Limits;
@@ -17,9 +18,9 @@ final class CatchUpThrottle {
     private static final long BASE_BYTES_PER_MICRO = 8;
 
     /** After this long the node may fetch twice the live traffic, after twice as long three times, and so on. */
-    private static final long GROWTH_MICROS = 10_000_000;
+    private static final long GROWTH_MICROS = 10 * Timings.RETURN_STEP_MICROS;
 
-    private static final long LIVE_MICROS = 300_000;
+    private static final long LIVE_MICROS = 3 * Timings.HEARTBEAT_MICROS;
 
     private static final long MAX_SAVED_BYTES = 8L * Limits.MIB;
 

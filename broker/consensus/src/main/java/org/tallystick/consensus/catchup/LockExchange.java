@@ -9,6 +9,7 @@ import org.tallystick.consensus.core.Core;
 import org.tallystick.consensus.core.Partition;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Environment;
+import org.tallystick.consensus.env.Timings;
 import org.tallystick.consensus.health.DiskState;
 import org.tallystick.consensus.health.LeaderTimeout;
 import org.tallystick.consensus.message.Height;
@@ -27,11 +28,10 @@ import org.tallystick.ledger.rate.TokenBucket;
 
 /** Fetches the locks and the new view messages that a view needs in order to start here, and gives peers this replica's. */
 public final class LockExchange {
-    private static final long QUERY_INTERVAL_MICROS = 250_000;
-    private static final long ECHO_WAIT_MICROS = 200_000;
-    private static final long GIVE_UP_MICROS = 30_000_000;
+    private static final long QUERY_INTERVAL_MICROS = Timings.LEAST_PERIOD_MICROS / 2;
+    private static final long ECHO_WAIT_MICROS = 2 * Timings.HEARTBEAT_MICROS;
     private static final long ANSWER_BYTES_PER_MICRO = 32;
-    private static final int SAVED_UP_MICROS = 1_000_000;
+    private static final int SAVED_UP_MICROS = (int) Timings.RATE_BURST_MICROS;
     /** The least that an answer costs: its proofs, and its place in a queue. */
     private static final int ANSWER_BYTES = 8 * Limits.KIB;
 
@@ -128,7 +128,7 @@ public final class LockExchange {
     }
 
     public void queryLocks(Partition partition, List<Integer> members) {
-        if (env.since(timeout.timesOf(partition).viewEnteredAt()) < GIVE_UP_MICROS) {
+        if (env.since(timeout.timesOf(partition).viewEnteredAt()) < Timings.LONGEST_DELAY_MICROS) {
             waiting.add(partition);
         }
         if (env.since(queriedAt.getOrDefault(partition, Clock.NEVER)) >= QUERY_INTERVAL_MICROS) {

@@ -1,15 +1,45 @@
 package org.tallystick.consensus.env;
 
 /**
- * Every fixed duration in consensus, with its reason. The waits for a leader are not among them: they are worked out from measured
- * round trips and syncs, and these are their floors and their memories. docs/reference/controls.md shows the loops.
+ * The fixed durations of consensus, each with its reason. Every other one is a multiple of these, or is worked out from measured round
+ * trips and syncs. Only the safety core, which must not know this table, keeps four of its own. See docs/reference/controls.md.
  */
 public final class Timings {
     private static final long MILLISECOND = 1_000;
     private static final long SECOND = 1_000_000;
 
+    // The pace of work.
+
+    /** Under load, the least time between two proposals, relays or envelopes. Each costs every peer a wake-up. */
+    public static final long PACE_MICROS = 3 * MILLISECOND;
+
     /** While work waits, the timers are looked at this often. No delay below it can be told from another. */
     public static final long TICK_MICROS = 20 * MILLISECOND;
+
+    /** News of heights and accusations is this old at most, so it is also the unit of every wait for a peer's answer. */
+    public static final long HEARTBEAT_MICROS = 100 * MILLISECOND;
+
+    /** A peer that is not heard for this long is out of touch, and a question to it is taken for lost. */
+    public static final long SILENCE_MICROS = SECOND;
+
+    // A partition's timer.
+
+    /** Half of the least timeout. It is long enough that only a fault runs the timer out. */
+    public static final long LEAST_PERIOD_MICROS = 500 * MILLISECOND;
+
+    /** The period falls more slowly than a backlog drains, because the work in that backlog is old. */
+    public static final long PERIOD_HALF_LIFE_MICROS = 3 * SECOND;
+
+    /** The period for a partition's first work after a restart. Cold nodes meet every handshake and every renewal at once. */
+    public static final long FIRST_PERIOD_MICROS = 3 * SECOND;
+
+    /** What a leader has for a checkpoint that no clock makes due. Every partition may need one at the same moment. */
+    public static final long CHECKPOINT_MICROS = 10 * SECOND;
+
+    /** No round trip or sync is believed to be longer. A round of votes lives no longer, so no batch could use more. */
+    public static final long LONGEST_DELAY_MICROS = 30 * SECOND;
+
+    // The measure of a leader.
 
     /** How long a leader may stand still beyond what the others need. It outlasts a collector's pause, and a frozen leader costs it. */
     public static final long LEADER_STALL_MICROS = 150 * MILLISECOND;
@@ -17,29 +47,39 @@ public final class Timings {
     /** A measured delay counts half after this long, so that one bad moment does not blind the measure for long. */
     public static final long DELAY_HALF_LIFE_MICROS = 500 * MILLISECOND;
 
-    /** The period of the partitions' timers falls more slowly than a backlog drains, because the work in that backlog is old. */
-    public static final long PERIOD_HALF_LIFE_MICROS = 3 * SECOND;
-
-    /** The period after a restart, before anything is measured. Cold nodes meet every handshake and every renewal at once. */
-    public static final long FIRST_PERIOD_MICROS = 2 * SECOND;
-
     /** About the longest round trip on Earth. A liar can pose as distant, but gains no more than this. */
     public static final long MAX_DISTANCE_MICROS = 300 * MILLISECOND;
 
     /** A node steps down once it has been short of CPU for this long, or of disk for twice that. A hiccup is worked off sooner. */
     public static final long SHORTAGE_MICROS = 400 * MILLISECOND;
 
+    // Trust.
+
     /** How long a member that was late while it was being heard leads nothing. Its idle partitions leave it as they are used. */
     public static final long SENTENCE_MICROS = 20 * SECOND;
 
-    /** Trouble that comes back within this time is a relapse. */
-    public static final long RELAPSE_MICROS = 120 * SECOND;
+    /** How long a member must be well before it is handed anything. Its clients come back first, and its code warms up. */
+    public static final long PROBATION_MICROS = 15 * SECOND;
 
     /** One step of a return: long enough to show whether the member copes with what it has been given. */
     public static final long RETURN_STEP_MICROS = SECOND;
 
-    /** A round of votes is given up after this long. No round trip or sync is believed to be longer, as no batch could use that. */
-    public static final long ROUND_LIFETIME_MICROS = 30 * SECOND;
+    /** Trouble that comes back within this time is a relapse. */
+    public static final long RELAPSE_MICROS = 120 * SECOND;
+
+    /** A stopping node gives its partitions away for this long at most, so that whoever stops it need not wait longer. */
+    public static final long HAND_OVER_MICROS = 5 * SECOND;
+
+    // What others may cause.
+
+    /** An app may send this much of its rate in a burst. The debts at which leaders and voters step in are multiples of it. */
+    public static final long RATE_BURST_MICROS = SECOND;
+
+    /** After one bad signature under a good tag, all of that member's are checked for this long. So the trick costs little. */
+    public static final long SUSPICION_MICROS = 3_600 * SECOND;
+
+    /** How far a new batch's time may be from a voter's clock. P8 assumes that honest clocks are this close. */
+    public static final long CLOCK_TOLERANCE_MILLIS = 30_000;
 
     private Timings() {}
 }

@@ -13,6 +13,7 @@ import org.tallystick.consensus.core.Partition;
 import org.tallystick.consensus.core.Slot;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Environment;
+import org.tallystick.consensus.env.Timings;
 import org.tallystick.consensus.message.EvidenceNotice;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.HistoryQuery;
@@ -39,9 +40,9 @@ import org.tallystick.ledger.rate.TokenBucket;
  * only where something has gone wrong already, and all that it sends and checks is paced. See docs/guides/evidence.md.
  */
 public final class EvidenceFinder {
-    private static final long STEP_MICROS = 500_000;
+    private static final long STEP_MICROS = Timings.LEAST_PERIOD_MICROS;
     private static final int BURST = 4;
-    private static final long REPEAT_MICROS = 2_000_000;
+    private static final long REPEAT_MICROS = 2 * Timings.SILENCE_MICROS;
     private static final int REMEMBERED_SIGNATURES = 64;
 
     /** What this replica had seen in a partition when a certificate contradicted it. Each peer may answer once. */

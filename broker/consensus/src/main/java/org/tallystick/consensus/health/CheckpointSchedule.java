@@ -7,21 +7,20 @@ import org.tallystick.consensus.core.Partition;
 import org.tallystick.consensus.core.Partitions;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Environment;
+import org.tallystick.consensus.env.Timings;
 
 /** Finds the partitions whose checkpoint is due, so that their leader proposes it and their timer runs for it. */
 public final class CheckpointSchedule {
 
     private static final int LOOKED_AT_PER_TICK = 512;
     /** If a checkpoint is what brought the last leader down, as a bad clock could, records go first for this long, if any may. */
-    private static final long QUIET_MICROS = 3_000_000;
-
-    private static final long CALLED_FOR_MICROS = 10_000_000;
+    private static final long QUIET_MICROS = 6 * Timings.LEAST_PERIOD_MICROS;
 
     /**
      * For a checkpoint that an earlier leader has left undone. A liar can date the chain 60 s past an honest clock, and no checkpoint
      * is proposed until that has caught up. Somewhere three honest leaders follow each other, and together they must outlast it.
      */
-    private static final long INHERITED_MICROS = 20_000_000;
+    private static final long INHERITED_MICROS = 2 * Timings.CHECKPOINT_MICROS;
 
     private final Environment env;
     private final Partitions partitions;
@@ -85,7 +84,7 @@ public final class CheckpointSchedule {
             // No clock says when it is due. Until it is made, retired keys count for something, or a topic or a
             // partition cannot be used.
             boolean isInherited = times.checkpointDueSince <= times.leaderSince;
-            long mostMicros = isInherited ? INHERITED_MICROS : CALLED_FOR_MICROS;
+            long mostMicros = isInherited ? INHERITED_MICROS : Timings.CHECKPOINT_MICROS;
             marginMicros = pacemaker.leavesAtOnce(partition) ? 0 : Math.min(marginMicros, mostMicros);
         }
         return timeout.waited(partition, times.checkpointDueSince) - times.backOff(marginMicros);

@@ -5,6 +5,7 @@ import org.tallystick.consensus.core.Partition;
 import org.tallystick.consensus.core.Partitions;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Environment;
+import org.tallystick.consensus.env.Timings;
 import org.tallystick.ledger.wire.Standing;
 
 /**
@@ -13,15 +14,12 @@ import org.tallystick.ledger.wire.Standing;
  */
 public final class ControlledShutdown {
     /** Time for the peers to hear of it, and to say so if they are stopping too. */
-    private static final long NOTICE_MICROS = 250_000;
+    private static final long NOTICE_MICROS = Timings.LEAST_PERIOD_MICROS / 2;
 
     /** One step is taken at each heartbeat. */
     private static final int STEPS = 25;
 
     private static final int LEAST_PER_STEP = 8;
-
-    /** After this the node calls itself unfit, and its peers take what it has not been able to give. */
-    private static final long GIVE_UP_MICROS = 5_000_000;
 
     private final Environment env;
     private final Partitions partitions;
@@ -56,7 +54,7 @@ public final class ControlledShutdown {
             return ShutdownProgress.POINTLESS;
         }
         boolean isGivenUpByAll =
-                env.since(begunAt) >= GIVE_UP_MICROS + env.tuning().silenceMicros();
+                env.since(begunAt) >= Timings.HAND_OVER_MICROS + env.tuning().silenceMicros();
         int led = led();
         if (!isDone && (led == 0 || isGivenUpByAll)) {
             isDone = true;
@@ -74,7 +72,7 @@ public final class ControlledShutdown {
         if (!peers.isLeaving || env.since(begunAt) < NOTICE_MICROS || !mayQuorumStay()) {
             return;
         }
-        peers.refusesToLead = env.since(begunAt) >= GIVE_UP_MICROS;
+        peers.refusesToLead = env.since(begunAt) >= Timings.HAND_OVER_MICROS;
         List<Partition> all = partitions.all();
         for (int looked = 0, handed = 0; looked < all.size() && handed < perStep; looked++) {
             cursor = (cursor + 1) % all.size();

@@ -3,12 +3,13 @@ package org.tallystick.consensus.health;
 import org.tallystick.consensus.core.Core;
 import org.tallystick.consensus.core.GroupCommit;
 import org.tallystick.consensus.env.Clock;
+import org.tallystick.consensus.env.Timings;
 import org.tallystick.ledger.rate.TokenBucket;
 
 /** Decides when the core's next group commit goes to the disk. */
 public final class FlushTimer {
     /** Records that no statement waits for ride with the next sync, if it comes this soon. */
-    private static final long LINGER_MICROS = 10_000;
+    private static final long LINGER_MICROS = Timings.TICK_MICROS / 2;
     /** A lone message takes three flushes in a row. */
     private static final int BURST = 6;
 

@@ -7,15 +7,16 @@ import java.util.List;
 import java.util.Map;
 import org.tallystick.consensus.core.Partition;
 import org.tallystick.consensus.env.Environment;
+import org.tallystick.consensus.env.Timings;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.ledger.governance.Catalog;
 
 /** Follows how far the peers say that they are ahead of this replica, which decides whether it counts as current. */
 public final class Lag {
     /** A peer is often a moment ahead, and the missing certificate is on its way. */
-    public static final long GRACE_MICROS = 100_000;
+    public static final long GRACE_MICROS = Timings.HEARTBEAT_MICROS;
 
-    private static final long LAST_LAP_MICROS = 1_000_000;
+    private static final long LAST_LAP_MICROS = Timings.SILENCE_MICROS;
 
     private final Environment env;
     private final HeightTable certified;

@@ -117,7 +117,7 @@ public final class Lateness {
         allowanceMicros = Timings.TICK_MICROS + Math.max(usualMicros, overloadMicros);
         for (Peer peer : usual.others()) {
             Account account = accounts[peer.member];
-            long excess = Math.min(latenessOf(peer), Timings.ROUND_LIFETIME_MICROS) - allowanceMicros(peer.member);
+            long excess = Math.min(latenessOf(peer), Timings.LONGEST_DELAY_MICROS) - allowanceMicros(peer.member);
             // It has been that late for no longer than the excess itself.
             long forMicros = excess > 0 ? Math.min(elapsedMicros, excess) : elapsedMicros;
             account.debt = isJudge ? Math.clamp(account.debt + excess * forMicros, 0, MAX_DEBT) : 0;

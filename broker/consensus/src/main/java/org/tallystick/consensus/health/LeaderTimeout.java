@@ -14,12 +14,14 @@ public final class LeaderTimeout {
     private final UsualDelay usual;
     private final PerPartition<PartitionTimes> partitionTimes = new PerPartition<>(PartitionTimes::new);
     private final RecentPeak measured = new RecentPeak(Timings.PERIOD_HALF_LIFE_MICROS);
+    private long renewingUntil;
     private long caughtUpSince = Clock.NEVER;
 
     public LeaderTimeout(Environment env, UsualDelay usual, boolean isRestart) {
         this.env = env;
         this.usual = usual;
         measured.add(isRestart ? Timings.FIRST_PERIOD_MICROS : 0);
+        renewingUntil = isRestart ? Long.MAX_VALUE : Clock.NEVER;
     }
 
     void update(long elapsedMicros) {
@@ -29,7 +31,23 @@ public final class LeaderTimeout {
     }
 
     public void onCertified(Partition partition, long waitingSince) {
-        usual.onCertified(partition, waited(partition, waitingSince));
+        if (!isFirstRenewal(partition)) {
+            usual.onCertified(partition, waited(partition, waitingSince));
+        }
+    }
+
+    /**
+     * After a power cut every view must be renewed, and replacing leaders would only add to that work. It goes on for as long as
+     * partitions keep entering their first view since the restart. Each does that only once, so nobody can draw it out for ever.
+     */
+    void extendRenewals() {
+        if (env.now() < renewingUntil) {
+            renewingUntil = env.now() + 2 * Timings.FIRST_PERIOD_MICROS;
+        }
+    }
+
+    private boolean isFirstRenewal(Partition partition) {
+        return env.now() < renewingUntil && timesOf(partition).certifiedAt == Clock.NEVER;
     }
 
     /** How much of a wait falls to the partition's present leader. A wait for a planned change does. */
@@ -44,6 +62,7 @@ public final class LeaderTimeout {
 
     void onCaughtUp() {
         caughtUpSince = env.now();
+        extendRenewals();
     }
 
     long caughtUpSince() {
@@ -61,7 +80,8 @@ public final class LeaderTimeout {
 
     /** Longer where several leaders in a row have failed. */
     public long periodMicros(Partition partition) {
-        return timesOf(partition).backOff(periodMicros());
+        return timesOf(partition)
+                .backOff(Math.max(periodMicros(), isFirstRenewal(partition) ? Timings.FIRST_PERIOD_MICROS : 0));
     }
 
     /** A peer that is not heard for this long is out of touch. When every leader is slow, so are heartbeats. */

@@ -197,6 +197,9 @@ public final class Pacemaker {
         if (cause == CoreListener.Cause.QUORUM_ASKED && leaderFailed) {
             peers.onDeposed(formerLeader);
         }
+        if (cause == CoreListener.Cause.QUORUM_ASKED && times.viewEnteredAt == Clock.NEVER) {
+            timeout.extendRenewals();
+        }
         times.onNewView(env, leaderFailed);
         if (cause == CoreListener.Cause.RECOVERY) {
             // Like a view that was found on the disk, it may be renewed at once.

@@ -5,12 +5,13 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.core.ViewVotes;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Environment;
+import org.tallystick.consensus.env.Timings;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.rate.TokenBucket;
 
 /** The moments from which one partition's leader is timed. No timer runs for them, so an idle partition costs no work. */
 public final class PartitionTimes {
-    private static final long MICROS_PER_HURRY = 10_000_000;
+    private static final long MICROS_PER_HURRY = Timings.SENTENCE_MICROS / 2;
     private static final int HURRIES_SAVED_UP = 6;
 
     long viewEnteredAt = Clock.NEVER;

@@ -87,7 +87,7 @@ public final class Peer {
         clockOffsetMicros = opinion.clockMicros() - now;
         // Before the survey, the echo may be of an earlier start's clock.
         if (isSurveyed) {
-            lastRoundTripMicros = Math.clamp(now - opinion.echoMicros(), 0, Timings.ROUND_LIFETIME_MICROS);
+            lastRoundTripMicros = Math.clamp(now - opinion.echoMicros(), 0, Timings.LONGEST_DELAY_MICROS);
             roundTripMicros = Math.max(lastRoundTripMicros, (3 * roundTripMicros + lastRoundTripMicros) / 4);
         }
     }

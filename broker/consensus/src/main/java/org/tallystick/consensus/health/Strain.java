@@ -11,7 +11,7 @@ public final class Strain {
     /** A slice is handed from thread to thread about twenty times, and the worst waits are two or three times the mean. */
     private static final int WAITS_PER_SLICE = 50;
 
-    static final long MAX_MICROS = SYNCS_PER_SLICE * Timings.ROUND_LIFETIME_MICROS;
+    static final long MAX_MICROS = SYNCS_PER_SLICE * Timings.LONGEST_DELAY_MICROS;
 
     private static final int SYNCS_AVERAGED = 4;
     private static final int TURNS_AVERAGED = 16;

@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.tallystick.consensus.env.Timings;
 import org.tallystick.consensus.inspect.KnownApps.App;
 import org.tallystick.consensus.message.BadSignature;
 import org.tallystick.consensus.message.PeerMessage;
@@ -33,7 +34,6 @@ import org.tallystick.ledger.roster.Seat;
  * the app and this node know the tag's key, so it proves as much, but to this node alone. Thread-safe.
  */
 final class SliceAuthenticator {
-    private static final long SUSPICION_MICROS = 3_600_000_000L;
     private static final long UNSUSPECTED = Long.MIN_VALUE;
 
     /** The slices of one request share a signature, and arrive together. */
@@ -213,7 +213,7 @@ final class SliceAuthenticator {
         check(
                 !isSigned(app, badSignature.header(), badSignature.authorship()),
                 "a slice that is called badly signed is well signed");
-        suspectedUntil.set(app.issuer, clockMicros.getAsLong() + SUSPICION_MICROS);
+        suspectedUntil.set(app.issuer, clockMicros.getAsLong() + Timings.SUSPICION_MICROS);
         return true;
     }
 

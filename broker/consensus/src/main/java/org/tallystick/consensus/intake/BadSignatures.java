@@ -5,6 +5,7 @@ import org.tallystick.consensus.core.Core;
 import org.tallystick.consensus.core.Partition;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Environment;
+import org.tallystick.consensus.env.Timings;
 import org.tallystick.consensus.inspect.InspectedMessage;
 import org.tallystick.consensus.message.BadSignature;
 
@@ -14,7 +15,7 @@ import org.tallystick.consensus.message.BadSignature;
  */
 public final class BadSignatures {
     /** One notice is enough to set an honest sender right, so more are sent only in case it was lost. */
-    private static final long REPEAT_MICROS = 100_000;
+    private static final long REPEAT_MICROS = Timings.HEARTBEAT_MICROS;
 
     private final Environment env;
     private final Core core;

@@ -9,6 +9,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Environment;
+import org.tallystick.consensus.env.Timings;
 import org.tallystick.ledger.governance.AgreedLimits;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Limit;
@@ -34,14 +35,14 @@ import org.tallystick.ledger.roster.AppId;
  */
 public final class RateQuotas {
     /** This much may be sent in a burst. */
-    private static final long HOME_MICROS = 1_000_000;
+    private static final long HOME_MICROS = Timings.RATE_BURST_MICROS;
     /** Below the leader's, so that nobody blames it for what it rightly drops. */
-    private static final long TIMER_MICROS = 2_000_000;
+    private static final long TIMER_MICROS = 2 * HOME_MICROS;
 
-    private static final long LEADER_MICROS = 3_000_000;
-    private static final long VOTER_MICROS = 6_000_000;
+    private static final long LEADER_MICROS = 3 * HOME_MICROS;
+    private static final long VOTER_MICROS = 6 * HOME_MICROS;
     /** For so long after a debt has become deep, batches that an honest leader proposed before may still be on their way. */
-    private static final long VOTER_GRACE_MICROS = 3_000_000;
+    private static final long VOTER_GRACE_MICROS = 3 * HOME_MICROS;
 
     private static final int APPS_BEFORE_PRUNING = 1024;
 
