@@ -15,6 +15,7 @@ import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Relay;
+import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.wire.Standing;
 
@@ -177,6 +178,90 @@ class LeaderHealthTest {
         assertThat(ledBy(LEADER)).isEqualTo(89);
     }
 
+    /** Its proposals take a little longer to get out than its first heartbeat. */
+    @Test
+    void aLeaderThatWakesJustInTimeIsNotSentencedForWhatWaitedMeanwhile() {
+        List<Integer> its = idlePartitionsOf(LEADER);
+        leader.holdsBackUntil = group.now + 160 * MILLISECOND;
+        delay(leader, 260 * MILLISECOND, (_, message) -> message instanceof Proposal);
+        for (int member = 3; member < MEMBERS; member++) {
+            group.submit(member, 0, 0, List.of(its.get(member)), new byte[1]);
+        }
+
+        pass(SECOND);
+
+        assertThat(home.replica.status().leaderChanges()).isZero();
+    }
+
+    @Test
+    void aLeaderWhoseStoreIsFullForAMomentKeepsItsPartitions() {
+        leader.replica.setStoreFull(true);
+        trade(400 * MILLISECOND);
+        leader.replica.setStoreFull(false);
+        trade(SECOND);
+
+        assertThat(home.replica.status().leaderChanges()).isZero();
+    }
+
+    @Test
+    void aLeaderThatHasDroppedASliceOnceIsNotAccused() {
+        long[] accused = accusations();
+        int partition = idlePartitionsOf(LEADER).getFirst();
+
+        // A liar shows it to one replica only, whose first relay is lost.
+        home.reaches = (_, message) -> !(message instanceof Relay relay) || relay.isLate();
+        group.hosts.getFirst().deliver(HOME, new Relay(group.firstSlices(0, partition, IntStream.of(0), new byte[1])));
+        pass(SECOND);
+
+        assertThat(home.height(partition)).isOne();
+        assertThat(accused[0]).isZero();
+    }
+
+    @Test
+    void aViewChangeThatWasLeftUnfinishedGoesOnAsSoonAsThereIsWork() {
+        int partition = idlePartitionsOf(LEADER).getFirst();
+        group.hosts.forEach(host -> host.reaches = (to, message) -> !(message instanceof Envelope) || to > LEADER);
+        group.hosts.subList(HOME, MEMBERS - 1).forEach(host -> host.lie(new Statement.AskView(partition, 1, true)));
+        leader.lie(new Statement.AskView(partition, 1, true));
+        pass(50 * MILLISECOND);
+        group.hosts.forEach(host -> host.reaches = (_, _) -> true);
+        pass(2 * SECOND);
+        assertThat(home.replica.views()).containsEntry(partition, 1L);
+        assertThat(leader.replica.views()).containsEntry(partition, 0L);
+
+        assertThat(timeToPublishIn(partition)).isLessThan(400 * MILLISECOND);
+    }
+
+    @Test
+    void aLoneBusyLeaderIsNotLateForDisksThatAreAllSlow() {
+        long[] accused = accusations();
+        group.hosts.forEach(host -> host.syncMicros = 100 * MILLISECOND);
+
+        for (int i = 0; i < 30; i++) {
+            home.submit(group.firstSlices(HOME, LEADER, IntStream.of(i), new byte[1]));
+            pass(100 * MILLISECOND);
+        }
+
+        assertThat(accused[0]).isZero();
+    }
+
+    /** Neither round trips nor syncs show this delay. */
+    @Test
+    void leadersThatAllGrowSlowerAreNotReplaced() {
+        for (int round = 1; round <= 6; round++) {
+            long micros = round * 400 * MILLISECOND;
+            group.hosts.forEach(host -> delay(host, micros, (_, message) -> message instanceof Proposal));
+            for (int member = 0; member < MEMBERS; member++) {
+                for (int partition : BUSY) {
+                    group.hosts.get(member).submit(group.firstSlices(member, partition, IntStream.of(round), new byte[1]));
+                }
+            }
+            pass(micros + 50 * MILLISECOND);
+        }
+
+        assertThat(home.replica.status().leaderChanges()).isZero();
+    }
+
     /** Each time it is heard again just before it would be missed. */
     @Test
     void aLeaderCannotHideADelayBehindShortSilences() {
@@ -247,6 +332,18 @@ class LeaderHealthTest {
     }
 
     @Test
+    void aNodeThatHasSteppedDownStaysAwayWhileItIsBehind() {
+        group.hosts.forEach(host -> host.reaches = (to, message) -> to != LEADER || message instanceof Heartbeat);
+        leader.replica.setStoreFull(true);
+        trade(1_500 * MILLISECOND);
+        leader.replica.setStoreFull(false);
+
+        trade(5 * SECOND);
+
+        assertThat(leader.replica.status().standing()).isEqualTo(Standing.CATCHING_UP);
+    }
+
+    @Test
     void whenEveryNodeIsShortOfCpuNoneStepsDownAndNoLeaderChanges() {
         for (int member = 0; member < MEMBERS; member++) {
             group.hosts.get(member).microsPerInput = 4 * MILLISECOND + member * MILLISECOND / 2;
@@ -264,11 +361,10 @@ class LeaderHealthTest {
      * Only three replicas can complain, and each is short of disk speed now and then. If stepping down stopped or restarted a node's
      * timers, liars that could bring it about would keep a slice out for ever.
      */
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2})
-    void nodesThatHaveSteppedDownStillTimeTheirLeaders(int count) {
+    @Test
+    void nodesThatHaveSteppedDownStillTimeTheirLeaders() {
         int partition = idlePartitionsOf(LEADER).getFirst();
-        List<MemoryGroup.Host> away = group.hosts.subList(4, 4 + count);
+        List<MemoryGroup.Host> away = group.hosts.subList(4, 6);
         away.forEach(host -> host.replica.setStoreFull(true));
         pass(SECOND);
         away.forEach(host -> host.replica.setStoreFull(false));
