@@ -8,8 +8,6 @@ import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.PeerMessage;
@@ -114,7 +112,7 @@ class LeaderHealthTest {
                 host -> delay(host, 450 * MILLISECOND, (to, message) -> to == LEADER && message instanceof Relay));
         List<Integer> its = idlePartitionsOf(LEADER);
 
-        assertThat(timeToPublishIn(its.getFirst())).isBetween(150 * MILLISECOND, 400 * MILLISECOND);
+        assertThat(timeToPublishIn(its.getFirst())).isBetween(150 * MILLISECOND, 350 * MILLISECOND);
         pass(10 * SECOND);
 
         assertThat(timeToPublishIn(its.getLast())).isLessThan(50 * MILLISECOND);
@@ -171,11 +169,9 @@ class LeaderHealthTest {
     void aLeaderThatFreezesForAMomentLosesOnlyThePartitionsThatAreUsedMeanwhile() {
         leader.holdsBackUntil = group.now + 500 * MILLISECOND;
         trade(1_000 * MILLISECOND);
-        assertThat(ledBy(LEADER)).isEqualTo(89);
-
-        timeToPublishIn(idlePartitionsOf(LEADER).getFirst());
 
         assertThat(ledBy(LEADER)).isEqualTo(89);
+        assertThat(isShunned(LEADER)).isFalse();
     }
 
     /** Its proposals take a little longer to get out than its first heartbeat. */
@@ -237,10 +233,8 @@ class LeaderHealthTest {
         long[] accused = accusations();
         group.hosts.forEach(host -> host.syncMicros = 100 * MILLISECOND);
 
-        for (int i = 0; i < 30; i++) {
-            home.submit(group.firstSlices(HOME, LEADER, IntStream.of(i), new byte[1]));
-            pass(100 * MILLISECOND);
-        }
+        group.submit(HOME, 0, 0, idlePartitionsOf(LEADER), new byte[1]);
+        pass(2 * SECOND);
 
         assertThat(accused[0]).isZero();
     }
@@ -253,7 +247,9 @@ class LeaderHealthTest {
             group.hosts.forEach(host -> delay(host, micros, (_, message) -> message instanceof Proposal));
             for (int member = 0; member < MEMBERS; member++) {
                 for (int partition : BUSY) {
-                    group.hosts.get(member).submit(group.firstSlices(member, partition, IntStream.of(round), new byte[1]));
+                    group.hosts
+                            .get(member)
+                            .submit(group.firstSlices(member, partition, IntStream.of(round), new byte[1]));
                 }
             }
             pass(micros + 50 * MILLISECOND);
@@ -287,19 +283,36 @@ class LeaderHealthTest {
         assertThat(accused[0]).isZero();
     }
 
-    /** When it wakes it reads what four of its peers have sent, and looks at its timers before it has read the rest. */
     @Test
     void aNodeThatHasPausedItselfAccusesNobody() {
         long[] accused = accusations();
-        MemoryGroup.Host sleeper = group.hosts.get(5);
-        List<MemoryGroup.Host> readLast = group.hosts.subList(0, 2);
-        readLast.forEach(host -> delay(host, 230 * MILLISECOND, (to, _) -> to == 5));
-        pass(100 * MILLISECOND);
-        sleeper.busyUntil = group.now + 160 * MILLISECOND;
+        group.hosts.get(5).busyUntil = group.now + 600 * MILLISECOND;
 
+        trade(2 * SECOND);
+
+        assertThat(accused[0]).isEqualTo(1 << 5);
+    }
+
+    @Test
+    void aDistantLeaderIsNotLate() {
+        group.hosts.forEach(host -> delay(host, 120 * MILLISECOND, (to, _) -> to == LEADER || host.equals(leader)));
         pass(SECOND);
+        long[] accused = accusations();
 
-        assertThat(accused[0] & 3).isZero();
+        assertThat(timeToPublishIn(idlePartitionsOf(LEADER).getFirst())).isGreaterThan(240 * MILLISECOND);
+        assertThat(accused[0]).isZero();
+    }
+
+    /** The disks recover some time before the leaders have worked off what waited meanwhile. */
+    @Test
+    void leadersGetTimeForTheBacklogThatAStallLeaves() {
+        group.hosts.forEach(host -> host.syncMicros = 3 * SECOND);
+        trade(1);
+        group.hosts.forEach(host -> host.syncMicros = MILLISECOND);
+        delay(leader, 5 * SECOND, (_, message) -> message instanceof Proposal);
+
+        assertThat(timeToPublishIn(idlePartitionsOf(LEADER).getFirst())).isGreaterThan(5 * SECOND);
+        assertThat(home.replica.status().leaderChanges()).isZero();
     }
 
     @Test

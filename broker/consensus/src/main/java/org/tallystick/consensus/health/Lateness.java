@@ -45,9 +45,6 @@ public final class Lateness {
     private final LeaderTimeout timeout;
     private final Account[] accounts;
 
-    /** What this node has not read during a pause of its own is not its peers' fault. */
-    private final RecentPeak ownPause = new RecentPeak();
-
     private long judgingSince;
     private long allowanceMicros;
 
@@ -97,20 +94,18 @@ public final class Lateness {
 
     /**
      * The allowance is twice what f + 1 leaders have lately reached. So at most f leaders can be beyond it at a time, and trouble that
-     * all share, such as an overload, accuses nobody.
+     * all share, such as an overload or this node's own pause, accuses nobody.
      *
      * @param isJudge false while this node is behind or short itself, and so cannot tell whose fault a delay is
      */
     void update(long elapsedMicros, boolean isJudge) {
         judgingSince = isJudge ? judgingSince : env.now();
-        ownPause.age(elapsedMicros);
-        ownPause.add(elapsedMicros - env.tuning().heartbeatMicros());
         for (Peer peer : usual.others()) {
             accounts[peer.member].recent.age(elapsedMicros);
             accounts[peer.member].recent.add(latenessOf(peer));
         }
         long reached = usual.ofMoreThanF(peer -> Math.max(peer.took.micros(), accounts[peer.member].recent.micros()));
-        long usualMicros = Math.max(2 * Math.max(reached, ownPause.micros()), usual.expectedMicros() / 2);
+        long usualMicros = Math.max(2 * reached, usual.expectedMicros() / 2);
         // Where slices take seconds, queues differ by more than any margin, and the leaders are left to the partitions'
         // timers.
         long overloadMicros = 2 * (timeout.periodMicros() - env.tuning().minPatienceMicros());
