@@ -243,7 +243,7 @@ class LeaderHealthTest {
     @Test
     void leadersThatAllGrowSlowerAreNotReplaced() {
         for (int round = 1; round <= 6; round++) {
-            long micros = round * 400 * MILLISECOND;
+            long micros = 400 * MILLISECOND * round;
             group.hosts.forEach(host -> delay(host, micros, (_, message) -> message instanceof Proposal));
             for (int member = 0; member < MEMBERS; member++) {
                 for (int partition : BUSY) {

@@ -73,7 +73,11 @@ public final class LeaderTimeout {
         return partitionTimes.of(partition);
     }
 
-    /** Within this time no answer can be expected, so nothing is said again. */
+    /** Within this time no answer can be expected, so nothing is said again. Unlike the period it remembers no past trouble. */
+    long answerMicros() {
+        return Math.max(env.tuning().minPatienceMicros(), usual.expectedMicros());
+    }
+
     public long periodMicros() {
         return Math.max(env.tuning().minPatienceMicros(), measured.micros());
     }

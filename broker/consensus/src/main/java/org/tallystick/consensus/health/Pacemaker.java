@@ -13,7 +13,7 @@ import org.tallystick.consensus.message.ViewQuery;
 
 /** Decides when to ask for another view, and for which. The core counts the asks, and enters the view. */
 public final class Pacemaker {
-    /** An ask lapses after this many periods ({@link LeaderTimeout#periodMicros}), if the partition has had a certificate since. */
+    /** An ask lapses after this many periods ({@link LeaderTimeout#answerMicros}), if the partition has had a certificate since. */
     private static final int ASK_LIFETIME_PERIODS = 6;
 
     /** An ask is said again after one period, and the gap grows by a period after each so many repeats. */
@@ -60,7 +60,7 @@ public final class Pacemaker {
     /** The leader has failed. Never asking for less than before lets replicas that have drifted apart meet again. */
     public void complain(Partition partition) {
         ViewVotes.Ask own = timeout.timesOf(partition).ownAsk;
-        if (own == null || !own.blames() || env.since(own.at()) >= timeout.periodMicros()) {
+        if (own == null || !own.blames() || env.since(own.at()) >= timeout.answerMicros()) {
             long from = Math.max(partition.view() + 1, partition.askedView());
             want(partition, nextFitView(partition, from, partition.leader()), true);
         }
@@ -147,7 +147,7 @@ public final class Pacemaker {
     }
 
     private boolean isViewNew(Partition partition) {
-        return env.since(timeout.timesOf(partition).viewEnteredAt) < 2 * timeout.periodMicros(partition);
+        return env.since(timeout.timesOf(partition).viewEnteredAt) < 2 * timeout.timesOf(partition).backOff(timeout.answerMicros());
     }
 
     /** The first view from {@code from} on whose leader is fit and not {@code excluded}. */
@@ -214,7 +214,7 @@ public final class Pacemaker {
     public void remindOfView(Partition partition) {
         PartitionTimes times = timeout.timesOf(partition);
         long quietSince = Math.max(times.remindedAt, times.viewEnteredAt);
-        if (partition.maySpeak() && env.since(quietSince) >= 2 * timeout.periodMicros() && !isComplaining(partition)) {
+        if (partition.maySpeak() && env.since(quietSince) >= 2 * timeout.answerMicros() && !isComplaining(partition)) {
             times.remindedAt = env.now();
             if (partition.isStarted()) {
                 core.ask(partition, partition.view(), true);
@@ -248,7 +248,7 @@ public final class Pacemaker {
 
     /** Repeats that change nothing grow rarer, so that they cannot be what keeps slow nodes busy. */
     private long gapMicros(Partition partition) {
-        return timeout.periodMicros()
+        return timeout.answerMicros()
                 * (1 + (isFutile(partition) ? timeout.timesOf(partition).repeats / REPEATS_PER_GAP : 0));
     }
 
@@ -269,6 +269,6 @@ public final class Pacemaker {
     /** While a partition stands still its asks stand too, however far apart they come. */
     public long oldestLiveAsk(Partition partition) {
         return Math.min(
-                env.now() - ASK_LIFETIME_PERIODS * timeout.periodMicros(), timeout.timesOf(partition).certifiedAt);
+                env.now() - ASK_LIFETIME_PERIODS * timeout.answerMicros(), timeout.timesOf(partition).certifiedAt);
     }
 }

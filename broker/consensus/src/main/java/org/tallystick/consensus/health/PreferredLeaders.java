@@ -16,7 +16,7 @@ import org.tallystick.consensus.env.Timings;
  */
 public final class PreferredLeaders {
     /** More at once would delay the votes of other partitions. */
-    private static final int HANDED_PER_HEARTBEAT = 4;
+    private static final int HANDED_PER_HEARTBEAT = 2;
 
     private static final class Return {
         /** The partitions of the present step that are still to be handed over. */
