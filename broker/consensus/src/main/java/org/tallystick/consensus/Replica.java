@@ -354,6 +354,7 @@ public final class Replica {
             catchUp.step();
         }
         boolean wasCutOff = peers.standing() == Standing.CUT_OFF;
+        strain.setHeldUp(requestTimers.heldUpMicros());
         requestTimers.measureLeaders();
         peers.update(core.amnesia().remembersItsVotes());
         if (wasCutOff && peers.standing() != Standing.CUT_OFF) {

@@ -118,6 +118,21 @@ class LeaderHealthTest {
         assertThat(timeToPublishIn(its.getLast())).isLessThan(50 * MILLISECOND);
     }
 
+    /** The two lies begin at different points between two heartbeats. */
+    @Test
+    void accusationsDoNotWaitForAHeartbeat() {
+        for (int liar : List.of(1, LEADER)) {
+            group.hosts.get(liar).sends = message -> !(message instanceof Proposal);
+            long beganAt = group.now;
+            for (int member = HOME; member < MEMBERS; member++) {
+                group.submit(member, 0, 0, List.of(idlePartitionsOf(liar).get(member)), new byte[1]);
+            }
+
+            assertThat(group.runUntil(() -> isShunned(liar))).isLessThan(230 * MILLISECOND);
+            pass(beganAt + 5_050 * MILLISECOND - group.now);
+        }
+    }
+
     @Test
     void aLeaderThatAlwaysDragsByLessThanAnHonestOneMayPauseIsShunned() {
         delay(leader, 120 * MILLISECOND, (_, message) -> message instanceof Proposal);
@@ -155,6 +170,22 @@ class LeaderHealthTest {
 
         assertThat(home.height(partition)).isZero();
         assertThat(accused[0]).isZero();
+    }
+
+    /** The governance log takes one batch at a time, and the others never see the one that the leader waits for. */
+    @Test
+    void aLeaderThatIsHeldUpByAnEarlierBatchIsNotAccusedButSoonLosesThatPartition() {
+        MemoryGroup.Host first = group.hosts.getFirst();
+        long[] accused = accusations();
+        first.reaches = (_, message) -> !(message instanceof Proposal || message instanceof Relay);
+        first.submit(List.of(group.newApp(0, "earlier").slice(0, 0, List.of(new byte[1]))));
+        pass(10 * MILLISECOND);
+
+        home.submit(List.of(group.newApp(HOME, "later").slice(0, 0, List.of(new byte[1]))));
+        pass(600 * MILLISECOND);
+
+        assertThat(accused[0]).isZero();
+        assertThat(home.replica.views().get(0)).isPositive();
     }
 
     @Test

@@ -70,8 +70,16 @@ public final class Lateness {
     /** A leader is also allowed its distance, and a strain that it owns up to. If that lasts, it steps down by itself. */
     public long allowanceMicros(int leader) {
         Peer peer = usual.peer(leader);
-        long ownStrain = Math.max(0, peer.strainMicros - usual.sharedStrainMicros()) / 2;
-        return allowanceMicros + Math.min(peer.roundTripMicros + ownStrain, Timings.MAX_DISTANCE_MICROS);
+        return allowanceMicros
+                + Math.min(peer.roundTripMicros + ownStrainMicros(peer) / 2, Timings.MAX_DISTANCE_MICROS);
+    }
+
+    public boolean ownsUpToStrain(int leader) {
+        return ownStrainMicros(usual.peer(leader)) >= Timings.LEADER_STALL_MICROS;
+    }
+
+    private long ownStrainMicros(Peer peer) {
+        return Math.max(0, peer.strainMicros - usual.sharedStrainMicros());
     }
 
     /**

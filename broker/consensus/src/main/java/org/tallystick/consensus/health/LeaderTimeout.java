@@ -20,7 +20,9 @@ public final class LeaderTimeout {
     public LeaderTimeout(Environment env, UsualDelay usual, boolean isRestart) {
         this.env = env;
         this.usual = usual;
-        measured.add(isRestart ? Timings.FIRST_PERIOD_MICROS : 0);
+        // Nothing has been measured yet, and the first burst of renewals holds up heartbeats before any round trip
+        // shows it.
+        measured.add(isRestart ? 4 * env.tuning().minPatienceMicros() : 0);
         renewingUntil = isRestart ? Long.MAX_VALUE : Clock.NEVER;
     }
 

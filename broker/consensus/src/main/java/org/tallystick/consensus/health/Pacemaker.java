@@ -52,9 +52,18 @@ public final class Pacemaker {
      * measure of leaders no longer counts here. Liars could otherwise use one honest accuser to end every view early (P8).
      */
     public boolean leavesAtOnce(Partition partition) {
-        return timeout.timesOf(partition).leadersLeft > env.seat().maxFaulty()
-                ? !peers.mayBeVoting(partition.leader())
-                : !peers.isFit(partition.leader());
+        return isLeftToItsTimer(partition) ? !peers.mayBeVoting(partition.leader()) : !peers.isFit(partition.leader());
+    }
+
+    private boolean isLeftToItsTimer(Partition partition) {
+        return timeout.timesOf(partition).leadersLeft > env.seat().maxFaulty();
+    }
+
+    /** The leader is late here by the measure of leaders, though the timer has not run out. */
+    public void complainEarly(Partition partition) {
+        if (!isLeftToItsTimer(partition)) {
+            complain(partition);
+        }
     }
 
     /** The leader has failed. Never asking for less than before lets replicas that have drifted apart meet again. */
@@ -147,7 +156,8 @@ public final class Pacemaker {
     }
 
     private boolean isViewNew(Partition partition) {
-        return env.since(timeout.timesOf(partition).viewEnteredAt) < 2 * timeout.timesOf(partition).backOff(timeout.answerMicros());
+        return env.since(timeout.timesOf(partition).viewEnteredAt)
+                < 2 * timeout.timesOf(partition).backOff(timeout.answerMicros());
     }
 
     /** The first view from {@code from} on whose leader is fit and not {@code excluded}. */

@@ -34,7 +34,8 @@ public final class Shortage {
     void update(boolean isCaughtUp) {
         long shared = 2 * usual.sharedStrainMicros();
         // The store's background work comes in bursts, which end by themselves.
-        long toleratedMicros = (disk.isBehind() ? 2 : 1) * Timings.SHORTAGE_MICROS + TIMES_SHARED_STRAIN * usual.sharedStrainMicros();
+        long toleratedMicros =
+                (disk.isBehind() ? 2 : 1) * Timings.SHORTAGE_MICROS + TIMES_SHARED_STRAIN * usual.sharedStrainMicros();
         if (!isCaughtUp || !(disk.isBehind() || backlogMicros() > shared + Timings.TICK_MICROS)) {
             copedAt = env.now();
         } else if (isAway() || env.since(copedAt) > toleratedMicros + 2 * sharedWaitMicros()) {

@@ -19,6 +19,7 @@ public final class Strain {
     private final Clock clock;
     private final DiskState disk;
     private final RecentPeak sync = new RecentPeak();
+    private long heldUpMicros;
     private long meanSyncMicros;
     private long syncingSince = Clock.NEVER;
     private long diskKeptUpAt = Clock.NEVER;
@@ -39,6 +40,14 @@ public final class Strain {
         if (clock.now() >= turnDueAt) {
             turnLatenessSum += Math.min(clock.since(turnDueAt), Timings.TICK_MICROS) - turnLatenessSum / TURNS_AVERAGED;
         }
+    }
+
+    /**
+     * For so long a slice has waited that this node should propose and cannot, as when liars have got an earlier batch stuck. It counts
+     * like a short sync: enough to show, and too little to hold up any timer.
+     */
+    public void setHeldUp(long micros) {
+        heldUpMicros = Math.min(micros, Timings.LEADER_STALL_MICROS / 2);
     }
 
     void onSyncBegun() {
@@ -70,6 +79,6 @@ public final class Strain {
     }
 
     public long micros() {
-        return SYNCS_PER_SLICE * Math.max(sync.micros(), syncingMicros()) + cpuMicros();
+        return SYNCS_PER_SLICE * Math.max(Math.max(sync.micros(), syncingMicros()), heldUpMicros) + cpuMicros();
     }
 }

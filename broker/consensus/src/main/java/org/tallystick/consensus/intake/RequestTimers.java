@@ -9,6 +9,7 @@ import java.util.Set;
 import org.tallystick.consensus.core.Partition;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Environment;
+import org.tallystick.consensus.env.Timings;
 import org.tallystick.consensus.health.CheckpointSchedule;
 import org.tallystick.consensus.health.Lag;
 import org.tallystick.consensus.health.Lateness;
@@ -29,7 +30,8 @@ public final class RequestTimers {
     /** So the timers cost no more when thousands of partitions are late. They fire somewhat later instead. */
     static final int PARTITIONS_PER_TICK = 128;
 
-    /** Liars can get a batch stuck under an honest leader now and then, so fewer stuck partitions are left to their timers. */
+    /** Liars can get a batch stuck under an honest leader now and then, and so hold up its other work. Such delays count
+     * against the member only in this many partitions at once. */
     private static final int STUCK_TO_COUNT = 8;
 
     /** The wait of work that there is not. */
@@ -117,13 +119,26 @@ public final class RequestTimers {
         }
     }
 
+    /** The age of the oldest slice that this replica should have proposed by now, or 0. */
+    public long heldUpMicros() {
+        for (Iterator<PublisherQueue> queues = requests.waitingFor(env.self()).iterator();
+                queues.hasNext();
+                queues.remove()) {
+            PublisherQueue queue = queues.next();
+            if (!queue.byFirstSequence.isEmpty() && !isProposed(queue) && requests.isLoggable(queue)) {
+                return env.since(queue.countsSince);
+            }
+        }
+        return 0;
+    }
+
     /**
      * A slice that is beyond its leader's allowance is shown to all, who then measure it too. So a leader that singles out one home has
      * f + 1 accusers all the same. It counts only if its signature is good: an honest leader may have had to drop it otherwise.
      */
     private long oldestSliceMicros(int leader) {
         long oldest = 0;
-        var stuck = new HashSet<Partition>();
+        var doubtful = new HashSet<Partition>();
         Iterator<PublisherQueue> queues = requests.waitingFor(leader).iterator();
         for (int looked = 0; looked < PARTITIONS_PER_TICK && queues.hasNext(); looked++) {
             PublisherQueue queue = queues.next();
@@ -139,8 +154,14 @@ public final class RequestTimers {
                 queues.remove();
             } else {
                 queue.wasStuck = queue.wasStuck || isStuck(queue);
-                if (!queue.wasStuck || (stuck.add(queue.partition) && stuck.size() >= STUCK_TO_COUNT)) {
+                boolean isDoubtful = queue.wasStuck || lateness.ownsUpToStrain(leader);
+                if (!isDoubtful || (doubtful.add(queue.partition) && doubtful.size() >= STUCK_TO_COUNT)) {
                     oldest = Math.max(oldest, waited);
+                } else if (!queue.wasStuck
+                        && queue.first().isSigned()
+                        && waited > lateness.allowanceMicros(leader) + Timings.LEADER_STALL_MICROS) {
+                    // So owning up spares a leader the accusation, but gains it no time.
+                    pacemaker.complainEarly(queue.partition);
                 }
                 requests.remindLeaderOnce(queue);
                 if (wasHeardSince(leader, waited - lateness.allowanceMicros(leader))) {
@@ -154,13 +175,17 @@ public final class RequestTimers {
     /** True if it waits for votes or for a view, and not just for its leader to propose it. */
     private boolean isStuck(PublisherQueue queue) {
         Partition partition = queue.partition;
-        SliceHeader header = queue.first().header();
         boolean isMoving = env.since(timeout.timesOf(partition).certifiedAt()) <= lateness.allowanceMicros();
         return !partition.isStarted()
-                || partition.chain.sequences().atTip(header.publisher()).hasPassed(header)
+                || isProposed(queue)
                 || (!isMoving
                         && (partition.hasUnfinishedBatches()
                                 || !partition.slots().isEmpty()));
+    }
+
+    private static boolean isProposed(PublisherQueue queue) {
+        SliceHeader header = queue.first().header();
+        return queue.partition.chain.sequences().atTip(header.publisher()).hasPassed(header);
     }
 
     /** A leader that has frozen needs no witness, and one that has been heard since the slice was late has not. */

@@ -33,7 +33,7 @@ final class WaitingSlices {
 
     private void count(PublisherQueue queue, long now) {
         remove(queue);
-        if (!queue.byFirstSequence.isEmpty() && !queue.partition.isLeader()) {
+        if (!queue.byFirstSequence.isEmpty()) {
             queue.countsFor = queue.partition.leader();
             queue.countsSince = now;
             byLeader.get(queue.countsFor).add(queue);
