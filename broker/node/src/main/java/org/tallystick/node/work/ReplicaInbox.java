@@ -4,7 +4,9 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.Replica;
+import org.tallystick.consensus.message.Lane;
 import org.tallystick.serving.NodeDurations;
 
 /**
@@ -18,13 +20,17 @@ public final class ReplicaInbox implements ReplicaQueue {
     /** An inbox owes at most this, because a collector's pause is charged to whichever input was running. */
     private static final long MAX_DEBT_NANOS = 8 * SHARE_NANOS;
 
+    /** Null unless its source is a peer. */
+    final @Nullable Lane lane;
+
     private final Queue<Consumer<Replica>> inputs = new ConcurrentLinkedQueue<>();
     private final Runnable wakeReplica;
     private final Runnable whenEmpty;
     private final LongSupplier nanos;
     private long creditNanos;
 
-    ReplicaInbox(Runnable wakeReplica, Runnable whenEmpty, LongSupplier nanos) {
+    ReplicaInbox(@Nullable Lane lane, Runnable wakeReplica, Runnable whenEmpty, LongSupplier nanos) {
+        this.lane = lane;
         this.nanos = nanos;
         this.wakeReplica = wakeReplica;
         this.whenEmpty = whenEmpty;
@@ -47,8 +53,8 @@ public final class ReplicaInbox implements ReplicaQueue {
     }
 
     /** Deficit round robin by time, so that a source gains nothing by sending costlier messages. Returns true if its share did not suffice. */
-    boolean takeShare(Replica replica) {
-        creditNanos = Math.min(SHARE_NANOS, creditNanos + SHARE_NANOS);
+    boolean takeShare(Replica replica, long shareNanos) {
+        creditNanos = Math.min(SHARE_NANOS, creditNanos + shareNanos);
         if (inputs.isEmpty()) {
             return false;
         }
