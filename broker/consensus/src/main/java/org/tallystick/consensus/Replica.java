@@ -389,6 +389,7 @@ public final class Replica {
     private void followUpChanges() {
         for (Partition partition = core.advanceNext(); partition != null; partition = core.advanceNext()) {
             recoveryBases.watch(partition);
+            locks.askIfStartIsLongPast(partition);
             requests.sendToNewLeader(partition);
             proposer.consider(partition);
             requestTimers.watch(partition);

@@ -260,6 +260,18 @@ class LeaderHealthTest {
     }
 
     @Test
+    void aReplicaThatRestartedInAnUnusedViewVotesThereWithoutDelay() {
+        int partition = idlePartitionsOf(LEADER).getFirst();
+        leader.lie(new Statement.AskView(partition, MEMBERS, false));
+        pass(SECOND);
+        group.restartInView(0, partition, MEMBERS, null);
+        pass(3 * SECOND);
+        group.hosts.subList(5, MEMBERS).forEach(host -> host.isUp = false);
+
+        assertThat(timeToPublishIn(partition)).isLessThan(50 * MILLISECOND);
+    }
+
+    @Test
     void aLoneBusyLeaderIsNotLateForDisksThatAreAllSlow() {
         long[] accused = accusations();
         group.hosts.forEach(host -> host.syncMicros = 100 * MILLISECOND);

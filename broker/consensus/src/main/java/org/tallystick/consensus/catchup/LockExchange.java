@@ -1,6 +1,7 @@
 package org.tallystick.consensus.catchup;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,7 @@ public final class LockExchange {
     private final TokenBucket[] answers;
 
     private final Map<Partition, Long> queriedAt = new HashMap<>();
+    private final Set<Partition> askedForStart = new HashSet<>();
     private final Set<Partition> waiting = new LinkedHashSet<>();
 
     public LockExchange(
@@ -149,7 +151,18 @@ public final class LockExchange {
         });
     }
 
+    /** In a view from long ago, as after a restart, no start is on its way, so the first proposal is reason enough to ask. */
+    public void askIfStartIsLongPast(Partition partition) {
+        if (partition.awaitsBase()
+                && !partition.slots().isEmpty()
+                && env.since(timeout.timesOf(partition).viewEnteredAt()) >= QUERY_INTERVAL_MICROS
+                && askedForStart.add(partition)) {
+            env.effects().send(partition.slots().getFirst().proposer(), new ViewQuery(partition.id));
+        }
+    }
+
     public void onEntered(Partition partition) {
+        askedForStart.remove(partition);
         queriedAt.remove(partition);
     }
 
