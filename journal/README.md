@@ -31,11 +31,12 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 
 | Page | What it records | State |
 |---|---|---|
-| [judging-whole-members](judging-whole-members.md) | Replicas accuse a slow or lying member as a whole, in their heartbeats. | Amended by [every-veto-lets-go](every-veto-lets-go.md) |
+| [judging-whole-members](judging-whole-members.md) | Replicas accuse a slow or lying member as a whole, in their heartbeats. | **Superseded** by [one-measure-of-a-leader](one-measure-of-a-leader.md) |
 | [failing-over](failing-over.md) | The first steps towards a quick failover and return. | Amended by [a-frozen-member-in-a-third-of-a-second](a-frozen-member-in-a-third-of-a-second.md) |
-| [a-frozen-member-in-a-third-of-a-second](a-frozen-member-in-a-third-of-a-second.md) | A busy member that falls silent is missed sooner. | Amended by [leader-changes-that-do-not-feed-themselves](leader-changes-that-do-not-feed-themselves.md) |
+| [a-frozen-member-in-a-third-of-a-second](a-frozen-member-in-a-third-of-a-second.md) | A busy member that falls silent is missed sooner. | Amended by [leader-changes-that-do-not-feed-themselves](leader-changes-that-do-not-feed-themselves.md) and [one-measure-of-a-leader](one-measure-of-a-leader.md) |
 | [the-first-failover](the-first-failover.md) | A process's first failover is slow because it throws away compiled code. | Holds |
-| [leader-changes-that-do-not-feed-themselves](leader-changes-that-do-not-feed-themselves.md) | Timeouts have no ceiling, and view changes take turns. | Amended by [attacking-the-vetoes](attacking-the-vetoes.md) |
+| [leader-changes-that-do-not-feed-themselves](leader-changes-that-do-not-feed-themselves.md) | Timeouts have no ceiling, and view changes take turns. | Amended by [attacking-the-vetoes](attacking-the-vetoes.md) and [one-measure-of-a-leader](one-measure-of-a-leader.md) |
+| [one-measure-of-a-leader](one-measure-of-a-leader.md) | One measure judges leaders, one timer backs it up, and trust returns in steps. | Holds |
 | [every-veto-lets-go](every-veto-lets-go.md) | Every reason to withhold a vote has a release that needs no vote. | Amended by [attacking-the-vetoes](attacking-the-vetoes.md) |
 | [floods-rivals-and-dead-links](floods-rivals-and-dead-links.md) | A flooding peer counts as down, evidence sentences a leader, and slices go round a dead link. | Holds |
 | [stopping-gracefully](stopping-gracefully.md) | A stopping node gives its partitions and its clients away first. | Amended by [walling-off-the-client](walling-off-the-client.md) |
