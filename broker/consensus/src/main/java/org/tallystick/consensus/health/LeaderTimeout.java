@@ -32,9 +32,13 @@ public final class LeaderTimeout {
         measured.add(Math.max(usual.expectedMicros(), 2 * usual.achievedMicros()));
     }
 
+    /**
+     * Only the wait in this view is measured. A liar could otherwise sit on a slice and then hand the partition to an honest leader,
+     * and so multiply the period at each go.
+     */
     public void onCertified(Partition partition, long waitingSince) {
         if (!isFirstRenewal(partition)) {
-            usual.onCertified(partition, waited(partition, waitingSince));
+            usual.onCertified(partition, waitedInAll(Math.max(waitingSince, timesOf(partition).viewEnteredAt)));
         }
     }
 
