@@ -355,6 +355,7 @@ public final class Replica {
             catchUp.step();
         }
         boolean wasCutOff = peers.standing() == Standing.CUT_OFF;
+        strain.setHeldUp(requestTimers.heldUpMicros());
         requestTimers.measureLeaders();
         peers.update(core.amnesia().remembersItsVotes());
         if (wasCutOff && peers.standing() != Standing.CUT_OFF) {
@@ -388,6 +389,7 @@ public final class Replica {
     private void followUpChanges() {
         for (Partition partition = core.advanceNext(); partition != null; partition = core.advanceNext()) {
             recoveryBases.watch(partition);
+            locks.askIfStartIsLongPast(partition);
             requests.sendToNewLeader(partition);
             proposer.consider(partition);
             requestTimers.watch(partition);

@@ -11,7 +11,7 @@ public final class Strain {
     /** A slice is handed from thread to thread about twenty times, and the worst waits are two or three times the mean. */
     private static final int WAITS_PER_SLICE = 50;
 
-    static final long MAX_MICROS = SYNCS_PER_SLICE * Timings.ROUND_LIFETIME_MICROS;
+    static final long MAX_MICROS = SYNCS_PER_SLICE * Timings.LONGEST_DELAY_MICROS;
 
     private static final int SYNCS_AVERAGED = 4;
     private static final int TURNS_AVERAGED = 16;
@@ -19,6 +19,7 @@ public final class Strain {
     private final Clock clock;
     private final DiskState disk;
     private final RecentPeak sync = new RecentPeak();
+    private long heldUpMicros;
     private long meanSyncMicros;
     private long syncingSince = Clock.NEVER;
     private long diskKeptUpAt = Clock.NEVER;
@@ -39,6 +40,14 @@ public final class Strain {
         if (clock.now() >= turnDueAt) {
             turnLatenessSum += Math.min(clock.since(turnDueAt), Timings.TICK_MICROS) - turnLatenessSum / TURNS_AVERAGED;
         }
+    }
+
+    /**
+     * For so long a slice has waited that this node should propose and cannot, as when liars have got an earlier batch stuck. It counts
+     * like a short sync: enough to show, and too little to hold up any timer.
+     */
+    public void setHeldUp(long micros) {
+        heldUpMicros = Math.min(micros, Timings.LEADER_STALL_MICROS / 2);
     }
 
     void onSyncBegun() {
@@ -70,6 +79,6 @@ public final class Strain {
     }
 
     public long micros() {
-        return SYNCS_PER_SLICE * Math.max(sync.micros(), syncingMicros()) + cpuMicros();
+        return SYNCS_PER_SLICE * Math.max(Math.max(sync.micros(), syncingMicros()), heldUpMicros) + cpuMicros();
     }
 }
