@@ -41,6 +41,7 @@ public final class Chain {
     // Copies of what is asked for at every step. With thousands of partitions each further object is a cache miss.
     private long certifiedHeight;
     private long checkpointDueAtMillis;
+    private @Nullable Batch lastBacked;
 
     Chain(Holdings holdings, Retention retention, ChainHead certified, LogSummary summary, Sequences sequences) {
         this.holdings = holdings;
@@ -82,7 +83,7 @@ public final class Chain {
 
     /** What the next batch must follow. */
     public ChainHead tip() {
-        return backed.isEmpty() ? certified : backed.getLast().batch().head();
+        return lastBacked == null ? certified : lastBacked.head();
     }
 
     /** Rises whenever the tip moves in any other way than by {@link #back}. */
@@ -95,7 +96,7 @@ public final class Chain {
     }
 
     public @Nullable Batch lastBacked() {
-        return backed.isEmpty() ? null : backed.getLast().batch();
+        return lastBacked;
     }
 
     public boolean backsLessThan(int batches, long bytes) {
@@ -185,8 +186,8 @@ public final class Chain {
         return isNew;
     }
 
-    boolean holds(Leaf leaf) {
-        return heldAt(leaf.height(), leaf.batchHash()) != null;
+    boolean holds(Batch batch) {
+        return (lastBacked != null && lastBacked.isSameAs(batch)) || heldAt(batch.height(), batch.hash()) != null;
     }
 
     public boolean holdsUncertified() {
@@ -310,6 +311,7 @@ public final class Chain {
             holdings.charge(onTheWordOf, next);
         }
         backed.add(new Link(next, entry == null ? onTheWordOf : entry.chargedTo()));
+        lastBacked = next;
         sequences.back(next);
         backedBytes += next.sizeBytes();
         return entry == null;
@@ -326,6 +328,7 @@ public final class Chain {
         }
         rewinds++;
         backed.clear();
+        lastBacked = null;
         backedBytes = 0;
         path.forEach(batch -> back(batch, Holdings.NOBODY));
     }
@@ -348,6 +351,7 @@ public final class Chain {
                 backOnly(List.of(batch));
             }
             Link link = backed.removeFirst();
+            lastBacked = backed.isEmpty() ? null : lastBacked;
             backedBytes -= batch.sizeBytes();
             holdings.release(link.chargedTo(), batch);
             sequences.certify(batch);

@@ -9,6 +9,7 @@ import java.util.Set;
 import org.tallystick.consensus.core.Partition;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Environment;
+import org.tallystick.consensus.env.LongsByPartition;
 import org.tallystick.consensus.health.CheckpointSchedule;
 import org.tallystick.consensus.health.Lag;
 import org.tallystick.consensus.health.Lateness;
@@ -45,6 +46,8 @@ public final class RequestTimers {
     private final Requests requests;
     private final Pacemaker pacemaker;
     private final List<Partition> watched = new ArrayList<>();
+    /** Each partition's place among those, or -1. */
+    private final LongsByPartition places = new LongsByPartition(-1);
     /** Those whose leader is unfit, or whose view has yet to be started or renewed. They are looked at in the next tick, without all the others. */
     private final Set<Partition> urgent = new LinkedHashSet<>();
 
@@ -78,32 +81,32 @@ public final class RequestTimers {
     /** Call after each change to the partition. */
     public void watch(Partition partition) {
         PartitionTimes times = timeout.timesOf(partition);
-        Backlog backlog = backlogs.of(partition);
+        int place = (int) places.get(partition.id);
         times.setUnfinished(partition.hasUnfinishedBatches(), env.now());
         if (times.hasFailedLeaders() && partition.isStarted()) {
             times.forgetFailedLeadersIfDone(requests.oldestLoggableSince(partition));
         }
-        if (times.hasBatchesToCome() || !backlog.queues.isEmpty()) {
-            if (backlog.watchIndex < 0) {
-                backlog.watchIndex = watched.size();
+        if (times.hasBatchesToCome() || requests.hasSlices(partition)) {
+            if (place < 0) {
+                places.put(partition.id, watched.size());
                 watched.add(partition);
             }
             if ((peers.unfit() >> partition.leader() & 1) != 0 || partition.needsRenewal() || !partition.isStarted()) {
                 urgent.add(partition);
             }
-        } else if (backlog.watchIndex >= 0) {
+        } else if (place >= 0) {
             Partition last = watched.removeLast();
             if (last != partition) {
-                backlogs.of(last).watchIndex = backlog.watchIndex;
-                watched.set(backlogs.of(last).watchIndex, last);
+                places.put(last.id, place);
+                watched.set(place, last);
             }
-            backlog.watchIndex = -1;
+            places.put(partition.id, -1);
         }
     }
 
     /** It has work, and its view has not started. */
     public boolean awaitsLeader(Partition partition) {
-        return !partition.isStarted() && backlogs.of(partition).watchIndex >= 0;
+        return !partition.isStarted() && places.get(partition.id) >= 0;
     }
 
     public boolean isIdle() {
@@ -196,7 +199,7 @@ public final class RequestTimers {
 
     /** A node that is cut off, or still fetching what it missed, cannot tell whose fault a delay is. */
     private void check(Partition partition) {
-        if (backlogs.of(partition).watchIndex < 0 || !peers.isCaughtUp()) {
+        if (places.get(partition.id) < 0 || !peers.isCaughtUp()) {
             return;
         }
         long period = timeout.periodMicros(partition);

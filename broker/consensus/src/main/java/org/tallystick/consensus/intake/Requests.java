@@ -3,6 +3,7 @@ package org.tallystick.consensus.intake;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
@@ -40,6 +41,13 @@ public final class Requests {
     private final RelaySender relays;
     private final RequestMemory memory;
     private final RelayWindows windows;
+
+    // Both are by the partition's index. Most batches hold no slice that waits here, and a look at their backlogs would
+    // miss the cache.
+    private final BitSet mayHaveSlices = new BitSet();
+    /** Set until the waiting slices have been sent to a new leader. */
+    private final BitSet hasNewLeader = new BitSet();
+
     private final WaitingSlices waiting;
 
     /**
@@ -154,6 +162,7 @@ public final class Requests {
         if (queue == null) {
             queue = new PublisherQueue(partition);
             backlogs.of(partition).queues.put(header.publisher(), queue);
+            mayHaveSlices.set(partition.index);
         } else if (rival != null) {
             release(rival);
         }
@@ -300,8 +309,15 @@ public final class Requests {
                 .allowsNow(partition.restrictedTopic(), request.submission().slice());
     }
 
+    boolean hasSlices(Partition partition) {
+        if (mayHaveSlices.get(partition.index) && backlogs.of(partition).queues.isEmpty()) {
+            mayHaveSlices.clear(partition.index);
+        }
+        return mayHaveSlices.get(partition.index);
+    }
+
     public void onCertified(Partition partition, List<Batch> batches) {
-        for (int i = 0; i < batches.size() && !backlogs.of(partition).queues.isEmpty(); i++) {
+        for (int i = 0; i < batches.size() && hasSlices(partition); i++) {
             for (Slice slice : batches.get(i).slices()) {
                 PublisherQueue queue =
                         backlogs.of(partition).queues.get(slice.header().publisher());
@@ -444,18 +460,17 @@ public final class Requests {
     }
 
     public void onNewLeader(Partition partition) {
-        backlogs.of(partition).hasNewLeader = true;
+        hasNewLeader.set(partition.index);
         backlogs.of(partition).queues.values().forEach(waiting::remove);
         windows.onNewLeader();
     }
 
     /** Call after each change to the partition. */
     public void sendToNewLeader(Partition partition) {
-        Backlog backlog = backlogs.of(partition);
-        if (!backlog.hasNewLeader) {
+        if (!hasNewLeader.get(partition.index)) {
             return;
         }
-        backlog.hasNewLeader = false;
+        hasNewLeader.clear(partition.index);
         for (PublisherQueue queue : backlogs.of(partition).queues.values()) {
             queue.shownAt = Clock.NEVER;
             queue.resentAt = Clock.NEVER;
