@@ -37,6 +37,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [the-first-failover](the-first-failover.md) | A process's first failover is slow because it throws away compiled code. | Holds |
 | [leader-changes-that-do-not-feed-themselves](leader-changes-that-do-not-feed-themselves.md) | Timeouts have no ceiling, and view changes take turns. | Amended by [attacking-the-vetoes](attacking-the-vetoes.md) |
 | [every-veto-lets-go](every-veto-lets-go.md) | Every reason to withhold a vote has a release that needs no vote. | Amended by [attacking-the-vetoes](attacking-the-vetoes.md) |
+| [floods-rivals-and-dead-links](floods-rivals-and-dead-links.md) | A flooding peer counts as down, evidence sentences a leader, and slices go round a dead link. | Holds |
 | [stopping-gracefully](stopping-gracefully.md) | A stopping node gives its partitions and its clients away first. | Amended by [walling-off-the-client](walling-off-the-client.md) |
 
 ## Overload and shares
@@ -44,7 +45,8 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | Page | What it records | State |
 |---|---|---|
 | [surviving-overload](surviving-overload.md) | Six ways in which an overload fed itself. | Amended by [holding-overload-at-the-door](holding-overload-at-the-door.md) |
-| [holding-overload-at-the-door](holding-overload-at-the-door.md) | Overload waits at admission, where a flood delays only its sender. | Amended by [an-overload-that-does-not-feed-itself](an-overload-that-does-not-feed-itself.md) |
+| [holding-overload-at-the-door](holding-overload-at-the-door.md) | Overload waits at admission, where a flood delays only its sender. | Amended by [an-overload-that-does-not-feed-itself](an-overload-that-does-not-feed-itself.md) and [credits](credits.md) |
+| [credits](credits.md) | One admission controller for each node, with one law. A flood and a storm still miss their targets. | Holds |
 | [an-overload-that-does-not-feed-itself](an-overload-that-does-not-feed-itself.md) | Clients are shown proof that moving to another member will not help. | Holds |
 | [rights-under-a-lying-leader](rights-under-a-lying-leader.md) | Every voter checks rights and rates for itself. | Amended by [every-veto-lets-go](every-veto-lets-go.md) |
 | [shares-that-come-back](shares-that-come-back.md) | Each member has a share of the governance log, the disks and the connections. | Amended by [attacking-the-shares](attacking-the-shares.md) |
@@ -114,6 +116,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | Page | What it records | State |
 |---|---|---|
 | [simulating-the-exchange](simulating-the-exchange.md) | The simulator checks the rules as well as the promises. | Amended by [simulating-halts](simulating-halts.md) and [one-assembly-and-one-set-of-lies](one-assembly-and-one-set-of-lies.md) |
+| [two-stalls-of-a-rejoin](two-stalls-of-a-rejoin.md) | Two ways in which a wiped member could not rejoin an idle partition. | Holds |
 | [stories-with-costs](stories-with-costs.md) | Simulated machines whose work takes time, and how close they come to real ones. | Holds |
 | [simulating-halts](simulating-halts.md) | Why the simulator missed two halts, and how it now finds them. | Holds |
 | [modelling-the-core](modelling-the-core.md) | A model in Spin tries every run of the core within its bounds. | Holds |
@@ -125,6 +128,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [attacks-that-worked](attacks-that-worked.md) | Two readings by an attacker found ways to stop a partition or exhaust a node. | Amended by [every-veto-lets-go](every-veto-lets-go.md), [shares-that-come-back](shares-that-come-back.md) and [publisher-ids-that-end](publisher-ids-that-end.md) |
 | [attacking-the-vetoes](attacking-the-vetoes.md) | Liars could keep six vetoes set, and could pass over the honest leaders. | Holds |
 | [attacking-the-shares](attacking-the-shares.md) | The accounting around publisher IDs and shares had holes. | Holds |
+| [attacking-the-measures](attacking-the-measures.md) | Liars could lengthen the period, and could keep every honest node from calling itself current. | Holds |
 
 ## Measurements
 

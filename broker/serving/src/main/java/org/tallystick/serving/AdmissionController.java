@@ -97,17 +97,19 @@ final class AdmissionController {
         long nowMicros = host.nowMicros();
         for (MemberAdmission member : members) {
             member.advanceTo(nowMicros);
-            member.onGroupCertified(turn.slices, turn.sliceBytes);
         }
+        long groupBytes = 0;
         for (Announcement announcement : turn.announcements) {
             for (Batch batch : announcement.batches) {
                 for (Slice slice : batch.slices()) {
                     issuerOf(slice.header()).onCertified(slice.header());
+                    groupBytes += slice.sizeBytes() + MemberAdmission.SLICE_OVERHEAD_BYTES;
                 }
             }
         }
         turn.declined.forEach(slice -> issuerOf(slice).onDeclined(slice));
         for (MemberAdmission member : members) {
+            member.onGroupCertified(groupBytes);
             member.admitWaiting();
         }
         queueMicros = own.targets.delayMicros() - own.targets.usualMicros();
@@ -132,18 +134,5 @@ final class AdmissionController {
                 Arrays.stream(members).mapToLong(member -> member.waitingBytes).sum());
         gauges.put("admission.delay-micros", own.targets.delayMicros());
         gauges.put("admission.usual-delay-micros", own.targets.usualMicros());
-    }
-
-    /** Only that of this member's apps, since a liar's apps can block themselves at every node. */
-    synchronized long longestWaitMicros() {
-        return own.longestWaitMicros();
-    }
-
-    synchronized boolean isActive(AdmissionQueue queue) {
-        return queue.heldBytes + queue.waitingBytes > 0;
-    }
-
-    synchronized boolean isIdle() {
-        return Arrays.stream(members).allMatch(member -> member.heldBytes + member.waitingBytes == 0);
     }
 }

@@ -153,7 +153,7 @@ class ServingBoundsTest {
         node.age();
         node.certifyRange(1, 200, 10);
         node.syncAndRun();
-        node.nowMicros += NodeDurations.RECENT_MICROS;
+        node.nowMicros += NodeDurations.MOVE_MICROS;
 
         modest.withCredit().subscribe(1, 0);
         assertThat(node.reads).hasSize(1);
@@ -191,5 +191,17 @@ class ServingBoundsTest {
         }
         assertThat(returning)
                 .allMatch(client -> client.received(ToClient.Deliver.class).size() == 3);
+    }
+
+    @Test
+    void aConnectionThatIsNotReadHearsThatTheNodeIsAlive() {
+        FakeClient publisher = node.connect(node.customs);
+        for (int i = 0; !publisher.isPaused; i++) {
+            publisher.publish(
+                    node.slice(node.customs, node.customs.keys().signing(), 1, i, List.of(new byte[Limits.MIB])));
+        }
+        node.runFor(500_000);
+
+        assertThat(publisher.received(ToClient.Pong.class)).isNotEmpty();
     }
 }

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.tallystick.consensus.core.Core;
 import org.tallystick.consensus.core.Partition;
+import org.tallystick.consensus.core.Slot;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.DiskSpace;
 import org.tallystick.consensus.env.Environment;
@@ -26,7 +27,7 @@ import org.tallystick.ledger.wire.Standing;
 
 /** Fetches the certified batches that peers say they have. A false claim wastes only the liar's own turn. */
 public final class CatchUp {
-    /** If the next batch is here already, its certificate is probably on its way too. */
+    /** If a quorum has prepared the next batch, its certificate is probably on its way too. */
     private static final long GRACE_IN_ROUND_MICROS = 400_000;
 
     private static final long RESERVATION_MICROS = 1_000_000;
@@ -78,6 +79,10 @@ public final class CatchUp {
     public void onHeartbeat(int member, Heartbeat heartbeat) {
         if (heartbeat.survey() == null && !heartbeat.heights().isEmpty()) {
             throttle.onProgress(member);
+        }
+        // Some leader's batches may reach this node only by fetching, and its clients wait for those.
+        if (peers.unfit() != 0 && !throttle.isBehind() && !disk.isBehind() && isFree(member)) {
+            fetchFrom(peers.get(member));
         }
     }
 
@@ -140,10 +145,14 @@ public final class CatchUp {
         firstToAsk = (firstToAsk + 1) % others.size();
         for (int i = 0; i < others.size() && !disk.isBehind() && throttle.allowsQuery(); i++) {
             Peer peer = others.get((firstToAsk + i) % others.size());
-            if (peers.isAlive(peer.member) && env.now() >= sources.get(peer.member).busyUntil) {
+            if (peers.isAlive(peer.member) && isFree(peer.member)) {
                 fetchFrom(peer);
             }
         }
+    }
+
+    private boolean isFree(int member) {
+        return env.now() >= sources.get(member).busyUntil;
     }
 
     private void fetchFrom(Peer peer) {
@@ -154,7 +163,10 @@ public final class CatchUp {
         }
         for (Map.Entry<Integer, Peer.Claim> entry : peer.claims.entrySet()) {
             Partition partition = core.partitions().get(entry.getKey());
-            if (partition != null && isDue(partition, entry.getValue()) && tryReserve(partition, peer)) {
+            if (partition != null
+                    && isDue(partition, entry.getValue())
+                    && !isInInbox(partition, entry.getValue())
+                    && tryReserve(partition, peer)) {
                 asked.add(partition);
                 if (asked.size() == HistoryQuery.MAX_PARTITIONS) {
                     break;
@@ -175,10 +187,31 @@ public final class CatchUp {
     }
 
     private boolean isDue(Partition partition, Peer.Claim claim) {
-        boolean hasNextBatch = !partition.slots().isEmpty()
-                && partition.slots().getFirst().leaf.height() <= partition.certifiedHeight() + 1;
-        return claim.height() > partition.certifiedHeight()
-                && env.since(claim.since()) >= (hasNextBatch ? GRACE_IN_ROUND_MICROS : Lag.GRACE_MICROS);
+        return claim.height() > partition.certifiedHeight() && env.since(claim.since()) >= graceMicros(partition);
+    }
+
+    /**
+     * How long a missing certificate may still be on its way. None is expected from a leader that this node does not hear, or does not
+     * trust. And a batch that no quorum has prepared may be a rival of the one that was certified.
+     */
+    private long graceMicros(Partition partition) {
+        if ((peers.unfit() >> partition.leader() & 1) != 0) {
+            return 0;
+        }
+        Slot next = partition.slots().isEmpty() ? null : partition.slots().getFirst();
+        boolean isInRound = next != null && next.isLocked() && next.leaf.height() <= partition.certifiedHeight() + 1;
+        return isInRound ? GRACE_IN_ROUND_MICROS : Lag.GRACE_MICROS;
+    }
+
+    /**
+     * Heartbeats overtake the proposals that wait for a busy replica. Fetching those batches would make it pay twice when it can
+     * least afford to. A gap shows that they are not on their way, and the wait has an end because a liar can flood its own lane.
+     */
+    private boolean isInInbox(Partition partition, Peer.Claim claim) {
+        return 2 * peers.get(partition.leader()).proposalWaitMicros(env.now()) >= Lag.GRACE_MICROS
+                && env.since(claim.since()) < REPLY_TIMEOUT_MICROS
+                && (partition.slots().isEmpty()
+                        || partition.slots().getFirst().leaf.height() <= partition.certifiedHeight() + 1);
     }
 
     /**

@@ -38,11 +38,6 @@ public final class Peer {
     /** Since when it has been fit and deposed nowhere. */
     long wellSince;
 
-    /** How long it last said that its clients wait, and when. */
-    long waitMicros;
-
-    long waitReportedAt = Clock.NEVER;
-
     // From its latest heartbeat.
     long accused;
     private boolean isLeaving;
@@ -64,6 +59,10 @@ public final class Peer {
     boolean isSurveyed;
 
     boolean wantsSurvey;
+
+    /** True while it accuses this node and asks it for a survey, as it does for as long as it does not hear this node. */
+    boolean missesThisNode;
+
     /** In a following group: how much of the governance log it says that it has on its disk. */
     long governanceHeight;
     /** What it held when contact began and this replica still lacks. Null until it has said. */
@@ -72,8 +71,16 @@ public final class Peer {
 
     long headAt;
 
+    /** How long it took to fetch the head before this one. */
+    long lastLapMicros = Long.MAX_VALUE;
+
     /** By partition, where it says that it is ahead of this replica. They stand in the order in which to fetch them. */
     public final LinkedHashMap<Integer, Claim> claims = new LinkedHashMap<>();
+
+    /** How long its last proposal waited for this replica's thread, and when that was. */
+    private long proposalWaitMicros;
+
+    private long proposalReadAt = Clock.NEVER;
 
     Peer(int member) {
         this.member = member;
@@ -97,6 +104,16 @@ public final class Peer {
         return lastRoundTripMicros + Math.max(0, now - heartbeatAt - heartbeatMicros);
     }
 
+    public void onProposalWaited(long micros, long now) {
+        proposalWaitMicros = micros;
+        proposalReadAt = now;
+    }
+
+    /** While any of its proposals wait, one is read in nearly every turn. */
+    public long proposalWaitMicros(long now) {
+        return now - proposalReadAt < Lag.GRACE_MICROS ? proposalWaitMicros : 0;
+    }
+
     boolean isLeaving() {
         return isLeaving;
     }
@@ -116,6 +133,7 @@ public final class Peer {
         isSurveyed = false;
         governanceHeight = 0;
         head = null;
+        lastLapMicros = Long.MAX_VALUE;
         claims.clear();
     }
 

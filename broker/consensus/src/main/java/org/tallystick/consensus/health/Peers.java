@@ -1,6 +1,7 @@
 package org.tallystick.consensus.health;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Environment;
 import org.tallystick.ledger.wire.Standing;
@@ -24,6 +25,7 @@ public final class Peers {
     private long startedAt = Clock.NEVER;
 
     private boolean isSelfFit;
+    private boolean isQuorumVoting;
 
     private long updatedAt = Clock.NEVER;
 
@@ -107,6 +109,11 @@ public final class Peers {
         return member == env.self() ? isSelfFit : isAlive(member) && get(member).saysFit;
     }
 
+    /** While it is not, every slice is late whoever leads, and the member that the others wait for has no time to spare. */
+    public boolean isQuorumVoting() {
+        return isQuorumVoting;
+    }
+
     /** Whether the member should lead, as far as this replica can tell. */
     public boolean isFit(int member) {
         return !isShunned(member) && (member == env.self() ? isSelfFit : seemsFit(get(member)));
@@ -135,6 +142,11 @@ public final class Peers {
                 && Long.bitCount(widelyAccused) <= env.seat().maxFaulty();
     }
 
+    /** True if it is shunned, and this node has reason of its own to think that it would misuse a slice. */
+    public boolean isDistrusted(int member) {
+        return isShunned(member) && lateness.isSentenced(member);
+    }
+
     public MemberConduct conduct(int member) {
         return new MemberConduct(isShunned(member), lateness.equivocations(member));
     }
@@ -146,6 +158,27 @@ public final class Peers {
     /** True if the fault seems to be in the link from here, since the others have had time to miss it and do not. */
     public boolean isLostOnlyHere(int member) {
         return !isAlive(member) && (widelyAccused >> member & 1) == 0;
+    }
+
+    /** A third member that is in touch with both, if the link with this member seems dead in either direction. Otherwise the member itself. */
+    public int detourTo(int member) {
+        Peer target = get(member);
+        if (isAlive(member) ? target.missesThisNode : isLostOnlyHere(member)) {
+            for (int step = 0; step < others.size(); step++) {
+                Peer third = others.get((member + step) % others.size());
+                if (third.member != member && links(third, target)) {
+                    return third.member;
+                }
+            }
+        }
+        return member;
+    }
+
+    private boolean links(Peer third, Peer target) {
+        return isFit(third.member)
+                && !third.missesThisNode
+                && !third.objectsTo(target.member)
+                && !target.objectsTo(third.member);
     }
 
     /** One bit for each member that this node thinks should lead nothing. */
@@ -186,6 +219,10 @@ public final class Peers {
         }
         lateness.update(elapsedMicros, standing == Standing.CURRENT);
         countAccusers();
+        isQuorumVoting = IntStream.range(0, env.seat().size())
+                        .filter(member -> isVoting(member) && !isQuiet(member))
+                        .count()
+                >= env.seat().quorum();
         long absentBefore = absent;
         absent = 0;
         unfit = 0;
@@ -201,11 +238,6 @@ public final class Peers {
 
     public long unfit() {
         return unfit;
-    }
-
-    public void onWaitReported(Peer peer, int waitMillis) {
-        peer.waitMicros = waitMillis * 1000L;
-        peer.waitReportedAt = env.now();
     }
 
     private void countAccusers() {
@@ -245,13 +277,13 @@ public final class Peers {
 
     /**
      * A node is current, and answers clients, only once it holds what the rest of a quorum had (P7). Without a quorum in reach it is
-     * cut off (P5). A liar that overstates what it holds is never caught up with, but the honest members are enough without it.
+     * cut off (P5), and a peer that does not hear it is out of reach too. A liar that overstates what it holds is never caught up with, but the honest members are enough without it.
      */
     private Standing judge() {
         int inTouch = 1;
         int caughtUpWith = 1;
         for (Peer peer : others) {
-            if (isAlive(peer.member)) {
+            if (isAlive(peer.member) && !peer.missesThisNode) {
                 inTouch++;
                 caughtUpWith += peer.isCaughtUpWith() ? 1 : 0;
             }

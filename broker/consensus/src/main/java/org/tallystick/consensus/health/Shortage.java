@@ -15,6 +15,7 @@ public final class Shortage {
     private final UsualDelay usual;
     private final Relapses relapses = new Relapses();
     private long copedAt = Clock.NEVER;
+    private long shortAt = Clock.NEVER;
     private long awayUntil = Clock.NEVER;
 
     public Shortage(Environment env, Strain strain, DiskState disk, UsualDelay usual) {
@@ -31,13 +32,14 @@ public final class Shortage {
         long toleratedMicros = disk.isBehind() ? 2 * Timings.SHORTAGE_MICROS + shared : Timings.SHORTAGE_MICROS;
         if (!isCaughtUp || !(disk.isBehind() || backlogMicros() > shared + Timings.TICK_MICROS)) {
             copedAt = env.now();
-        } else if (isAway() || env.since(copedAt) > toleratedMicros + 2 * sharedWaitMicros()) {
+        } else if (isAway() || env.since(copedAt) > toleratedMicros) {
             if (!isAway()) {
                 relapses.onTrouble(env.since(awayUntil));
                 env.effects()
                         .note("This node steps down until it keeps up again: it is short of "
                                 + (disk.isBehind() ? "disk speed." : "CPU."));
             }
+            shortAt = env.now();
             stayAway();
         }
     }
@@ -47,19 +49,20 @@ public final class Shortage {
      * while the node keeps up.
      */
     private long backlogMicros() {
-        return Math.min(
-                strain.cpuMicros(),
-                usual.highest(
-                        env.seat().quorum() - 1,
-                        peer -> peer.presentRoundTripMicros(
-                                env.now(), env.tuning().heartbeatMicros())));
+        long roundTrip = usual.highest(
+                env.seat().quorum() - 1,
+                peer -> peer.presentRoundTripMicros(env.now(), env.tuning().heartbeatMicros()));
+        // Heartbeats overtake proposals, so the round trip may not show that those wait.
+        long proposalWait = usual.highest(env.seat().maxFaulty() + 1, peer -> peer.proposalWaitMicros(env.now()));
+        return Math.min(strain.cpuMicros(), Math.max(roundTrip, proposalWait));
     }
 
-    /** How long the clients of the rest of a quorum wait. It is 0 unless the whole group is overloaded. */
-    private long sharedWaitMicros() {
-        return usual.highest(
-                env.seat().quorum() - 1,
-                peer -> env.since(peer.waitReportedAt) < 3 * env.tuning().silenceMicros() ? peer.waitMicros : 0);
+    /**
+     * True while it may stay away merely to fetch what it has missed. That must end, because liars can keep every honest node a little
+     * behind for ever, and nobody would be left to take a slice (P8).
+     */
+    boolean mayStayAway() {
+        return isAway() && env.since(shortAt) < Timings.SENTENCE_MICROS;
     }
 
     void stayAway() {

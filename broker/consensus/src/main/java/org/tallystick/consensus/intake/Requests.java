@@ -16,6 +16,7 @@ import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Environment;
 import org.tallystick.consensus.health.DiskState;
 import org.tallystick.consensus.health.LeaderTimeout;
+import org.tallystick.consensus.health.Peers;
 import org.tallystick.consensus.health.PerPartition;
 import org.tallystick.consensus.inspect.AuthenticSlice;
 import org.tallystick.consensus.rules.Sequences;
@@ -34,6 +35,7 @@ public final class Requests {
     private final Partitions partitions;
     private final Epochs epochs;
     private final PerPartition<Backlog> backlogs;
+    private final Peers peers;
     private final LeaderTimeout timeout;
     private final DiskState disk;
     private final DiskShares diskShares;
@@ -63,6 +65,7 @@ public final class Requests {
             Partitions partitions,
             Epochs epochs,
             PerPartition<Backlog> backlogs,
+            Peers peers,
             LeaderTimeout timeout,
             DiskState disk,
             DiskShares diskShares,
@@ -72,6 +75,7 @@ public final class Requests {
         this.partitions = partitions;
         this.epochs = epochs;
         this.backlogs = backlogs;
+        this.peers = peers;
         this.timeout = timeout;
         this.disk = disk;
         this.diskShares = diskShares;
@@ -148,7 +152,8 @@ public final class Requests {
             refuse(request, Refusal.THROTTLED);
             return;
         }
-        if (!memory.hasRoom(request, isNext)) {
+        boolean displaces = !isNext && queue != null && rival != null && mustKeep(queue, rival, request);
+        if (displaces || !memory.hasRoom(request, isNext)) {
             refuse(request, Refusal.BUSY);
             return;
         }
@@ -173,11 +178,55 @@ public final class Requests {
         }
         memory.take(request);
         backlogs.of(partition).drainedAt = -1;
-        // What is passed on counts against this node at the leader, so a peer's slice goes only if it can be logged.
-        if (request.origin() != partition.leader() && (isNext || isLocal(request))) {
-            relays.send(partition.leader(), request.submission());
+        if (!isLocal(request)) {
+            if (isNext && header.firstSequence() < queue.passedOnUpTo && request.origin() != partition.leader()) {
+                relays.send(partition.leader(), request.submission());
+            }
+            passOn(queue);
+        } else if (!peers.isDistrusted(partition.leader())) {
+            // Otherwise it waits for the next leader, who would first have to untangle what this one had made of it.
+            relay(partition.leader(), request);
         }
         partition.markChanged();
+    }
+
+    /** A home whose link with the leader seems dead also sends through a third member. Only a home does, so no slice goes in circles. */
+    private void relay(int leader, PublisherQueue.Request request) {
+        relays.send(leader, request.submission());
+        int third = peers.detourTo(leader);
+        if (third != leader) {
+            relays.send(third, request.submission());
+        }
+    }
+
+    /**
+     * What is passed on counts against this node at the leader. So a peer's slice goes only if it can be logged at once, or else if it
+     * follows without a gap and that peer has little waiting here: its publisher could still keep it out of the log.
+     */
+    private void passOn(PublisherQueue queue) {
+        if (queue.partition.isLeader() || !isNext(queue.partition, queue.first())) {
+            return;
+        }
+        queue.passedOnUpTo = Math.max(queue.passedOnUpTo, queue.first().header().firstSequence());
+        for (PublisherQueue.Request next; (next = queue.byFirstSequence.get(queue.passedOnUpTo)) != null; ) {
+            if (!next.equals(queue.first()) && !memory.holdsLittleOf(next.origin())) {
+                return;
+            }
+            queue.passedOnUpTo += next.header().count();
+            if (!isLocal(next) && next.origin() != queue.partition.leader()) {
+                relays.send(queue.partition.leader(), next.submission());
+            }
+        }
+    }
+
+    /** The leader still holds what was passed on ahead of its turn. If a small rival could displace it here, any amount would pass (P9). */
+    private boolean mustKeep(PublisherQueue queue, PublisherQueue.Request held, PublisherQueue.Request rival) {
+        return !isLocal(held)
+                && held.header().firstSequence() < queue.passedOnUpTo
+                && !held.submission()
+                        .slice()
+                        .digest()
+                        .equals(rival.submission().slice().digest());
     }
 
     /** Of two slices for one sequence number only one can be logged, and its proof answers both. */
@@ -342,8 +391,10 @@ public final class Requests {
 
     private void dropPassed(Partition partition, PublisherQueue queue, Slice logged) {
         SequenceState state = SequenceState.after(logged.header());
-        // Any other slice may have been waiting for its publisher, who can make that as long as it likes.
-        boolean wasAwaited = queue.first().submission().slice().digest().equals(logged.digest());
+        // Any other slice, or one that was held back, may have been waiting for its publisher, who can make that as
+        // long as it likes.
+        boolean wasAwaited = !queue.wasHeldBack
+                && queue.first().submission().slice().digest().equals(logged.digest());
         while (!queue.byFirstSequence.isEmpty() && state.hasPassed(queue.first().header())) {
             PublisherQueue.Request request =
                     queue.byFirstSequence.pollFirstEntry().getValue();
@@ -354,6 +405,8 @@ public final class Requests {
         }
         if (queue.byFirstSequence.isEmpty()) {
             backlogs.of(partition).queues.remove(logged.header().publisher());
+        } else if (!isLocal(queue.first())) {
+            passOn(queue);
         }
         timeout.onCertified(partition, wasAwaited ? queue.since : env.now());
         waiting.restart(queue, env.now());
@@ -529,7 +582,7 @@ public final class Requests {
     private void sendLocal(int member, PublisherQueue queue) {
         for (PublisherQueue.Request request : queue.byFirstSequence.values()) {
             if (isLocal(request)) {
-                relays.send(member, request.submission());
+                relay(member, request);
             }
         }
     }

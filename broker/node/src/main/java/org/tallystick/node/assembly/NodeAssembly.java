@@ -25,14 +25,12 @@ import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.RecoveryBases;
-import org.tallystick.consensus.message.WaitNotice;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
-import org.tallystick.ledger.proof.WaitReport;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.ledger.wire.Refusal;
@@ -44,6 +42,7 @@ import org.tallystick.node.stages.StageTimes;
 import org.tallystick.node.work.Meters;
 import org.tallystick.node.work.ReplicaQueue;
 import org.tallystick.serving.AdmissionSizes;
+import org.tallystick.serving.NodeDurations;
 import org.tallystick.serving.Serving;
 import org.tallystick.serving.ServingHost;
 import org.tallystick.serving.ShutdownSequence;
@@ -156,13 +155,15 @@ public final class NodeAssembly {
             scrubber.onReply(inspected.sender(), reply);
             return;
         }
-        long queuedAt = peerMessages.picks() ? platform.nowMicros() : -1;
+        long queuedAt = platform.nowMicros();
+        boolean isSample = peerMessages.picks();
         sendersInbox.add(replica -> {
-            if (queuedAt >= 0) {
+            if (isSample) {
                 stageTimes.record(Stage.PEER_INBOX, platform.nowMicros() - queuedAt);
             }
             if (inspected.message() instanceof Proposal proposal) {
                 tracer.onProposal(proposal);
+                replica.onProposalWaited(inspected.sender(), platform.nowMicros() - queuedAt);
             }
             replica.onPeerMessage(inspected);
         });
@@ -184,7 +185,7 @@ public final class NodeAssembly {
                 whenOver.run();
             } else {
                 platform.worker(Platform.Job.MONITORING)
-                        .after(ShutdownSequence.STEP_MICROS, () -> stepTowardsLeaving(sequence, whenOver));
+                        .after(NodeDurations.STEP_MICROS, () -> stepTowardsLeaving(sequence, whenOver));
             }
         });
     }
@@ -279,11 +280,6 @@ public final class NodeAssembly {
         }
 
         @Override
-        public void waitReported(WaitReport report) {
-            serving.waitReported(report);
-        }
-
-        @Override
         public void recoveryLearned(RecoveryBases recovery) {
             serving.recoveryLearned(recovery);
         }
@@ -330,13 +326,6 @@ public final class NodeAssembly {
         @Override
         public double storePressure() {
             return store.pressure();
-        }
-
-        @Override
-        public WaitReport announceWait(int waitMillis) {
-            var notice = WaitNotice.sign(settings.seat, settings.keys.signing(), platform.dateMillis(), waitMillis);
-            peers.broadcast(notice);
-            return notice.report();
         }
 
         @Override

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -31,8 +32,10 @@ import org.tallystick.ledger.roster.Seat;
 import org.tallystick.node.assembly.NodeAssembly;
 import org.tallystick.node.logs.LogLimiter;
 import org.tallystick.node.work.Meters;
+import org.tallystick.node.work.Offences;
 import org.tallystick.node.work.RejectedConnections;
 import org.tallystick.node.work.ReplicaThread;
+import org.tallystick.serving.NodeDurations;
 import org.tallystick.transport.Acceptor;
 import org.tallystick.transport.Connection;
 import org.tallystick.transport.ConnectionHandler;
@@ -49,7 +52,8 @@ import org.tallystick.transport.TransportException.Reason;
 public final class InboundPeers implements Acceptor {
     private static final Logger LOG = LoggerFactory.getLogger(InboundPeers.class);
 
-    private static final LinkLimits LIMITS = new LinkLimits(Limits.MAX_FRAME_BYTES, 0, 0, Duration.ofSeconds(5));
+    private static final LinkLimits LIMITS = new LinkLimits(
+            Limits.MAX_FRAME_BYTES, 0, 0, Duration.of(NodeDurations.HANDSHAKE_MICROS, ChronoUnit.MICROS));
 
     /** Proposals come first in a turn, so that votes find the bundles that they are for. */
     private static final List<Lane> LANES_IN_TURN =
@@ -61,7 +65,7 @@ public final class InboundPeers implements Acceptor {
      */
     private static final long PAUSE_PER_BAD_SIGNATURE_NANOS = 1_000_000;
 
-    private record Sender(Map<Lane, InboundLink> links, Counter rejected) {
+    private record Sender(Map<Lane, InboundLink> links, Counter rejected, Offences offences) {
         InboundLink link(Lane lane) {
             return Objects.requireNonNull(links.get(lane));
         }
@@ -103,12 +107,12 @@ public final class InboundPeers implements Acceptor {
         for (int member = 0; member < seat.size(); member++) {
             if (member != seat.member()) {
                 Counter rejected = meters.counter("peers.messages-rejected", Meters.about(seat, member));
-                senders.put(member, new Sender(new EnumMap<>(Lane.class), rejected));
+                senders.put(member, new Sender(new EnumMap<>(Lane.class), rejected, new Offences()));
             }
         }
         for (Lane lane : LANES_IN_TURN) {
             senders.forEach((member, sender) ->
-                    sender.links.put(lane, new InboundLink(loops.forReceiving(member, lane), replica)));
+                    sender.links.put(lane, new InboundLink(lane, loops.forReceiving(member, lane), replica)));
         }
         receiver = interceptor.apply(this::inspect);
     }
@@ -178,7 +182,7 @@ public final class InboundPeers implements Acceptor {
             @Override
             public void onClose(Connection closed, TransportException cause) {
                 if (cause.reason() == Reason.MALFORMED) {
-                    reject(member, lane, cause.getMessage(), null);
+                    reject(member, cause.getMessage(), null);
                 }
             }
         };
@@ -192,14 +196,17 @@ public final class InboundPeers implements Acceptor {
     private void decode(int member, Lane lane, ByteBuffer payload) {
         int frameBytes = payload.remaining();
         bytesReceived.increment(frameBytes);
+        if (sender(member).offences.isIgnored(nowMicros())) {
+            return;
+        }
         try {
             PeerMessage message = ByteReader.decode(payload, PeerMessage::read);
             MalformedException.require(message.lane() == lane, "a message is in the wrong lane");
             receiver.receive(member, message);
         } catch (MalformedException e) {
-            reject(member, lane, e.getMessage(), null);
+            reject(member, e.getMessage(), null);
         } catch (RuntimeException e) {
-            reject(member, lane, "checking it failed, which is a bug in this node", e);
+            reject(member, "checking it failed, which is a bug in this node", e);
         }
         sender(member).link(lane).charge(frameBytes);
     }
@@ -227,7 +234,7 @@ public final class InboundPeers implements Acceptor {
         } catch (InvalidProofException e) {
             onInvalid(member, message, e);
         } catch (RuntimeException e) {
-            reject(member, message.lane(), "checking it failed, which is a bug in this node", e);
+            reject(member, "checking it failed, which is a bug in this node", e);
         }
     }
 
@@ -239,19 +246,29 @@ public final class InboundPeers implements Acceptor {
     /** A peer that has yet to hear of a change of the roster is no liar. */
     private void onInvalid(int member, PeerMessage message, InvalidProofException problem) {
         if (!problem.isOutdated()) {
-            reject(member, message.lane(), problem.getMessage(), null);
+            reject(member, problem.getMessage(), null);
         }
     }
 
-    private void reject(int member, Lane lane, @Nullable String problem, @Nullable Throwable cause) {
+    private void reject(int member, @Nullable String problem, @Nullable Throwable cause) {
         Sender sender = sender(member);
         sender.rejected.increment();
-        sender.link(lane).penalize();
+        if (sender.offences.add(nowMicros())) {
+            // Otherwise it would seem to be alive for as long as the replica took to work through its inboxes.
+            sender.links.values().forEach(link -> link.inbox.clear());
+            LOG.warn(
+                    "Ignoring {} for 20 s, as if it were down, because it sends a flood of bad messages.",
+                    inspector.roster().memberName(member));
+        }
         LOG.warn(
                 LogLimiter.onceAPeriod("member " + member),
                 "Rejected a message from " + inspector.roster().memberName(member) + ": " + problem
                         + ". It had no effect. An honest node never sends this, so tell that member's operator.",
                 cause);
+    }
+
+    private static long nowMicros() {
+        return System.nanoTime() / 1000;
     }
 
     private Sender sender(int member) {

@@ -4,7 +4,10 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.Replica;
+import org.tallystick.consensus.message.Lane;
+import org.tallystick.serving.NodeDurations;
 
 /**
  * What one source has waiting for the replica's thread. Any thread may add to it. It does not bound itself: its source
@@ -12,10 +15,13 @@ import org.tallystick.consensus.Replica;
  */
 public final class ReplicaInbox implements ReplicaQueue {
     /** What each inbox may use of one turn, on average. */
-    static final long SHARE_NANOS = 250_000;
+    static final long SHARE_NANOS = 1_000 * NodeDurations.TURN_MICROS / 4;
 
     /** An inbox owes at most this, because a collector's pause is charged to whichever input was running. */
     private static final long MAX_DEBT_NANOS = 8 * SHARE_NANOS;
+
+    /** Null unless its source is a peer. */
+    final @Nullable Lane lane;
 
     private final Queue<Consumer<Replica>> inputs = new ConcurrentLinkedQueue<>();
     private final Runnable wakeReplica;
@@ -23,7 +29,8 @@ public final class ReplicaInbox implements ReplicaQueue {
     private final LongSupplier nanos;
     private long creditNanos;
 
-    ReplicaInbox(Runnable wakeReplica, Runnable whenEmpty, LongSupplier nanos) {
+    ReplicaInbox(@Nullable Lane lane, Runnable wakeReplica, Runnable whenEmpty, LongSupplier nanos) {
+        this.lane = lane;
         this.nanos = nanos;
         this.wakeReplica = wakeReplica;
         this.whenEmpty = whenEmpty;
@@ -35,13 +42,19 @@ public final class ReplicaInbox implements ReplicaQueue {
         wakeReplica.run();
     }
 
+    /** Drops all that waits. The inbox is then reported as emptied, as if the replica had taken it. */
+    public void clear() {
+        inputs.clear();
+        add(_ -> {});
+    }
+
     boolean isEmpty() {
         return inputs.isEmpty();
     }
 
     /** Deficit round robin by time, so that a source gains nothing by sending costlier messages. Returns true if its share did not suffice. */
-    boolean takeShare(Replica replica) {
-        creditNanos = Math.min(SHARE_NANOS, creditNanos + SHARE_NANOS);
+    boolean takeShare(Replica replica, long shareNanos) {
+        creditNanos = Math.min(SHARE_NANOS, creditNanos + shareNanos);
         if (inputs.isEmpty()) {
             return false;
         }

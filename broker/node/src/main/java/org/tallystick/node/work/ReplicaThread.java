@@ -10,15 +10,15 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.Replica;
+import org.tallystick.consensus.message.Lane;
 import org.tallystick.ledger.rate.TokenBucket;
+import org.tallystick.serving.NodeDurations;
 
 /**
  * The one thread that touches the replica. It takes a fair share from each inbox in turn, and sleeps when all are empty.
  * A simulation never starts it, and calls the steps of its loop by its own clock instead.
  */
 public final class ReplicaThread implements AutoCloseable {
-    /** Under load a turn begins at most this often, because waking costs more than most inputs do, and sending is paced anyway. */
-    private static final long TURN_MICROS = 1_000;
 
     /** So many turns in a row may begin at once, which is about what a lone message takes from publish to delivery. */
     private static final int BURST_TURNS = 24;
@@ -28,7 +28,7 @@ public final class ReplicaThread implements AutoCloseable {
         long take(Consumer<Replica> inputs);
     }
 
-    private final TokenBucket tokenBucket = new TokenBucket(() -> TURN_MICROS, BURST_TURNS);
+    private final TokenBucket tokenBucket = new TokenBucket(() -> NodeDurations.TURN_MICROS, BURST_TURNS);
     private final LongSupplier nanos;
     private final long startNanos;
     private final List<ReplicaInbox> inboxes = new ArrayList<>();
@@ -39,6 +39,8 @@ public final class ReplicaThread implements AutoCloseable {
     private volatile boolean isAsleep;
     private volatile boolean isStopping;
     private boolean isBehind;
+    private int voters;
+    private int votersWaiting;
 
     public ReplicaThread(MeterRegistry meters, Thread.UncaughtExceptionHandler onFailure, LongSupplier nanos) {
         this.nanos = nanos;
@@ -50,12 +52,17 @@ public final class ReplicaThread implements AutoCloseable {
 
     /** Only before {@link #start}. Inboxes are served in the order of their making. */
     public ReplicaInbox newInbox() {
-        return newInbox(() -> {});
+        return add(null, () -> {});
     }
 
     /** @param whenEmpty runs on the replica's thread each time that it has emptied the inbox */
-    public ReplicaInbox newInbox(Runnable whenEmpty) {
-        var inbox = new ReplicaInbox(this::wake, whenEmpty, nanos);
+    public ReplicaInbox newInbox(Lane lane, Runnable whenEmpty) {
+        voters += lane == Lane.VOTES ? 1 : 0;
+        return add(lane, whenEmpty);
+    }
+
+    private ReplicaInbox add(@Nullable Lane lane, Runnable whenEmpty) {
+        var inbox = new ReplicaInbox(lane, this::wake, whenEmpty, nanos);
         inboxes.add(inbox);
         return inbox;
     }
@@ -97,10 +104,19 @@ public final class ReplicaThread implements AutoCloseable {
         }
     }
 
+    /**
+     * While the votes of more than f peers wait, proposals get a small share, so that it is they that wait instead. Each then finds its
+     * certificate complete, and its batches are handled once and not four times. A larger share for votes would be one for liars too.
+     */
     public void takeShares(Replica replica) {
+        long forProposals = ReplicaInbox.SHARE_NANOS / (votersWaiting > voters / 3 ? 8 : 1);
         isBehind = false;
+        votersWaiting = 0;
         for (ReplicaInbox inbox : inboxes) {
-            isBehind |= inbox.takeShare(replica);
+            if (inbox.takeShare(replica, inbox.lane == Lane.PROPOSALS ? forProposals : ReplicaInbox.SHARE_NANOS)) {
+                isBehind = true;
+                votersWaiting += inbox.lane == Lane.VOTES ? 1 : 0;
+            }
         }
     }
 
@@ -113,7 +129,7 @@ public final class ReplicaThread implements AutoCloseable {
         long now = nowMicros();
         long restMicros = Math.min(tokenBucket.nextAt(), dueMicros) - now;
         // A turn that a timer cut short must not run up a debt.
-        if (tokenBucket.nextAt() <= now + TURN_MICROS) {
+        if (tokenBucket.nextAt() <= now + NodeDurations.TURN_MICROS) {
             tokenBucket.spend(now);
         }
         return restMicros;

@@ -1,5 +1,7 @@
 package org.tallystick.client.engine.subscribe;
 
+import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -40,8 +42,6 @@ import org.tallystick.ledger.wire.ToClient;
 
 /** One reader of any number of partitions. The handler gets verified messages only, in order within each partition. */
 public final class SubscriberEngine {
-    private static final long ASK_AGAIN_MICROS = Scheduler.SECONDS;
-
     /** One of some messages, a gap, and the error that follows the partition's last message. */
     private record Item(
             Assignment assignment,
@@ -190,7 +190,7 @@ public final class SubscriberEngine {
                 assignment.resumeAt = assignment.cursor.startAtLandmark(end, checkpoint);
                 activate(assignment, fixed, RecoveryCheck::start);
             } else {
-                scheduler.alarm(() -> findLandmark(assignment, fixed)).setIn(scheduler.jittered(ASK_AGAIN_MICROS));
+                scheduler.alarm(() -> findLandmark(assignment, fixed)).setIn(scheduler.jittered(RETRY_MICROS));
             }
         });
     }
