@@ -196,7 +196,7 @@ public final class InboundPeers implements Acceptor {
     private void decode(int member, Lane lane, ByteBuffer payload) {
         int frameBytes = payload.remaining();
         bytesReceived.increment(frameBytes);
-        if (sender(member).offences.isIgnored(nowMicros())) {
+        if (!sender(member).offences.mayOpen(nowMicros())) {
             return;
         }
         try {
@@ -222,7 +222,7 @@ public final class InboundPeers implements Acceptor {
                 deliver(inspected);
             }
         } catch (InvalidProofException e) {
-            onInvalid(member, message, e);
+            onInvalid(member, e);
         }
     }
 
@@ -232,19 +232,21 @@ public final class InboundPeers implements Acceptor {
             deliver(inspected);
             LockSupport.parkNanos(inspected.badSignatures().size() * PAUSE_PER_BAD_SIGNATURE_NANOS);
         } catch (InvalidProofException e) {
-            onInvalid(member, message, e);
+            onInvalid(member, e);
         } catch (RuntimeException e) {
             reject(member, "checking it failed, which is a bug in this node", e);
         }
     }
 
     private void deliver(InspectedMessage inspected) {
-        assembly.deliver(
-                inspected, sender(inspected.sender()).link(inspected.message().lane()).inbox);
+        Sender sender = sender(inspected.sender());
+        if (!sender.offences.isIgnored(nowMicros())) {
+            assembly.deliver(inspected, sender.link(inspected.message().lane()).inbox);
+        }
     }
 
     /** A peer that has yet to hear of a change of the roster is no liar. */
-    private void onInvalid(int member, PeerMessage message, InvalidProofException problem) {
+    private void onInvalid(int member, InvalidProofException problem) {
         if (!problem.isOutdated()) {
             reject(member, problem.getMessage(), null);
         }
@@ -257,7 +259,7 @@ public final class InboundPeers implements Acceptor {
             // Otherwise it would seem to be alive for as long as the replica took to work through its inboxes.
             sender.links.values().forEach(link -> link.inbox.clear());
             LOG.warn(
-                    "Ignoring {} for 20 s, as if it were down, because it sends a flood of bad messages.",
+                    "Ignoring {} as if it were down, until 20 s after its flood of bad messages has ended.",
                     inspector.roster().memberName(member));
         }
         LOG.warn(
