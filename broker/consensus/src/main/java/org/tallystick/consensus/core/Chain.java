@@ -41,7 +41,6 @@ public final class Chain {
     // Copies of what is asked for at every step. With thousands of partitions each further object is a cache miss.
     private long certifiedHeight;
     private long checkpointDueAtMillis;
-    private @Nullable Batch lastBacked;
 
     Chain(Holdings holdings, Retention retention, ChainHead certified, LogSummary summary, Sequences sequences) {
         this.holdings = holdings;
@@ -83,7 +82,7 @@ public final class Chain {
 
     /** What the next batch must follow. */
     public ChainHead tip() {
-        return lastBacked == null ? certified : lastBacked.head();
+        return backed.isEmpty() ? certified : backed.getLast().batch().head();
     }
 
     /** Rises whenever the tip moves in any other way than by {@link #back}. */
@@ -96,7 +95,7 @@ public final class Chain {
     }
 
     public @Nullable Batch lastBacked() {
-        return lastBacked;
+        return backed.isEmpty() ? null : backed.getLast().batch();
     }
 
     public boolean backsLessThan(int batches, long bytes) {
@@ -186,8 +185,8 @@ public final class Chain {
         return isNew;
     }
 
-    boolean holds(Batch batch) {
-        return (lastBacked != null && lastBacked.isSameAs(batch)) || heldAt(batch.height(), batch.hash()) != null;
+    boolean holds(Leaf leaf) {
+        return heldAt(leaf.height(), leaf.batchHash()) != null;
     }
 
     public boolean holdsUncertified() {
@@ -311,7 +310,6 @@ public final class Chain {
             holdings.charge(onTheWordOf, next);
         }
         backed.add(new Link(next, entry == null ? onTheWordOf : entry.chargedTo()));
-        lastBacked = next;
         sequences.back(next);
         backedBytes += next.sizeBytes();
         return entry == null;
@@ -328,7 +326,6 @@ public final class Chain {
         }
         rewinds++;
         backed.clear();
-        lastBacked = null;
         backedBytes = 0;
         path.forEach(batch -> back(batch, Holdings.NOBODY));
     }
@@ -351,7 +348,6 @@ public final class Chain {
                 backOnly(List.of(batch));
             }
             Link link = backed.removeFirst();
-            lastBacked = backed.isEmpty() ? null : lastBacked;
             backedBytes -= batch.sizeBytes();
             holdings.release(link.chargedTo(), batch);
             sequences.certify(batch);

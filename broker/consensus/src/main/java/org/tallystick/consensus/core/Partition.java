@@ -293,7 +293,7 @@ public final class Partition {
         check(
                 hasQuorum(slot, Phase.COMMIT) || slot.votes(Phase.ATTEST) > shared.seat.maxFaulty(),
                 "a replica attests only what a quorum has committed");
-        check(chain.holds(slot.batch), "a replica attests only a batch that it has stored");
+        check(chain.holds(leaf), "a replica attests only a batch that it has stored");
         slot.isAttested = true;
         if (leaf.height() > committedHeight) {
             setCommitted(leaf);

@@ -4,7 +4,7 @@ import java.util.LinkedHashMap;
 import org.tallystick.consensus.core.Chain;
 import org.tallystick.ledger.log.PublisherId;
 
-/** One partition's slices that wait to be certified, and what the {@link Proposer} notes about them. */
+/** One partition's slices that wait to be certified, and its places on the lists of work that they cause. */
 public final class Backlog {
     final LinkedHashMap<PublisherId, PublisherQueue> queues = new LinkedHashMap<>();
 
@@ -12,4 +12,8 @@ public final class Backlog {
     long drainedAt = -1;
     /** True while the partition is in the {@link Proposer}'s line. */
     boolean isReady;
+    /** Its place among those that {@link RequestTimers} times, or -1. */
+    int watchIndex = -1;
+    /** True until the waiting slices have been sent to a new leader. */
+    boolean hasNewLeader;
 }

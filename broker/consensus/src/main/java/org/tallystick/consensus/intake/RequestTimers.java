@@ -9,7 +9,6 @@ import java.util.Set;
 import org.tallystick.consensus.core.Partition;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Environment;
-import org.tallystick.consensus.env.LongsByPartition;
 import org.tallystick.consensus.health.CheckpointSchedule;
 import org.tallystick.consensus.health.Lag;
 import org.tallystick.consensus.health.Lateness;
@@ -46,8 +45,6 @@ public final class RequestTimers {
     private final Requests requests;
     private final Pacemaker pacemaker;
     private final List<Partition> watched = new ArrayList<>();
-    /** Each partition's place among those, or -1. */
-    private final LongsByPartition places = new LongsByPartition(-1);
     /** Those whose leader is unfit, or whose view has yet to be started or renewed. They are looked at in the next tick, without all the others. */
     private final Set<Partition> urgent = new LinkedHashSet<>();
 
@@ -81,32 +78,32 @@ public final class RequestTimers {
     /** Call after each change to the partition. */
     public void watch(Partition partition) {
         PartitionTimes times = timeout.timesOf(partition);
-        int place = (int) places.get(partition.id);
+        Backlog backlog = backlogs.of(partition);
         times.setUnfinished(partition.hasUnfinishedBatches(), env.now());
         if (times.hasFailedLeaders() && partition.isStarted()) {
             times.forgetFailedLeadersIfDone(requests.oldestLoggableSince(partition));
         }
-        if (times.hasBatchesToCome() || requests.hasSlices(partition)) {
-            if (place < 0) {
-                places.put(partition.id, watched.size());
+        if (times.hasBatchesToCome() || !backlog.queues.isEmpty()) {
+            if (backlog.watchIndex < 0) {
+                backlog.watchIndex = watched.size();
                 watched.add(partition);
             }
             if ((peers.unfit() >> partition.leader() & 1) != 0 || partition.needsRenewal() || !partition.isStarted()) {
                 urgent.add(partition);
             }
-        } else if (place >= 0) {
+        } else if (backlog.watchIndex >= 0) {
             Partition last = watched.removeLast();
             if (last != partition) {
-                places.put(last.id, place);
-                watched.set(place, last);
+                backlogs.of(last).watchIndex = backlog.watchIndex;
+                watched.set(backlogs.of(last).watchIndex, last);
             }
-            places.put(partition.id, -1);
+            backlog.watchIndex = -1;
         }
     }
 
     /** It has work, and its view has not started. */
     public boolean awaitsLeader(Partition partition) {
-        return !partition.isStarted() && places.get(partition.id) >= 0;
+        return !partition.isStarted() && backlogs.of(partition).watchIndex >= 0;
     }
 
     public boolean isIdle() {
@@ -199,7 +196,7 @@ public final class RequestTimers {
 
     /** A node that is cut off, or still fetching what it missed, cannot tell whose fault a delay is. */
     private void check(Partition partition) {
-        if (places.get(partition.id) < 0 || !peers.isCaughtUp()) {
+        if (backlogs.of(partition).watchIndex < 0 || !peers.isCaughtUp()) {
             return;
         }
         long period = timeout.periodMicros(partition);

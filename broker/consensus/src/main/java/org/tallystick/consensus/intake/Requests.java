@@ -3,7 +3,6 @@ package org.tallystick.consensus.intake;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
@@ -43,13 +42,6 @@ public final class Requests {
     private final RelaySender relays;
     private final RequestMemory memory;
     private final RelayWindows windows;
-
-    // Both are by the partition's index. Most batches hold no slice that waits here, and a look at their backlogs would
-    // miss the cache.
-    private final BitSet mayHaveSlices = new BitSet();
-    /** Set until the waiting slices have been sent to a new leader. */
-    private final BitSet hasNewLeader = new BitSet();
-
     private final WaitingSlices waiting;
 
     /**
@@ -167,7 +159,6 @@ public final class Requests {
         if (queue == null) {
             queue = new PublisherQueue(partition);
             backlogs.of(partition).queues.put(header.publisher(), queue);
-            mayHaveSlices.set(partition.index);
         } else if (rival != null) {
             release(rival);
         }
@@ -358,15 +349,8 @@ public final class Requests {
                 .allowsNow(partition.restrictedTopic(), request.submission().slice());
     }
 
-    boolean hasSlices(Partition partition) {
-        if (mayHaveSlices.get(partition.index) && backlogs.of(partition).queues.isEmpty()) {
-            mayHaveSlices.clear(partition.index);
-        }
-        return mayHaveSlices.get(partition.index);
-    }
-
     public void onCertified(Partition partition, List<Batch> batches) {
-        for (int i = 0; i < batches.size() && hasSlices(partition); i++) {
+        for (int i = 0; i < batches.size() && !backlogs.of(partition).queues.isEmpty(); i++) {
             for (Slice slice : batches.get(i).slices()) {
                 PublisherQueue queue =
                         backlogs.of(partition).queues.get(slice.header().publisher());
@@ -513,17 +497,18 @@ public final class Requests {
     }
 
     public void onNewLeader(Partition partition) {
-        hasNewLeader.set(partition.index);
+        backlogs.of(partition).hasNewLeader = true;
         backlogs.of(partition).queues.values().forEach(waiting::remove);
         windows.onNewLeader();
     }
 
     /** Call after each change to the partition. */
     public void sendToNewLeader(Partition partition) {
-        if (!hasNewLeader.get(partition.index)) {
+        Backlog backlog = backlogs.of(partition);
+        if (!backlog.hasNewLeader) {
             return;
         }
-        hasNewLeader.clear(partition.index);
+        backlog.hasNewLeader = false;
         for (PublisherQueue queue : backlogs.of(partition).queues.values()) {
             queue.shownAt = Clock.NEVER;
             queue.resentAt = Clock.NEVER;
