@@ -48,7 +48,7 @@ before and after each of the two commits for seeds 1 to 200, and for 1 to 24 wit
 
 The new code used more CPU in all four pairs: 7% more in the brokers and 6% in the clients, by the medians. It mostly met a busier host, and its one quiet run used 1.5 to 4% more than the old
 code's quiet ones. The median p99 was 39 ms against 46, but the worst run is the new code's, and is unexplained. We have not isolated a cause. The candidates are the loss of the heap warmer,
-Micrometer's meters, the JDK's collections in the client, and the core's checks.
+Micrometer's meters, the JDK's collections in the client, and the core's checks. [A later profile](what-the-restructuring-cost.md) went through them.
 
 **What is left.** The heuristics in `consensus.health` and `client.engine` still say "patience" where the documents say "lateness threshold",
 and the command `tally roster seal` kept a second meaning of that word. (It has since become `tally roster combine`, and likewise `tally group combine`.)
