@@ -2,8 +2,8 @@
 
 **Problem.** After [the moves and renames](moving-and-renaming.md), `peak.yaml` took 7% more CPU in the brokers and 6% more in the clients, on a noisy host and for no known reason.
 
-**Result.** The brokers' difference is in the replica's thread, and **it has been only partly removed**. In the quiet runs the brokers' CPU and the delay are now level within the noise.
-But the replica's thread still takes about 12% more, and the clients 3 to 4% more. Nobody has found the clients' share.
+**Result.** The brokers' difference is in the replica's thread, and **most of it is still there**. In the quiet runs the brokers' CPU and the delay are now level within the noise.
+But the replica's thread still takes 12 to 15% more (before: 13 to 28%), and the clients 3 to 4% more. Nobody has found the clients' share.
 
 ## The runs
 
@@ -34,7 +34,7 @@ taken the message and trimmed it before its publisher got a receipt. The old cod
 | Waiting for the host's cores, s | 637 | 193 | 57 | 7 | 52 | 12 |
 
 None of these had a violation or a failed message. That commit also has admission by credits and the new measure of leaders, so it does not isolate the changes below.
-Two things count against it. In the quiet pairs the old code met the busier host. And **in both series the new code took a starved host worse than the old**, with hundreds of leader changes and no fault.
+Two things count against it. In the quiet pairs the old code met the busier host. And **in both series the new code took a starved host worse than the old**, with 2,725 and 385 leader changes and no fault.
 
 ## Removed
 
@@ -57,7 +57,7 @@ Two things count against it. In the quiet pairs the old code met the busier host
 | An ahead-of-time cache with method profiles from a training run. | In one small run of each, the optimizing compiler took 53 s against 54 over all nodes, and was done about 5 s sooner. |
 | The JVM's usual limits on inlining. | None that one unpinned run could show. |
 
-**Wrong guesses.** Micrometer's counters and the scheduled executor are each under 1% of the replica's thread. Of the core's checks only one shows: that an attested batch is held, at 2 to 5%. It stays.
+**Wrong guesses.** Micrometer's counters and the scheduled executor are each about 1% of the replica's thread. Of the core's checks only one shows: that an attested batch is held, at 2 to 5%. It stays.
 The heap warmer was not tried again. The kernel's time in the collector's threads was next to nothing after the warm-up.
 
 ## What is left
