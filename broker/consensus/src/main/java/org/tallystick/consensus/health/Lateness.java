@@ -46,9 +46,6 @@ public final class Lateness {
     private final LeaderTimeout timeout;
     private final Account[] accounts;
 
-    /** What this node has not read during a pause of its own is not its peers' fault. */
-    private final RecentPeak ownPause = new RecentPeak();
-
     private long judgingSince;
     private long allowanceMicros;
 
@@ -74,8 +71,16 @@ public final class Lateness {
     /** A leader is also allowed its distance, and a strain that it owns up to. If that lasts, it steps down by itself. */
     public long allowanceMicros(int leader) {
         Peer peer = usual.peer(leader);
-        long ownStrain = Math.max(0, peer.strainMicros - usual.sharedStrainMicros()) / 2;
-        return allowanceMicros + Math.min(peer.roundTripMicros + ownStrain, Timings.MAX_DISTANCE_MICROS);
+        return allowanceMicros
+                + Math.min(peer.roundTripMicros + ownStrainMicros(peer) / 2, Timings.MAX_DISTANCE_MICROS);
+    }
+
+    public boolean ownsUpToStrain(int leader) {
+        return ownStrainMicros(usual.peer(leader)) >= Timings.LEADER_STALL_MICROS;
+    }
+
+    private long ownStrainMicros(Peer peer) {
+        return Math.max(0, peer.strainMicros - usual.sharedStrainMicros());
     }
 
     /**
@@ -98,27 +103,25 @@ public final class Lateness {
 
     /**
      * The allowance is twice what f + 1 leaders have lately reached. So at most f leaders can be beyond it at a time, and trouble that
-     * all share, such as an overload, accuses nobody.
+     * all share, such as an overload or this node's own pause, accuses nobody.
      *
      * @param isJudge false while this node is behind or short itself, and so cannot tell whose fault a delay is
      */
     void update(long elapsedMicros, boolean isJudge) {
         judgingSince = isJudge ? judgingSince : env.now();
-        ownPause.age(elapsedMicros);
-        ownPause.add(elapsedMicros - env.tuning().heartbeatMicros());
         for (Peer peer : usual.others()) {
             accounts[peer.member].recent.age(elapsedMicros);
             accounts[peer.member].recent.add(latenessOf(peer));
         }
         long reached = usual.ofMoreThanF(peer -> Math.max(peer.took.micros(), accounts[peer.member].recent.micros()));
-        long usualMicros = Math.max(2 * Math.max(reached, ownPause.micros()), usual.expectedMicros() / 2);
+        long usualMicros = Math.max(2 * reached, usual.expectedMicros() / 2);
         // Where slices take seconds, queues differ by more than any margin, and the leaders are left to the partitions'
         // timers.
         long overloadMicros = 2 * (timeout.periodMicros() - env.tuning().minPatienceMicros());
         allowanceMicros = Timings.TICK_MICROS + Math.max(usualMicros, overloadMicros);
         for (Peer peer : usual.others()) {
             Account account = accounts[peer.member];
-            long excess = Math.min(latenessOf(peer), Timings.ROUND_LIFETIME_MICROS) - allowanceMicros(peer.member);
+            long excess = Math.min(latenessOf(peer), Timings.LONGEST_DELAY_MICROS) - allowanceMicros(peer.member);
             // It has been that late for no longer than the excess itself.
             long forMicros = excess > 0 ? Math.min(elapsedMicros, excess) : elapsedMicros;
             account.debt = isJudge ? Math.clamp(account.debt + excess * forMicros, 0, MAX_DEBT) : 0;

@@ -13,7 +13,7 @@ import org.tallystick.consensus.message.ViewQuery;
 
 /** Decides when to ask for another view, and for which. The core counts the asks, and enters the view. */
 public final class Pacemaker {
-    /** An ask lapses after this many periods ({@link LeaderTimeout#periodMicros}), if the partition has had a certificate since. */
+    /** An ask lapses after this many periods ({@link LeaderTimeout#answerMicros}), if the partition has had a certificate since. */
     private static final int ASK_LIFETIME_PERIODS = 6;
 
     /** An ask is said again after one period, and the gap grows by a period after each so many repeats. */
@@ -52,15 +52,24 @@ public final class Pacemaker {
      * measure of leaders no longer counts here. Liars could otherwise use one honest accuser to end every view early (P8).
      */
     public boolean leavesAtOnce(Partition partition) {
-        return timeout.timesOf(partition).leadersLeft > env.seat().maxFaulty()
-                ? !peers.mayBeVoting(partition.leader())
-                : !peers.isFit(partition.leader());
+        return isLeftToItsTimer(partition) ? !peers.mayBeVoting(partition.leader()) : !peers.isFit(partition.leader());
+    }
+
+    private boolean isLeftToItsTimer(Partition partition) {
+        return timeout.timesOf(partition).leadersLeft > env.seat().maxFaulty();
+    }
+
+    /** The leader is late here by the measure of leaders, though the timer has not run out. */
+    public void complainEarly(Partition partition) {
+        if (!isLeftToItsTimer(partition)) {
+            complain(partition);
+        }
     }
 
     /** The leader has failed. Never asking for less than before lets replicas that have drifted apart meet again. */
     public void complain(Partition partition) {
         ViewVotes.Ask own = timeout.timesOf(partition).ownAsk;
-        if (own == null || !own.blames() || env.since(own.at()) >= timeout.periodMicros()) {
+        if (own == null || !own.blames() || env.since(own.at()) >= timeout.answerMicros()) {
             long from = Math.max(partition.view() + 1, partition.askedView());
             want(partition, nextFitView(partition, from, partition.leader()), true);
         }
@@ -147,7 +156,8 @@ public final class Pacemaker {
     }
 
     private boolean isViewNew(Partition partition) {
-        return env.since(timeout.timesOf(partition).viewEnteredAt) < 2 * timeout.periodMicros(partition);
+        return env.since(timeout.timesOf(partition).viewEnteredAt)
+                < 2 * timeout.timesOf(partition).backOff(timeout.answerMicros());
     }
 
     /** The first view from {@code from} on whose leader is fit and not {@code excluded}. */
@@ -198,6 +208,9 @@ public final class Pacemaker {
         if (cause == CoreListener.Cause.QUORUM_ASKED && leaderFailed) {
             peers.onDeposed(formerLeader);
         }
+        if (cause == CoreListener.Cause.QUORUM_ASKED && times.viewEnteredAt == Clock.NEVER) {
+            timeout.extendRenewals();
+        }
         times.onNewView(env, leaderFailed);
         if (cause == CoreListener.Cause.RECOVERY) {
             // Like a view that was found on the disk, it may be renewed at once.
@@ -212,7 +225,7 @@ public final class Pacemaker {
     public void remindOfView(Partition partition) {
         PartitionTimes times = timeout.timesOf(partition);
         long quietSince = Math.max(times.remindedAt, times.viewEnteredAt);
-        if (partition.maySpeak() && env.since(quietSince) >= 2 * timeout.periodMicros() && !isComplaining(partition)) {
+        if (partition.maySpeak() && env.since(quietSince) >= 2 * timeout.answerMicros() && !isComplaining(partition)) {
             times.remindedAt = env.now();
             if (partition.isStarted()) {
                 core.ask(partition, partition.view(), true);
@@ -260,7 +273,7 @@ public final class Pacemaker {
 
     /** Repeats that change nothing grow rarer, so that they cannot be what keeps slow nodes busy. */
     private long gapMicros(Partition partition) {
-        return timeout.periodMicros()
+        return timeout.answerMicros()
                 * (1 + (isFutile(partition) ? timeout.timesOf(partition).repeats / REPEATS_PER_GAP : 0));
     }
 
@@ -281,6 +294,6 @@ public final class Pacemaker {
     /** While a partition stands still its asks stand too, however far apart they come. */
     public long oldestLiveAsk(Partition partition) {
         return Math.min(
-                env.now() - ASK_LIFETIME_PERIODS * timeout.periodMicros(), timeout.timesOf(partition).certifiedAt);
+                env.now() - ASK_LIFETIME_PERIODS * timeout.answerMicros(), timeout.timesOf(partition).certifiedAt);
     }
 }
