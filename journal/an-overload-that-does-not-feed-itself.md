@@ -15,7 +15,7 @@ disk was capped with a `blkio` cgroup for 28 s, at a share of what the run had b
 | Nodes sign their clients' wait, and the home shows a quorum of these | Chosen. A liar gains only in proportion to what most honest members' clients bear. |
 
 With f + 1 reports, one honest member with a flooder would excuse any liar, so it takes a quorum. The client checks the signatures only
-when it would otherwise act. [Hedging](../docs/reference/controls.md#client) has since replaced all of this.
+when it would otherwise act. [Hedging](hedging.md) has since replaced all of this.
 
 ## Who waits
 
