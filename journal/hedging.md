@@ -10,12 +10,12 @@ to tell it when not to believe the detectors. Trouble still cost seconds: a stal
 | Choosing a member | `FreezeDetector`, `SilenceEstimator`, `AckTimeout`, `OverloadAllowance`, `MemberSearch`, `DoublingTimeout`, `WithholdingDetector`, `LagTimeout` | `HedgeDelay`, `Standbys`, `PublishHedge`, `ReadHedge`, `Witness`, `HomeAudition` |
 | Sending | `SendWindow`, `CongestionWindow`, `RequestPacer`, `AdaptiveLinger` | `SendController` |
 | On the nodes | `OverloadNotice`, `WaitReports`, two messages and a kind of signature | Nothing |
-| Durations of these | Over 50, in 20 classes | 13, in `ClientTimings` |
+| Durations of these | 50, in 20 classes | 13, in `ClientTimings` |
 | A home that drops slices and answers pings | 2 to 4.5 s | 0.53 s, then 0.28 s, then as usual |
 | Members that were catching up are well again | Up to 12 s until the next try | 0.5 s |
 | Slices sent twice in 25 s of overload (`OverloadTest`) | 0 | About 140, for 1,500 messages |
 
-The client's own code is no smaller than before. What was saved is on the nodes.
+The client's own code is only about 90 lines shorter. Most of what was saved is on the nodes.
 
 ## Why not simply race two members
 

@@ -61,13 +61,13 @@ final class Witness {
         }
     }
 
-    /** Members learn of a batch at slightly different times, so a claim has to stand for as long as a pong may take. */
+    /** Members learn of a batch at slightly different times, so a claim has to stand for as long as a pong may take, unless that has passed. */
     private void onHeads(@Nullable ToClient answer) {
         List<PartitionHeight> ahead = answer instanceof ToClient.Heads heads ? unreached(heads.heights()) : List.of();
         isAsking = !ahead.isEmpty() && race == null;
         if (isAsking) {
             route.probe(Long.MIN_VALUE);
-            scheduler.alarm(() -> askForProof(unreached(ahead))).setIn(route.delay.pongMicros());
+            scheduler.alarm(() -> askForProof(unreached(ahead))).setIn(route.isSilent() ? 0 : route.delay.pongMicros());
         } else if (ahead.isEmpty() && answer != null) {
             route.delay.onTimely(scheduler.now() - askedAtMicros);
         }
