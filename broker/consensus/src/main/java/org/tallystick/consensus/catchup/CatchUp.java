@@ -163,7 +163,10 @@ public final class CatchUp {
         }
         for (Map.Entry<Integer, Peer.Claim> entry : peer.claims.entrySet()) {
             Partition partition = core.partitions().get(entry.getKey());
-            if (partition != null && isDue(partition, entry.getValue()) && tryReserve(partition, peer)) {
+            if (partition != null
+                    && isDue(partition, entry.getValue())
+                    && !isInInbox(partition, entry.getValue())
+                    && tryReserve(partition, peer)) {
                 asked.add(partition);
                 if (asked.size() == HistoryQuery.MAX_PARTITIONS) {
                     break;
@@ -198,6 +201,17 @@ public final class CatchUp {
         Slot next = partition.slots().isEmpty() ? null : partition.slots().getFirst();
         boolean isInRound = next != null && next.isLocked() && next.leaf.height() <= partition.certifiedHeight() + 1;
         return isInRound ? GRACE_IN_ROUND_MICROS : Lag.GRACE_MICROS;
+    }
+
+    /**
+     * Heartbeats overtake the proposals that wait for a busy replica. Fetching those batches would make it pay twice when it can
+     * least afford to. A gap shows that they are not on their way, and the wait has an end because a liar can flood its own lane.
+     */
+    private boolean isInInbox(Partition partition, Peer.Claim claim) {
+        return 2 * peers.get(partition.leader()).proposalWaitMicros(env.now()) >= Lag.GRACE_MICROS
+                && env.since(claim.since()) < REPLY_TIMEOUT_MICROS
+                && (partition.slots().isEmpty()
+                        || partition.slots().getFirst().leaf.height() <= partition.certifiedHeight() + 1);
     }
 
     /**
