@@ -268,7 +268,9 @@ public final class Route {
             return offered != null;
         }
         // When a split ends, all members recover within moments. The one in use gets that long to follow.
-        long settlingMicros = link.changedAtMicros() + PATIENCE_MICROS - scheduler.now();
+        long changedAtMicros = Math.max(
+                link.changedAtMicros(), offered == Standing.CURRENT ? Long.MIN_VALUE : current.changedAtMicros());
+        long settlingMicros = changedAtMicros + PATIENCE_MICROS - scheduler.now();
         if (settlingMicros > 0) {
             search.setIn(settlingMicros);
             return false;

@@ -164,8 +164,8 @@ final class Witness {
         race = null;
         check.cancel();
         if (isOpen(ended)) {
-            if (isBusy(ended)) {
-                // If the client itself is too slow, no member will do better, so it moves ever more rarely.
+            if (reason == Reason.STALE) {
+                // If the client or every member is too slow, none will do better, so it moves ever more rarely.
                 route.delay.backOffTo(2 * route.delay.patienceMicros());
             }
             route.moveTo(

@@ -390,6 +390,32 @@ class HedgingTest {
     }
 
     @Test
+    void aSubscriberStaysWhileItsHomeCatchesUpForAMomentAsASplitEnds() {
+        app.subscriber().subscribe(TOPIC, Start.beginning());
+        exchange.runFor(3_000);
+        IntStream.of(6, 5, 4, 3, 2, 1, HOME)
+                .forEach(member -> exchange.nodes.get(member).becomes(Standing.CUT_OFF));
+        exchange.runFor(5_000);
+        exchange.home().becomes(Standing.CATCHING_UP);
+        exchange.runFor(50);
+        exchange.nodes.forEach(node -> node.becomes(Standing.CURRENT));
+        exchange.runFor(1_000);
+
+        assertThat(app.changes).isEmpty();
+    }
+
+    @Test
+    void aSubscriberMovesEverMoreRarelyWhenEveryMemberIsSlowToDeliver() {
+        app.subscriber().subscribe(TOPIC, Start.beginning());
+        exchange.runFor(3_000);
+        exchange.nodes.forEach(node -> node.says = message -> message instanceof ToClient.Deliver ? null : message);
+        exchange.write(FIRST_ID, "news");
+        exchange.runFor(30_000);
+
+        assertThat(state().moves()).isBetween(3L, 9L);
+    }
+
+    @Test
     void aDeadConnectionIsNoticedThoughEveryStandbyHidesTheNews() {
         app.subscriber().subscribe(TOPIC, Start.beginning());
         exchange.runFor(15_000);
