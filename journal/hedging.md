@@ -28,7 +28,7 @@ The client's own code is only about 90 lines shorter. Most of what was saved is 
 
 ## Measurements
 
-Stories are simulated, and each figure is one run. Delays are the worst, in ms. The first pair differs in the client alone, on the rig before its calibration. The second
+Stories are simulated, and each figure is one run, of the nearly final rules. The range for `split` covers four versions. Delays are the worst, in ms. The first pair differs in the client alone, on the rig before its calibration. The second
 is on the calibrated rig, and also has the new admission and the new handling of leaders, so it does not show the client's share.
 
 | Story | Old client | New client | All old | All new | Target |
@@ -36,9 +36,9 @@ is on the calibrated rig, and also has the new admission and the new handling of
 | stale | 2,513 | 760 | 1,815 | 1,049 | 1,500 |
 | tamper | 593 | 360 | | | 1,500 |
 | hiccups | 660 | 645 | 773 | 548 | 600 |
-| pause, one member | 349 | 731 | 713 | **683** | 600 |
-| pause, two | | | 3,761 | 607 | 1,000 |
-| split: until the last partition resumes | | | 6,896 | **4,781** | 2,000 |
+| pause, one member | 349 | 731 | 713 | 589 | 600 |
+| pause, two | | | 3,761 | 597 | 1,000 |
+| split: until the last partition resumes | | | 6,896 | **4,700 to 6,800** | 2,000 |
 | blackout: the same | | | 9,978 | **8,596** | 4,000 |
 | one-writer: the job's worst p99 | | | 87 | **69** | Twice the others', missed by under 1 ms |
 
@@ -63,3 +63,5 @@ Two more rules were built and removed, because no test noticed their absence: ke
 - A member that is slow but answers pings keeps its publishers while their slices take under half a second, and longer while the standby is slow too. The story `slow-machines` has delays of 5 s.
 - On real machines with no fault, publishers left a member as slow 772 times in one run of `peak`, under an earlier version of the rules. How many of those moves helped is not known.
 - After a split or a power cut the targets are missed. The backlog is worked off at the nodes' full speed, and a partition resumes only when its turn comes.
+  Subscribers fall behind at every member then, and 100 of them moved 91 times in vain (150 before their patience doubled).
+- In `pause` and `hiccups`, the p99 of unaffected traffic is 2.3 to 3.6 times the usual in its worst window, where the target is 1.5. In `pause` that is after two members return.

@@ -410,9 +410,9 @@ class HedgingTest {
         exchange.runFor(3_000);
         exchange.nodes.forEach(node -> node.says = message -> message instanceof ToClient.Deliver ? null : message);
         exchange.write(FIRST_ID, "news");
-        exchange.runFor(30_000);
+        exchange.runFor(60_000);
 
-        assertThat(state().moves()).isBetween(3L, 9L);
+        assertThat(state().moves()).as("about one for each longest patience").isBetween(3L, 17L);
     }
 
     @Test
