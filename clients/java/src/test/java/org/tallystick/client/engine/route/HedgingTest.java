@@ -408,9 +408,15 @@ class HedgingTest {
     void aSubscriberMovesEverMoreRarelyWhenEveryMemberIsSlowToDeliver() {
         app.subscriber().subscribe(TOPIC, Start.beginning());
         exchange.runFor(3_000);
-        exchange.nodes.forEach(node -> node.says = message -> message instanceof ToClient.Deliver ? null : message);
+        exchange.nodes.forEach(node -> node.says = message ->
+                message instanceof ToClient.Deliver deliver && deliver.range().partition() == FIRST_ID
+                        ? null
+                        : message);
         exchange.write(FIRST_ID, "news");
-        exchange.runFor(60_000);
+        for (int i = 0; i < 600; i++) {
+            exchange.write(SECOND_ID, "other");
+            exchange.runFor(100);
+        }
 
         assertThat(state().moves()).as("about one for each longest patience").isBetween(3L, 17L);
     }
