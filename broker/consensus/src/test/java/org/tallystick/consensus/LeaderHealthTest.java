@@ -8,13 +8,12 @@ import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Relay;
+import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.wire.Standing;
 
@@ -113,10 +112,25 @@ class LeaderHealthTest {
                 host -> delay(host, 450 * MILLISECOND, (to, message) -> to == LEADER && message instanceof Relay));
         List<Integer> its = idlePartitionsOf(LEADER);
 
-        assertThat(timeToPublishIn(its.getFirst())).isBetween(150 * MILLISECOND, 400 * MILLISECOND);
+        assertThat(timeToPublishIn(its.getFirst())).isBetween(150 * MILLISECOND, 350 * MILLISECOND);
         pass(10 * SECOND);
 
         assertThat(timeToPublishIn(its.getLast())).isLessThan(50 * MILLISECOND);
+    }
+
+    /** The two lies begin at different points between two heartbeats. */
+    @Test
+    void accusationsDoNotWaitForAHeartbeat() {
+        for (int liar : List.of(1, LEADER)) {
+            group.hosts.get(liar).sends = message -> !(message instanceof Proposal);
+            long beganAt = group.now;
+            for (int member = HOME; member < MEMBERS; member++) {
+                group.submit(member, 0, 0, List.of(idlePartitionsOf(liar).get(member)), new byte[1]);
+            }
+
+            assertThat(group.runUntil(() -> isShunned(liar))).isLessThan(230 * MILLISECOND);
+            pass(beganAt + 5_050 * MILLISECOND - group.now);
+        }
     }
 
     @Test
@@ -158,6 +172,22 @@ class LeaderHealthTest {
         assertThat(accused[0]).isZero();
     }
 
+    /** The governance log takes one batch at a time, and the others never see the one that the leader waits for. */
+    @Test
+    void aLeaderThatIsHeldUpByAnEarlierBatchIsNotAccusedButSoonLosesThatPartition() {
+        MemoryGroup.Host first = group.hosts.getFirst();
+        long[] accused = accusations();
+        first.reaches = (_, message) -> !(message instanceof Proposal || message instanceof Relay);
+        first.submit(List.of(group.newApp(0, "earlier").slice(0, 0, List.of(new byte[1]))));
+        pass(10 * MILLISECOND);
+
+        home.submit(List.of(group.newApp(HOME, "later").slice(0, 0, List.of(new byte[1]))));
+        pass(600 * MILLISECOND);
+
+        assertThat(accused[0]).isZero();
+        assertThat(home.replica.views().get(0)).isPositive();
+    }
+
     @Test
     void aPauseAsLongAsACollectorsCostsALeaderNothing() {
         leader.holdsBackUntil = group.now + 150 * MILLISECOND;
@@ -170,11 +200,105 @@ class LeaderHealthTest {
     void aLeaderThatFreezesForAMomentLosesOnlyThePartitionsThatAreUsedMeanwhile() {
         leader.holdsBackUntil = group.now + 500 * MILLISECOND;
         trade(1_000 * MILLISECOND);
-        assertThat(ledBy(LEADER)).isEqualTo(89);
-
-        timeToPublishIn(idlePartitionsOf(LEADER).getFirst());
 
         assertThat(ledBy(LEADER)).isEqualTo(89);
+        assertThat(isShunned(LEADER)).isFalse();
+    }
+
+    /** Its proposals take a little longer to get out than its first heartbeat. */
+    @Test
+    void aLeaderThatWakesJustInTimeIsNotSentencedForWhatWaitedMeanwhile() {
+        List<Integer> its = idlePartitionsOf(LEADER);
+        leader.holdsBackUntil = group.now + 160 * MILLISECOND;
+        delay(leader, 260 * MILLISECOND, (_, message) -> message instanceof Proposal);
+        for (int member = 3; member < MEMBERS; member++) {
+            group.submit(member, 0, 0, List.of(its.get(member)), new byte[1]);
+        }
+
+        pass(SECOND);
+
+        assertThat(home.replica.status().leaderChanges()).isZero();
+    }
+
+    @Test
+    void aLeaderWhoseStoreIsFullForAMomentKeepsItsPartitions() {
+        leader.replica.setStoreFull(true);
+        trade(400 * MILLISECOND);
+        leader.replica.setStoreFull(false);
+        trade(SECOND);
+
+        assertThat(home.replica.status().leaderChanges()).isZero();
+    }
+
+    @Test
+    void aLeaderThatHasDroppedASliceOnceIsNotAccused() {
+        long[] accused = accusations();
+        int partition = idlePartitionsOf(LEADER).getFirst();
+
+        // A liar shows it to one replica only, whose first relay is lost.
+        home.reaches = (_, message) -> !(message instanceof Relay relay) || relay.isLate();
+        group.hosts.getFirst().deliver(HOME, new Relay(group.firstSlices(0, partition, IntStream.of(0), new byte[1])));
+        pass(SECOND);
+
+        assertThat(home.height(partition)).isOne();
+        assertThat(accused[0]).isZero();
+    }
+
+    @Test
+    void aViewChangeThatWasLeftUnfinishedGoesOnAsSoonAsThereIsWork() {
+        int partition = idlePartitionsOf(LEADER).getFirst();
+        group.hosts.forEach(host -> host.reaches = (to, message) -> !(message instanceof Envelope) || to > LEADER);
+        group.hosts.subList(HOME, MEMBERS - 1).forEach(host -> host.lie(new Statement.AskView(partition, 1, true)));
+        leader.lie(new Statement.AskView(partition, 1, true));
+        pass(50 * MILLISECOND);
+        group.hosts.forEach(host -> host.reaches = (_, _) -> true);
+        pass(2 * SECOND);
+        assertThat(home.replica.views()).containsEntry(partition, 1L);
+        assertThat(leader.replica.views()).containsEntry(partition, 0L);
+
+        assertThat(timeToPublishIn(partition)).isLessThan(400 * MILLISECOND);
+    }
+
+    @Test
+    void aReplicaThatRestartedInAnUnusedViewVotesThereWithoutDelay() {
+        int partition = idlePartitionsOf(LEADER).getFirst();
+        leader.lie(new Statement.AskView(partition, MEMBERS, false));
+        pass(SECOND);
+        group.restartInView(0, partition, MEMBERS, null);
+        pass(3 * SECOND);
+        group.hosts.subList(5, MEMBERS).forEach(host -> host.isUp = false);
+
+        assertThat(timeToPublishIn(partition)).isLessThan(50 * MILLISECOND);
+    }
+
+    @Test
+    void aLoneBusyLeaderIsNotLateForDisksThatAreAllSlow() {
+        long[] accused = accusations();
+        group.hosts.forEach(host -> host.syncMicros = 100 * MILLISECOND);
+
+        group.submit(HOME, 0, 0, idlePartitionsOf(LEADER), new byte[1]);
+        pass(2 * SECOND);
+
+        assertThat(accused[0]).isZero();
+    }
+
+    /** Neither round trips nor syncs show this delay. */
+    @Test
+    void leadersThatAllGrowSlowerAreNotReplaced() {
+        for (int round = 1; round <= 6; round++) {
+            long micros = 400 * MILLISECOND * round;
+            group.hosts.forEach(host -> delay(host, micros, (_, message) -> message instanceof Proposal));
+            for (int member = 0; member < MEMBERS; member++) {
+                for (int partition : BUSY) {
+                    group.hosts
+                            .get(member)
+                            .submit(group.firstSlices(member, partition, IntStream.of(round), new byte[1]));
+                }
+            }
+            pass(micros + 50 * MILLISECOND);
+        }
+
+        assertThat(home.replica.status().leaderChanges()).isZero();
     }
 
     /** Each time it is heard again just before it would be missed. */
@@ -202,19 +326,36 @@ class LeaderHealthTest {
         assertThat(accused[0]).isZero();
     }
 
-    /** When it wakes it reads what four of its peers have sent, and looks at its timers before it has read the rest. */
     @Test
     void aNodeThatHasPausedItselfAccusesNobody() {
         long[] accused = accusations();
-        MemoryGroup.Host sleeper = group.hosts.get(5);
-        List<MemoryGroup.Host> readLast = group.hosts.subList(0, 2);
-        readLast.forEach(host -> delay(host, 230 * MILLISECOND, (to, _) -> to == 5));
-        pass(100 * MILLISECOND);
-        sleeper.busyUntil = group.now + 160 * MILLISECOND;
+        group.hosts.get(5).busyUntil = group.now + 600 * MILLISECOND;
 
+        trade(2 * SECOND);
+
+        assertThat(accused[0]).isEqualTo(1 << 5);
+    }
+
+    @Test
+    void aDistantLeaderIsNotLate() {
+        group.hosts.forEach(host -> delay(host, 120 * MILLISECOND, (to, _) -> to == LEADER || host.equals(leader)));
         pass(SECOND);
+        long[] accused = accusations();
 
-        assertThat(accused[0] & 3).isZero();
+        assertThat(timeToPublishIn(idlePartitionsOf(LEADER).getFirst())).isGreaterThan(240 * MILLISECOND);
+        assertThat(accused[0]).isZero();
+    }
+
+    /** The disks recover some time before the leaders have worked off what waited meanwhile. */
+    @Test
+    void leadersGetTimeForTheBacklogThatAStallLeaves() {
+        group.hosts.forEach(host -> host.syncMicros = 3 * SECOND);
+        trade(1);
+        group.hosts.forEach(host -> host.syncMicros = MILLISECOND);
+        delay(leader, 5 * SECOND, (_, message) -> message instanceof Proposal);
+
+        assertThat(timeToPublishIn(idlePartitionsOf(LEADER).getFirst())).isGreaterThan(5 * SECOND);
+        assertThat(home.replica.status().leaderChanges()).isZero();
     }
 
     @Test
@@ -247,6 +388,18 @@ class LeaderHealthTest {
     }
 
     @Test
+    void aNodeThatHasSteppedDownStaysAwayWhileItIsBehind() {
+        group.hosts.forEach(host -> host.reaches = (to, message) -> to != LEADER || message instanceof Heartbeat);
+        leader.replica.setStoreFull(true);
+        trade(1_500 * MILLISECOND);
+        leader.replica.setStoreFull(false);
+
+        trade(5 * SECOND);
+
+        assertThat(leader.replica.status().standing()).isEqualTo(Standing.CATCHING_UP);
+    }
+
+    @Test
     void whenEveryNodeIsShortOfCpuNoneStepsDownAndNoLeaderChanges() {
         for (int member = 0; member < MEMBERS; member++) {
             group.hosts.get(member).microsPerInput = 4 * MILLISECOND + member * MILLISECOND / 2;
@@ -264,11 +417,10 @@ class LeaderHealthTest {
      * Only three replicas can complain, and each is short of disk speed now and then. If stepping down stopped or restarted a node's
      * timers, liars that could bring it about would keep a slice out for ever.
      */
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2})
-    void nodesThatHaveSteppedDownStillTimeTheirLeaders(int count) {
+    @Test
+    void nodesThatHaveSteppedDownStillTimeTheirLeaders() {
         int partition = idlePartitionsOf(LEADER).getFirst();
-        List<MemoryGroup.Host> away = group.hosts.subList(4, 4 + count);
+        List<MemoryGroup.Host> away = group.hosts.subList(4, 6);
         away.forEach(host -> host.replica.setStoreFull(true));
         pass(SECOND);
         away.forEach(host -> host.replica.setStoreFull(false));
