@@ -61,13 +61,13 @@ final class Witness {
         }
     }
 
-    /** Members learn of a batch at slightly different times, so a claim has to stand for as long as a pong may take. */
+    /** Members learn of a batch at slightly different times, so a claim has to stand for as long as a pong may take, unless that has passed. */
     private void onHeads(@Nullable ToClient answer) {
         List<PartitionHeight> ahead = answer instanceof ToClient.Heads heads ? unreached(heads.heights()) : List.of();
         isAsking = !ahead.isEmpty() && race == null;
         if (isAsking) {
             route.probe(Long.MIN_VALUE);
-            scheduler.alarm(() -> askForProof(unreached(ahead))).setIn(route.delay.pongMicros());
+            scheduler.alarm(() -> askForProof(unreached(ahead))).setIn(route.isSilent() ? 0 : route.delay.pongMicros());
         } else if (ahead.isEmpty() && answer != null) {
             route.delay.onTimely(scheduler.now() - askedAtMicros);
         }
@@ -164,8 +164,8 @@ final class Witness {
         race = null;
         check.cancel();
         if (isOpen(ended)) {
-            if (isBusy(ended)) {
-                // If the client itself is too slow, no member will do better, so it moves ever more rarely.
+            if (reason == Reason.STALE) {
+                // If the client or every member is too slow, none will do better, so it moves ever more rarely.
                 route.delay.backOffTo(2 * route.delay.patienceMicros());
             }
             route.moveTo(
