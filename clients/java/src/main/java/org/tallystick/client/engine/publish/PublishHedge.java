@@ -48,6 +48,10 @@ final class PublishHedge {
     private @Nullable Link inUse;
     private @Nullable Race race;
     private @Nullable Win win;
+    /** The standby that lost the last race. It may be an accomplice of the member in use, so it does not get the next. */
+    private @Nullable Link loser;
+    /** The hedges that have not helped since a slice was prompt. Only f of them show that an honest member did no better. */
+    private int losses;
 
     /** Since the member in use last got the oldest slice logged without help. */
     private int hedgesInARow;
@@ -76,6 +80,7 @@ final class PublishHedge {
             inUse = writer;
             race = null;
             win = null;
+            losses = 0;
             hedgesInARow = 0;
             unanswered.forEach(sent -> sent.sentAtMicros = scheduler.now());
         }
@@ -148,7 +153,8 @@ final class PublishHedge {
     private boolean hedge(Link writer) {
         long now = scheduler.now();
         Race fruitless = race;
-        Link standby = route.standbys.next(fruitless == null ? null : fruitless.standby);
+        Link standby =
+                route.standbys.next(fruitless != null ? fruitless.standby : route.standbys.areEnough() ? null : loser);
         if (standby == null && (route.isSilent() || (fruitless != null && now < fruitless.endsAtMicros))) {
             return false;
         }
@@ -174,6 +180,7 @@ final class PublishHedge {
         if (fruitless == null && win != null) {
             allowedMicros = Math.max(allowedMicros, 2 * win.waitedMicros);
         }
+        losses += isRepeat ? 1 : 0;
         if (isRepeat && route.isSilent()) {
             route.delay.backOffTo(waitedMicros);
         }
@@ -219,6 +226,7 @@ final class PublishHedge {
             }
             if (tookMicros < PROMPT_MICROS) {
                 promptAtMicros = scheduler.now();
+                losses = 0;
                 win = win != null && win.partition == sent.partition() ? null : win;
             }
         }
@@ -242,8 +250,12 @@ final class PublishHedge {
         boolean isConfirmed = couldConfirm(ended.judged) && ended.waitedMicros + tookMicros < PATIENCE_MICROS;
         boolean isReliedOn = mayHaveHelped && ++hedgesInARow > HEDGES_TOLERATED;
         hedgedAtMicros = now;
-        if (mayHaveHelped) {
+        loser = isWon ? null : standby;
+        losses = isWon ? 0 : losses + 1;
+        if (isWon) {
             route.standbys.prefer(standby);
+        } else {
+            route.standbys.demote(standby);
         }
         if (!route.isSilent() && (isReliedOn || (isWon && (isDecisive || isConfirmed)))) {
             moveTo(standby, Reason.SLOW, "its publishes were acknowledged only once another member had them");
@@ -251,7 +263,9 @@ final class PublishHedge {
             win = new Win(ended.judged.partition(), boundMicros, now);
         } else {
             win = null;
-            route.delay.backOffTo(FACTOR * (now - ended.judged.sentAtMicros));
+            if (losses >= route.members.maxFaulty()) {
+                route.delay.backOffTo(FACTOR * (now - ended.judged.sentAtMicros));
+            }
         }
         check.setIn(PROMPT_MICROS);
     }

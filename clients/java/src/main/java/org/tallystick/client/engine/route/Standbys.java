@@ -82,6 +82,13 @@ public final class Standbys {
         }
     }
 
+    /** This one has not helped, so another gets the next hedge. */
+    public void demote(Link link) {
+        if (links.remove(link)) {
+            links.add(link);
+        }
+    }
+
     /** Connects to the member whose turn it is, unless it is too soon for that. */
     public @Nullable Link recruit() {
         Integer member = waitMicros() > 0 ? null : nextMember();

@@ -43,6 +43,9 @@ final class Witness {
     private long askedAtMicros;
     private @Nullable Race race;
     private boolean isOverdue;
+    // The first and the last time, in the present run of races, that the member in use was late and excused.
+    private long firstExcusedMicros;
+    private long lastExcusedMicros = Long.MIN_VALUE / 2;
 
     Witness(Scheduler scheduler, TrustedRoster trusted, Fetcher fetcher, Link link) {
         this.scheduler = scheduler;
@@ -143,13 +146,22 @@ final class Witness {
 
     /**
      * Returning subscribers take turns behind the live ones at every member, so moving helps them only if nothing comes. But a
-     * liar could trickle for ever, so in the end another member gets a turn anyway.
+     * liar could trickle for ever, so in the end another member gets a turn anyway. That time runs on from race to race, or
+     * the liar could finish each just in time.
      */
     private long deadlineMicros(Race running) {
-        long dueMicros = running.isBacklog
-                ? Math.max(running.atMicros, fetcher.deliveredAtMicros()) + TIMEOUT_MICROS
-                : running.atMicros + (isBusy(running) ? BUSY_FACTOR : 1) * route.delay.patienceMicros();
-        return Math.min(Math.max(dueMicros, fetcher.catchUp.endsAtMicros()), running.atMicros + MEMORY_MICROS);
+        long dueMicros = running.atMicros + (isBusy(running) ? BUSY_FACTOR : 1) * route.delay.patienceMicros();
+        if (scheduler.now() < dueMicros) {
+            return dueMicros;
+        }
+        if (scheduler.now() - lastExcusedMicros > TIMEOUT_MICROS || !fetcher.hasBeenFreeSince(firstExcusedMicros)) {
+            firstExcusedMicros = running.atMicros;
+        }
+        lastExcusedMicros = scheduler.now();
+        if (running.isBacklog) {
+            dueMicros = Math.max(running.atMicros, fetcher.deliveredAtMicros()) + TIMEOUT_MICROS;
+        }
+        return Math.min(Math.max(dueMicros, fetcher.catchUp.endsAtMicros()), firstExcusedMicros + MEMORY_MICROS);
     }
 
     private boolean isBusy(Race running) {

@@ -17,8 +17,8 @@ import org.tallystick.client.engine.ScriptedNode;
 import org.tallystick.client.engine.publish.PublisherEngine;
 import org.tallystick.client.model.ControlState;
 import org.tallystick.client.model.Start;
-import org.tallystick.ledger.wire.Standing;
 import org.tallystick.ledger.log.Submission;
+import org.tallystick.ledger.wire.Standing;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
@@ -84,8 +84,7 @@ class TwoLiarsTest {
         List<ScriptedNode> liars = List.of(exchange.home(), accomplice());
         long slowMessages = 0;
         for (int i = 0; i < 100; i++) {
-            long patienceMillis = ((ControlState.Hedging)
-                            app.engine.controls().get(0))
+            long patienceMillis = ((ControlState.Hedging) app.engine.controls().get(0))
                     .patience()
                     .toMillis();
             // Every other slice needs no hedge, so the home does not seem to rely on them.
