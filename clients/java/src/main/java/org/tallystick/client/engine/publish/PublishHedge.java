@@ -248,10 +248,11 @@ final class PublishHedge {
         // In an overload a standby may let a newcomer jump its queue, which gains nothing in all. So quicker is not
         // enough.
         boolean isConfirmed = couldConfirm(ended.judged) && ended.waitedMicros + tookMicros < PATIENCE_MICROS;
-        boolean isReliedOn = mayHaveHelped && ++hedgesInARow > HEDGES_TOLERATED;
+        // A hedge that fails to confirm a win was sent early, and does not show that the slice needed it.
+        boolean isReliedOn = mayHaveHelped && (isWon || win == null) && ++hedgesInARow > HEDGES_TOLERATED;
         hedgedAtMicros = now;
         loser = isWon ? null : standby;
-        losses = isWon ? 0 : losses + 1;
+        losses += isWon ? 0 : 1;
         if (isWon) {
             route.standbys.prefer(standby);
         } else {
@@ -263,9 +264,8 @@ final class PublishHedge {
             win = new Win(ended.judged.partition(), boundMicros, now);
         } else {
             win = null;
-            if (losses >= route.members.maxFaulty()) {
-                route.delay.backOffTo(FACTOR * (now - ended.judged.sentAtMicros));
-            }
+            long mostMicros = losses >= route.members.maxFaulty() ? MAX_PATIENCE_MICROS : 2 * PATIENCE_MICROS;
+            route.delay.backOffTo(Math.min(FACTOR * (now - ended.judged.sentAtMicros), mostMicros));
         }
         check.setIn(PROMPT_MICROS);
     }
