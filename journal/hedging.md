@@ -55,6 +55,10 @@ On separate machines at the small size, single runs of earlier versions were too
 - *The gap between requests can do all the gathering.* It carried 3% less than the old ration of four thin slices, because a publisher sent all that it had as soon as nothing was out. The ration came back.
 - *Failed members can simply be marked for ten seconds.* The marks ran out as fast as standbys changed, and three members never had their turn. They now stand in a queue.
 - *A subscriber needs no ping until a standby claims news.* A random seed gave one a dead connection and a lying standby, and it waited for ever.
+- *A lost hedge shows that a second member is no better.* The second member may lie too. It stayed first in line by ending each race itself, with a younger slice, and the two kept another partition's slice out
+  for all 300 s of a test. By losing on purpose they also raised the patience to 4 s for good. A loser now goes to the back, and one loss raises the patience to 1 s at most. Not raising it at all until f have lost
+  made 12 moves in `OverloadTest`, or 195 resends once failed confirmations no longer counted against the home.
+- *A minute for each proven batch bounds a trickle.* A home that stayed 50 s behind met every such deadline, for ever. The minute now runs on from one race to the next.
 
 Two more rules were built and removed, because no test noticed their absence: keeping standbys open through an outage, and restarting the slices' clocks after one.
 
