@@ -59,11 +59,15 @@ On separate machines at the small size, single runs of earlier versions were too
   for all 300 s of a test. By losing on purpose they also raised the patience to 4 s for good. A loser now goes to the back, and one loss raises the patience to 1 s at most. Not raising it at all until f have lost
   made 12 moves in `OverloadTest`, or 195 resends once failed confirmations no longer counted against the home.
 - *A minute for each proven batch bounds a trickle.* A home that stayed 50 s behind met every such deadline, for ever. The minute now runs on from one race to the next.
+  A home could also hang up after 50 s and have the subscriber back 10 s later, so one that is catching up no longer goes home.
+- *A paused subscriber cannot judge its member.* Each pause ended every race, so a home could hide a partition for good from an application that paused every 0.4 s. Now only a lack of credit does.
 
 Two more rules were built and removed, because no test noticed their absence: keeping standbys open through an outage, and restarting the slices' clocks after one.
 
 ## What is still wrong
 
 - A member that is slow but answers pings keeps its publishers while their slices take under half a second, and longer while the standby is slow too. The story `slow-machines` has delays of 5 s.
+- A lying home can hold a bulk publisher to about 0.6 MB/s for good. It acknowledges one slice at once every 9 s and the rest after 0.47 s, so the window shrinks to its least and nothing is ever hedged.
+  In a test at 2 MB/s, messages then waited in the publisher for 30 s.
 - On real machines with no fault, publishers left a member as slow 772 times in one run of `peak`, under an earlier version of the rules. How many of those moves helped is not known.
 - After a split or a power cut the targets are missed. The backlog is worked off at the nodes' full speed, and a partition resumes only when its turn comes.

@@ -1,6 +1,7 @@
 package org.tallystick.client.engine.subscribe;
 
 import static org.tallystick.client.engine.time.ClientTimings.QUIET_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -71,7 +72,11 @@ final class Fetcher implements RouteUser {
     private int windowBytes = MIN_WINDOW_BYTES;
     private long grantedAtMicros;
     private long receivedBytes;
+    private long receivedAtGrantBytes;
     private long freeSinceMicros;
+    // The first and the last time, in the present run of races, that the member in use was late.
+    private long firstLateMicros;
+    private long lastLateMicros = Long.MIN_VALUE / 2;
 
     Fetcher(Scheduler scheduler, TrustedRoster trusted, Route route, ForkReporter forks, SubscriberEngine subscriber) {
         this.scheduler = scheduler;
@@ -101,7 +106,29 @@ final class Fetcher implements RouteUser {
 
     /** Whether one member has been in use, and free to deliver, ever since. Only then does it answer for a delay. */
     boolean hasBeenFreeSince(long micros) {
-        return link != null && link.equals(route.reader()) && !subscriber.isPaused() && freeSinceMicros <= micros;
+        return link != null && link.equals(route.reader()) && !isHeldUpByPause() && freeSinceMicros <= micros;
+    }
+
+    /** A pause only withholds credit. Were every pause an excuse, a liar could hide a partition from an application that often pauses. */
+    private boolean isHeldUpByPause() {
+        return subscriber.isPaused() && mayLackCredit();
+    }
+
+    private boolean mayLackCredit() {
+        return receivedBytes - receivedAtGrantBytes >= MIN_WINDOW_BYTES / 2;
+    }
+
+    /** The member in use lacks a batch that was proved at this time. Returns since when it has been late without a break. */
+    long onLate(long provenAtMicros) {
+        if (!isBehind() || !hasBeenFreeSince(firstLateMicros)) {
+            firstLateMicros = provenAtMicros;
+        }
+        lastLateMicros = scheduler.now();
+        return firstLateMicros;
+    }
+
+    private boolean isBehind() {
+        return scheduler.now() - lastLateMicros <= TIMEOUT_MICROS;
     }
 
     boolean readsFrom(Link other) {
@@ -152,7 +179,9 @@ final class Fetcher implements RouteUser {
     }
 
     void onResumed() {
-        onFree();
+        if (mayLackCredit()) {
+            onFree();
+        }
         subscribe.request();
         stripedReader.proceed();
     }
@@ -188,6 +217,8 @@ final class Fetcher implements RouteUser {
 
     private void moveTo(@Nullable Link reader) {
         link = reader;
+        // A new link has no credit.
+        receivedAtGrantBytes = receivedBytes - MIN_WINDOW_BYTES;
         onFree();
         unconfirmed.clear();
         refused.clear();
@@ -248,6 +279,7 @@ final class Fetcher implements RouteUser {
             windowBytes =
                     isFast ? Math.min(2 * windowBytes, MAX_WINDOW_BYTES) : Math.max(windowBytes / 2, MIN_WINDOW_BYTES);
             grantedAtMicros = scheduler.now();
+            receivedAtGrantBytes = receivedBytes;
             link.grantCreditUpTo(windowBytes);
         }
     }
@@ -352,7 +384,10 @@ final class Fetcher implements RouteUser {
         return new HomeAudition(
                 id -> new ToNode.HeadQuery(
                         id, reached.stream().map(PartitionHeight::partition).toList()),
-                answer -> answer instanceof ToClient.Heads heads
+                // A liar has a minute in which to trickle history, so it must not get a subscriber back that is
+                // catching up.
+                answer -> !isBehind()
+                        && answer instanceof ToClient.Heads heads
                         && heads.heights().size() == reached.size()
                         && IntStream.range(0, reached.size())
                                 .allMatch(i -> heads.heights().get(i).height()

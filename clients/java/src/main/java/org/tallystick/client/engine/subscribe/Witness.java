@@ -43,9 +43,6 @@ final class Witness {
     private long askedAtMicros;
     private @Nullable Race race;
     private boolean isOverdue;
-    // The first and the last time, in the present run of races, that the member in use was late and excused.
-    private long firstExcusedMicros;
-    private long lastExcusedMicros = Long.MIN_VALUE / 2;
 
     Witness(Scheduler scheduler, TrustedRoster trusted, Fetcher fetcher, Link link) {
         this.scheduler = scheduler;
@@ -155,10 +152,7 @@ final class Witness {
         if (scheduler.now() < dueMicros) {
             return dueMicros;
         }
-        if (scheduler.now() - lastExcusedMicros > TIMEOUT_MICROS || !fetcher.hasBeenFreeSince(firstExcusedMicros)) {
-            firstExcusedMicros = running.atMicros;
-        }
-        lastExcusedMicros = scheduler.now();
+        long firstExcusedMicros = fetcher.onLate(running.atMicros);
         if (running.isBacklog) {
             dueMicros = Math.max(running.atMicros, fetcher.deliveredAtMicros()) + TIMEOUT_MICROS;
         }

@@ -2,10 +2,12 @@ package org.tallystick.client.engine.route;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallystick.client.engine.ScriptedExchange.FIRST_ID;
+import static org.tallystick.client.engine.ScriptedExchange.HOME;
 import static org.tallystick.client.engine.ScriptedExchange.SECOND_ID;
 import static org.tallystick.client.engine.ScriptedExchange.TOPIC;
 import static org.tallystick.client.engine.ScriptedExchange.text;
 
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -15,6 +17,7 @@ import org.tallystick.client.engine.ScriptedExchange;
 import org.tallystick.client.engine.ScriptedExchange.App;
 import org.tallystick.client.engine.ScriptedNode;
 import org.tallystick.client.engine.publish.PublisherEngine;
+import org.tallystick.client.engine.subscribe.SubscriberEngine;
 import org.tallystick.client.model.ControlState;
 import org.tallystick.client.model.Start;
 import org.tallystick.ledger.log.Submission;
@@ -113,5 +116,79 @@ class TwoLiarsTest {
                 assertThat(app.messages.size()).as("after %d s", second - 70).isGreaterThanOrEqualTo(written - 1);
             }
         }
+    }
+
+    /** The others serve history at three times the live rate. The home trickles, and hangs up before its minute is over. */
+    @Test
+    void aHomeCannotKeepTakingBackASubscriberThatHasABacklog() {
+        for (int second = 0; second < 300; second++) {
+            exchange.write(FIRST_ID, "old");
+            exchange.runFor(1_000);
+        }
+        List<Trickle> members = exchange.nodes.stream().map(Trickle::new).toList();
+        app.subscriber().subscribe(TOPIC, Start.beginning());
+
+        int secondsAtHome = 0;
+        for (int second = 0; second < 600; second++) {
+            exchange.write(FIRST_ID, "news");
+            members.stream().skip(1).forEach(member -> member.deliver(3));
+            members.get(HOME).deliver(second % 5 == 0 ? 1 : 0);
+            secondsAtHome = app.member == HOME ? secondsAtHome + 1 : 0;
+            if (secondsAtHome == 50) {
+                exchange.home().crashes();
+                exchange.home().isDown = false;
+            }
+            exchange.runFor(1_000);
+        }
+
+        assertThat(app.messages.size()).isGreaterThan(900 - 5);
+    }
+
+    /** Holds back what a member would deliver, and lets it go a few batches at a time. */
+    private static final class Trickle {
+        private final ScriptedNode node;
+        private final ArrayDeque<ToClient> held = new ArrayDeque<>();
+        private boolean isDelivering;
+
+        Trickle(ScriptedNode node) {
+            this.node = node;
+            node.says = message -> {
+                if (message instanceof ToClient.Subscribed) {
+                    held.clear();
+                }
+                boolean isHeld = !isDelivering
+                        && message instanceof ToClient.Deliver deliver
+                        && deliver.range().partition() == FIRST_ID;
+                return isHeld && held.add(message) ? null : message;
+            };
+        }
+
+        void deliver(int batches) {
+            isDelivering = true;
+            for (int i = 0; i < batches && !held.isEmpty(); i++) {
+                ToClient next = held.remove();
+                node.sessions.forEach(session -> session.say(next));
+            }
+            isDelivering = false;
+        }
+    }
+
+    @Test
+    void aHomeCannotHideAPartitionFromAnApplicationThatOftenPauses() {
+        SubscriberEngine subscriber = app.subscriber();
+        subscriber.subscribe(TOPIC, Start.beginning());
+        exchange.runFor(3_000);
+        exchange.home().hidesNewBatchesOf(FIRST_ID);
+        exchange.write(FIRST_ID, "hidden");
+
+        for (int i = 0; i < 300; i++) {
+            exchange.write(SECOND_ID, "other");
+            exchange.runFor(390);
+            subscriber.pauseAll();
+            exchange.runFor(10);
+            subscriber.resumeAll();
+        }
+
+        assertThat(app.texts().contains("hidden")).isTrue();
     }
 }
