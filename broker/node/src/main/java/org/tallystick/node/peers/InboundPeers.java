@@ -222,7 +222,7 @@ public final class InboundPeers implements Acceptor {
                 deliver(inspected);
             }
         } catch (InvalidProofException e) {
-            onInvalid(member, message, e);
+            onInvalid(member, e);
         }
     }
 
@@ -232,7 +232,7 @@ public final class InboundPeers implements Acceptor {
             deliver(inspected);
             LockSupport.parkNanos(inspected.badSignatures().size() * PAUSE_PER_BAD_SIGNATURE_NANOS);
         } catch (InvalidProofException e) {
-            onInvalid(member, message, e);
+            onInvalid(member, e);
         } catch (RuntimeException e) {
             reject(member, "checking it failed, which is a bug in this node", e);
         }
@@ -244,7 +244,7 @@ public final class InboundPeers implements Acceptor {
     }
 
     /** A peer that has yet to hear of a change of the roster is no liar. */
-    private void onInvalid(int member, PeerMessage message, InvalidProofException problem) {
+    private void onInvalid(int member, InvalidProofException problem) {
         if (!problem.isOutdated()) {
             reject(member, problem.getMessage(), null);
         }
