@@ -13,15 +13,19 @@ import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.MerklePath;
 import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.PlacementProof;
 import org.tallystick.ledger.log.Authorship;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Records;
+import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.log.Snapshot;
 import org.tallystick.ledger.proof.Bundle;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.Leaf;
@@ -70,7 +74,7 @@ final class StolenKeysNode implements Acceptor, AutoCloseable {
     /** For the first message of partition 1, which is in group 0, under a true proof of its topic. */
     Receipt receiptOf(PlacementProof topic, int epoch, long governanceHeight) {
         byte[] record = {1, 2, 3};
-        CertifiedRange range = forge(1, epoch, governanceHeight, record);
+        CertifiedRange range = certify(List.of(firstBatch(1, epoch, governanceHeight, record)));
         return new Receipt(
                 Provenance.of(files.roster(), topic, 1),
                 record,
@@ -78,29 +82,44 @@ final class StolenKeysNode implements Acceptor, AutoCloseable {
                 SliceProof.of(range, 0, 0));
     }
 
-    private CertifiedRange forge(int partition, int epoch, long governanceHeight, byte[] record) {
+    /** The topic's creation and the checkpoint that places it, without which no client uses a topic. */
+    private CertifiedRange governanceLog() {
+        Batch creation = firstBatch(Catalog.GOVERNANCE_PARTITION, 0, 0, new CreateTopic(TOPIC, 1).encode());
+        var catalog = new Catalog(files.roster());
+        Snapshot genesis = Snapshot.empty(catalog.head());
+        catalog.apply(creation);
+        var bare = new Checkpoint(Snapshot.empty(creation.head()), genesis, Retention.FOREVER);
+        Checkpoint placing = catalog.placements().stateIn(bare, creation.height());
+        return certify(List.of(
+                creation,
+                Batch.checkpointAfter(creation.head(), 0, 0, System.currentTimeMillis(), creation.height(), placing)));
+    }
+
+    private Batch firstBatch(int partition, int epoch, long governanceHeight, byte[] record) {
         Digest exchange = files.roster().exchange();
         Records records = Records.of(List.of(record));
         var header = new SliceHeader(new PublisherId(app.credential().app(), 0), partition, 1, 0, 1, records.root());
         Authorship authorship = Authorship.sign(
                         exchange, app.credential(), app.keys().signing(), List.of(header))
                 .getFirst();
-        Batch batch = Batch.after(
+        return Batch.after(
                 ChainHead.genesis(exchange, partition),
                 0,
                 epoch,
                 System.currentTimeMillis(),
                 governanceHeight,
                 List.of(new Slice(header, authorship, records)));
-        var bundle = new Bundle(List.of(Leaf.of(0, batch)));
+    }
+
+    private CertifiedRange certify(List<Batch> batches) {
+        var bundle = new Bundle(List.of(Leaf.of(0, batches.getLast())));
         List<Statement> vote = List.of(new Statement.Vote(Phase.ATTEST, bundle.id(), LeafSet.ALL));
         List<SignedVote> votes = signers.stream()
                 .map(signer -> Envelope.sign(files.roster(), 0, signer, keyOf(signer), vote)
                         .proofOf(0))
                 .map(statementProof -> new SignedVote(LeafSet.ALL, statementProof))
                 .toList();
-        return new CertifiedRange(
-                List.of(batch), new QuorumProof(Phase.ATTEST, bundle.leaf(0), bundle.pathOf(0), votes));
+        return new CertifiedRange(batches, new QuorumProof(Phase.ATTEST, bundle.leaf(0), bundle.pathOf(0), votes));
     }
 
     private SigningKey keyOf(int member) {
@@ -119,7 +138,7 @@ final class StolenKeysNode implements Acceptor, AutoCloseable {
             public void onFrame(Connection from, ByteBuffer payload) {
                 if (ByteReader.decode(payload, ToNode::read) instanceof ToNode.Subscribe subscribe) {
                     from.send(new ToClient.Subscribed(subscribe.id()));
-                    from.send(new ToClient.Deliver(forge(0, 0, 0, new CreateTopic(TOPIC, 1).encode())));
+                    from.send(new ToClient.Deliver(governanceLog()));
                 }
             }
 
