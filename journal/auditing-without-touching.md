@@ -14,5 +14,8 @@ a scratch folder, so the folder's own index is not audited; it holds nothing of 
 **Live members.** Comparing head hashes would be cheap, and would show a fork. It would not show a member whose old data is damaged or who serves something else than it signed, so the audit reads every copy in full.
 The hindmost copy is always read next, which bounds the memory to a range or two for each member, and the copies share one cache of checked signatures.
 
+**An honest member was once reported as silent.** A client of several groups leaves group 0 five seconds after its last look-up. It used to close every link then, so an audit that was still running lost its open
+questions and blamed whoever had been asked. Only a busy machine made the tests' audits last that long. A link that waits for an answer is now spared.
+
 **A fork needs no doctored software.** The test for it uses the shipped node: three members restore a backup and carry on with the other two honest ones. The demo's liar does need such software, and shipped code has none, so
 `./tally demo` starts that one node from the `faults` module. A release's demo leaves the step out.

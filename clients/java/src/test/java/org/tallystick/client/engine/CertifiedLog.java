@@ -20,6 +20,7 @@ import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.Signature;
 import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.governance.AddGroup;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Motion;
 import org.tallystick.ledger.governance.OpenMotion;
@@ -47,6 +48,7 @@ import org.tallystick.ledger.proof.SignedVote;
 import org.tallystick.ledger.proof.StatementProof;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.Charter;
 import org.tallystick.ledger.roster.Credential;
 import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.roster.LeaderSchedule;
@@ -95,6 +97,19 @@ public final class CertifiedLog {
         PrivateKeys keys = PrivateKeys.generate(random);
         var app = new AppId(0, name, keys.publicKeys());
         return new Identity(roster, Credential.issue(roster.exchange(), authorities.get(0), app), keys);
+    }
+
+    /** The command that adds a second group, signed by every member. */
+    public AddGroup secondGroup() {
+        var nodes = new ArrayList<NodeEntry>();
+        for (int member = 0; member < MEMBERS; member++) {
+            var address = new Address("localhost", 1 + MEMBERS + member);
+            nodes.add(new NodeEntry(PrivateKeys.generate(random).publicKeys(), address, address));
+        }
+        var group = new Group(nodes);
+        byte[] terms = new Charter(1, group, List.of()).message(roster.exchange());
+        return new AddGroup(new Charter(
+                1, group, authorities.stream().map(key -> key.sign(terms)).toList()));
     }
 
     public OpenMotion open(Motion motion) {

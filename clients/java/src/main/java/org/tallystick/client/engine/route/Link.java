@@ -165,6 +165,10 @@ public final class Link implements Network.Receiver {
         }
     }
 
+    boolean hasOpenQuestions() {
+        return !open.isEmpty();
+    }
+
     private void askMore() {
         while (open.size() < MAX_OPEN_QUESTIONS && !unasked.isEmpty()) {
             Question next = unasked.remove();

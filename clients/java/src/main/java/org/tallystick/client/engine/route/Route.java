@@ -385,9 +385,13 @@ public final class Route {
         }
     }
 
+    /** Spares a link that waits for an answer, or its member would be taken for silent. That one closes later, as any side link does. */
     public void disconnectIfUnused() {
         if (users.isEmpty()) {
-            disconnect();
+            Arrays.stream(links)
+                    .filter(link -> link != null && !link.hasOpenQuestions())
+                    .forEach(Link::close);
+            dropCurrent();
         }
     }
 

@@ -1,8 +1,12 @@
 package org.tallystick.client.engine.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tallystick.client.engine.ScriptedExchange.FIRST_ID;
 import static org.tallystick.client.engine.ScriptedExchange.TOPIC;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.tallystick.client.engine.ScriptedExchange;
 import org.tallystick.client.engine.ScriptedExchange.App;
@@ -11,6 +15,8 @@ import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.TopicCreation;
 import org.tallystick.client.model.TopicList;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
 
 class TopicDirectoryTest {
     private final ScriptedExchange exchange = new ScriptedExchange();
@@ -65,5 +71,31 @@ class TopicDirectoryTest {
         exchange.createTopic("late", 1);
 
         assertThat(exchange.await(app.engine.topic("late")).firstPartition()).isEqualTo(3);
+    }
+
+    /** An audit lists the topics, and then questions every member for as long as it takes. */
+    @Test
+    void leavingGroupZeroAfterALookUpCutsNoQuestionShort() {
+        exchange.write(
+                Catalog.GOVERNANCE_PARTITION, List.of(exchange.log.secondGroup().encode()));
+        exchange.await(app.engine.listTopics());
+        exchange.runFor(1000);
+        var answers = new ArrayList<CompletableFuture<ToClient>>();
+        var replies = new ArrayList<Runnable>();
+        for (ScriptedNode node : exchange.nodes) {
+            node.says = answer -> {
+                replies.add(() -> node.sessions.forEach(session -> session.say(answer)));
+                return null;
+            };
+            answers.add(app.engine.ask(0, answers.size(), id -> new ToNode.HeadProofQuery(id, FIRST_ID)));
+        }
+
+        exchange.runFor(8000);
+        exchange.nodes.forEach(node -> node.says = answer -> answer);
+        replies.forEach(Runnable::run);
+
+        answers.forEach(answer -> assertThat(exchange.await(answer)).isInstanceOf(ToClient.HeadProof.class));
+        exchange.runFor(15_000);
+        assertThat(exchange.nodes).allSatisfy(node -> assertThat(node.sessions).isEmpty());
     }
 }
