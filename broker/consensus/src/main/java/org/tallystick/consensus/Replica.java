@@ -253,6 +253,9 @@ public final class Replica {
             case BadSignature _ -> {}
             case Proposal proposal -> {
                 catchUp.onProposal(proposal);
+                for (Proposal.Entry entry : proposal.entries()) {
+                    partitions.ifHosted(entry.batch().partition(), in -> locks.onProposed(sender, in, entry.view()));
+                }
                 deferred.takeOrDefer(sender, proposal, inspected.admitted());
             }
             case Envelope envelope -> core.onEnvelope(envelope);
@@ -389,7 +392,6 @@ public final class Replica {
     private void followUpChanges() {
         for (Partition partition = core.advanceNext(); partition != null; partition = core.advanceNext()) {
             recoveryBases.watch(partition);
-            locks.askIfStartIsLongPast(partition);
             requests.sendToNewLeader(partition);
             proposer.consider(partition);
             requestTimers.watch(partition);

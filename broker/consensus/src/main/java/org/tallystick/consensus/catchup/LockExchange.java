@@ -45,7 +45,7 @@ public final class LockExchange {
     private final TokenBucket[] answers;
 
     private final Map<Partition, Long> queriedAt = new HashMap<>();
-    private final Set<Partition> askedForStart = new HashSet<>();
+    private final Map<Partition, Set<Integer>> askedForStart = new HashMap<>();
     private final Set<Partition> waiting = new LinkedHashSet<>();
 
     public LockExchange(
@@ -151,13 +151,21 @@ public final class LockExchange {
         });
     }
 
-    /** In a view from long ago, as after a restart, no start is on its way, so the first proposal is reason enough to ask. */
-    public void askIfStartIsLongPast(Partition partition) {
-        if (partition.awaitsBase()
-                && !partition.slots().isEmpty()
-                && env.since(timeout.timesOf(partition).viewEnteredAt()) >= QUERY_INTERVAL_MICROS
-                && askedForStart.add(partition)) {
-            env.effects().send(partition.slots().getFirst().proposer(), new ViewQuery(partition.id));
+    /**
+     * A proposal is reason enough to ask for the start of its view, which this replica may have been down for. Only in a view that it
+     * has just entered is the start likely to be on its way. Each member is asked once until the view changes, so a liar's proposals for
+     * views to come draw one question, and do not use up the one for an honest leader.
+     */
+    public void onProposed(int proposer, Partition partition, long view) {
+        boolean hasMissedStart = view == partition.view()
+                ? partition.awaitsBase()
+                        && env.since(timeout.timesOf(partition).viewEnteredAt()) >= QUERY_INTERVAL_MICROS
+                : view > partition.view();
+        if (hasMissedStart
+                && askedForStart
+                        .computeIfAbsent(partition, _ -> new HashSet<>())
+                        .add(proposer)) {
+            env.effects().send(proposer, new ViewQuery(partition.id));
         }
     }
 
