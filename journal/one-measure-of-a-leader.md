@@ -43,8 +43,8 @@ On real machines of four cores, at the small size, a frozen member was found lat
 - *One number can serve for the timeout and for repeats.* A period that remembers trouble held up planned changes, and a rolling restart took 5 s for one node.
 - *A short memory will do for the timeout.* When a backlog drains, round trips fall faster than old work is finished. 2,709 view changes were made where 2,100 were due.
 - *The peak of recent syncs, and the node's own strain, predict a slice's delay.* On real machines that came to three times what slices took, and made a freeze slower to notice.
-- *A replica that missed a view change can wait a moment before it asks for the start.* In a rolling restart its vote is needed, and one message took 280 ms. That story later passed with the wait still in place, so `MissedViewTest` now
-  sets the case up directly. The first proposal of a later view draws the question, once for each proposer and view entered. One question for each partition would not do, since a liar could use it up.
+- *A replica that missed a view change can wait a moment before it asks for the start.* In a rolling restart its vote is needed, and one message took 280 ms. That replica had entered the view before its restart. One that is still in an earlier view waited too, and `MissedViewTest`
+  sets that case up directly. The first proposal of a later view draws the question, once for each proposer and view entered. One question for each partition would not do, since a liar could use it up.
 
 ## The proof of progress
 
