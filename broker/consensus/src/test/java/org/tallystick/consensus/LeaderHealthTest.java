@@ -272,6 +272,19 @@ class LeaderHealthTest {
     }
 
     @Test
+    void aColdNodeThatStallsJustAfterAPowerCutIsNotAccused() {
+        IntStream.range(0, MEMBERS).forEach(member -> group.restartInView(member, PARTITIONS, 0, null));
+        group.runUntil(() ->
+                group.hosts.stream().allMatch(host -> host.replica.status().standing() == Standing.CURRENT));
+        long[] accused = accusations();
+
+        group.hosts.get(LEADER).holdsBackUntil = group.now + 800 * MILLISECOND;
+        pass(2 * SECOND);
+
+        assertThat(accused[0]).isZero();
+    }
+
+    @Test
     void aLoneBusyLeaderIsNotLateForDisksThatAreAllSlow() {
         long[] accused = accusations();
         group.hosts.forEach(host -> host.syncMicros = 100 * MILLISECOND);
