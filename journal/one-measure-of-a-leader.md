@@ -32,6 +32,9 @@ The loops that replace them are in [controls.md](../docs/reference/controls.md#l
 On real machines of four cores, at the small size, a frozen member was found late after 260 to 530 ms, with allowances of 115 to 420. In one run of `hiccups` the longest delays were 819, 913, 606 and 1,352 ms, against
 745, 2,703, 1,106 and 922 in a run before. Those machines have little headroom and differ from run to run, so one run shows little. **The target of 0.6 s is not met there.**
 
+With the later rule for stepping down and the client's hedging, two more runs had no leader change in the 40 s before their first fault, though both had a p99 of over 1 s in the ramp. `hiccups` then took 1,237, 827, 500 and 827 ms at worst,
+and unaffected traffic 1.2, 5.5, 0.9 and 2.1 times its calm p99. A process's first long freeze, in the other run, took 2,523 ms and 4.9 times. Its return took 0.9 times.
+
 ## Wrong guesses
 
 - *A node should step down within a few hundred milliseconds.* We built that, and it made the plain peak worse: 5,133 leader changes with no fault, which were three step-downs and their returns. Nodes fall 0.4 to 1.5 s behind for a few seconds

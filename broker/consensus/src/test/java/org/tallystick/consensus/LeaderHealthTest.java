@@ -172,12 +172,18 @@ class LeaderHealthTest {
         assertThat(accused[0]).isZero();
     }
 
-    /** The governance log takes one batch at a time, and the others never see the one that the leader waits for. */
+    /** The governance log takes one batch at a time, and the others never see the one that it waits for. Two liars feign strain. */
     @Test
     void aLeaderThatIsHeldUpByAnEarlierBatchIsNotAccusedButSoonLosesThatPartition() {
         MemoryGroup.Host first = group.hosts.getFirst();
         long[] accused = accusations();
         first.reaches = (_, message) -> !(message instanceof Proposal || message instanceof Relay);
+        for (MemoryGroup.Host liar : group.hosts.subList(5, MEMBERS)) {
+            liar.reaches = (to, message) -> {
+                liar.deliver(to, message instanceof Heartbeat beat ? saying(beat, 0, SECOND) : message);
+                return false;
+            };
+        }
         first.submit(List.of(group.newApp(0, "earlier").slice(0, 0, List.of(new byte[1]))));
         pass(10 * MILLISECOND);
 
@@ -459,7 +465,7 @@ class LeaderHealthTest {
             host.reaches = (to, message) -> {
                 if (isAccuser && message instanceof Heartbeat beat) {
                     long view = home.replica.views().getOrDefault(partition, 0L);
-                    host.deliver(to, accusing(beat, LeaderSchedule.leader(partition, view, MEMBERS)));
+                    host.deliver(to, saying(beat, 1L << LeaderSchedule.leader(partition, view, MEMBERS), 0));
                     return false;
                 }
                 return !(message instanceof Proposal
@@ -471,9 +477,9 @@ class LeaderHealthTest {
         assertThat(timeToPublishIn(partition)).isBetween(400 * MILLISECOND, 8 * SECOND);
     }
 
-    private static Heartbeat accusing(Heartbeat beat, int member) {
+    private static Heartbeat saying(Heartbeat beat, long accused, long strainMicros) {
         Heartbeat.Opinion said = beat.opinion();
-        var opinion = new Heartbeat.Opinion(1L << member, false, 0, said.clockMicros(), said.echoMicros());
+        var opinion = new Heartbeat.Opinion(accused, false, strainMicros, said.clockMicros(), said.echoMicros());
         return new Heartbeat(
                 beat.boot(), beat.number(), true, beat.wantsSurvey(), beat.survey(), opinion, beat.heights());
     }

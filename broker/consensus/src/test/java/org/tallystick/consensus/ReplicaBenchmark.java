@@ -93,7 +93,10 @@ final class ReplicaBenchmark {
             }
             System.out.printf(
                     "to %d s: %.2f us a message on each node, and %.2f on the last; %.2f batches a message%n",
-                    second, nodes.stream().mapToLong(node -> node.busyNanos).sum() / 7e3 / (3 * rate), nodes.getLast().busyNanos / 1e3 / (3 * rate), batches / 7.0 / (3 * rate));
+                    second,
+                    nodes.stream().mapToLong(node -> node.busyNanos).sum() / 7e3 / (3 * rate),
+                    nodes.getLast().busyNanos / 1e3 / (3 * rate),
+                    batches / 7.0 / (3 * rate));
         }
     }
 

@@ -71,16 +71,13 @@ public final class Lateness {
     /** A leader is also allowed its distance, and a strain that it owns up to. If that lasts, it steps down by itself. */
     public long allowanceMicros(int leader) {
         Peer peer = usual.peer(leader);
-        return allowanceMicros
-                + Math.min(peer.roundTripMicros + ownStrainMicros(peer) / 2, Timings.MAX_DISTANCE_MICROS);
+        long ownStrain = Math.max(0, peer.strainMicros - usual.sharedStrainMicros());
+        return allowanceMicros + Math.min(peer.roundTripMicros + ownStrain / 2, Timings.MAX_DISTANCE_MICROS);
     }
 
+    /** It is not measured against the others' strain, or two liars could cancel an honest leader's word by saying the same. */
     public boolean ownsUpToStrain(int leader) {
-        return ownStrainMicros(usual.peer(leader)) >= Timings.LEADER_STALL_MICROS;
-    }
-
-    private long ownStrainMicros(Peer peer) {
-        return Math.max(0, peer.strainMicros - usual.sharedStrainMicros());
+        return usual.peer(leader).strainMicros >= Timings.LEADER_STALL_MICROS;
     }
 
     /**
