@@ -63,7 +63,9 @@ final class SendController {
         waitingSinceMicros = sampleMicros < PATIENCE_MICROS ? Scheduler.NEVER : waitingSinceMicros;
         long riseMicros = (Math.min(sampleMicros, PATIENCE_MICROS) - queuedMicros) / SAMPLES_TO_RISE;
         queuedMicros = Math.min(sampleMicros, queuedMicros + riseMicros);
-        windowBytes = sampleMicros > patienceMicros - MAX_LEAST_MICROS
+        // Only a slice that was late enough to be hedged counts, or a liar could shrink the window and never lose a
+        // race.
+        windowBytes = sampleMicros > patienceMicros
                 ? Math.max(MIN_WINDOW_BYTES, windowBytes - sliceBytes / 2)
                 : Math.min(MAX_WINDOW_BYTES, windowBytes + sliceBytes / 2);
     }

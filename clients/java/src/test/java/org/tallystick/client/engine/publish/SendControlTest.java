@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.tallystick.client.engine.ScriptedExchange;
 import org.tallystick.client.model.ControlState;
 import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
 
 class SendControlTest {
     private final ScriptedExchange exchange = new ScriptedExchange();
@@ -118,7 +119,7 @@ class SendControlTest {
     void theWindowShrinksWhileSlicesQueueAndRecoversAfterwards() {
         exchange.await(publisher.send(text("quick")));
         String large = "x".repeat(60_000);
-        exchange.orderingMillis = partition -> 400;
+        exchange.orderingMillis = partition -> 5_000;
         slicesFor(150, 1, large);
         exchange.await(publisher.flush());
         assertThat(state().windowBytes()).isEqualTo(SendController.MIN_WINDOW_BYTES);
@@ -167,5 +168,39 @@ class SendControlTest {
             assertThat(exchange.loggedTexts(SECOND_ID)).hasSize(i);
         }
         assertThat(exchange.loggedTexts(FIRST_ID)).containsExactly("first");
+    }
+
+    /** It holds each slice for less than the patience, and none is ever hedged. */
+    @Test
+    void aHomeCannotShrinkTheWindowUntilABulkPublisherFallsBehindForEver() {
+        exchange.orderingMillis = partition -> 30;
+        String large = "x".repeat(100_000);
+        long[] longestMillis = {0};
+        long[] promptAtMillis = {0};
+        long[] dueMillis = {0};
+        exchange.home().hears = message -> {
+            if (message instanceof ToNode.Publish) {
+                // One quick acknowledgement now and then makes the others look queued.
+                long now = exchange.wallMillis();
+                if (dueMillis[0] < now && now - promptAtMillis[0] > 9_000) {
+                    promptAtMillis[0] = now;
+                    dueMillis[0] = now;
+                } else if (dueMillis[0] < now || now - promptAtMillis[0] < 8_000) {
+                    dueMillis[0] = now + 440;
+                }
+                exchange.home().relayMillis = dueMillis[0] - now;
+            }
+            return message;
+        };
+        for (int i = 0; i < 1_000; i++) {
+            long sentMillis = exchange.wallMillis();
+            var unused = publisher
+                    .send(text(large))
+                    .whenComplete((receipt, error) ->
+                            longestMillis[0] = Math.max(longestMillis[0], exchange.wallMillis() - sentMillis));
+            exchange.runFor(50);
+        }
+
+        assertThat(longestMillis[0]).isLessThan(2_000);
     }
 }
