@@ -62,6 +62,8 @@ On separate machines at the small size, single runs of earlier versions were too
   A home could also hang up after 50 s and have the subscriber back 10 s later, so one that is catching up no longer goes home.
 - *A paused subscriber cannot judge its member.* Each pause ended every race, so a home could hide a partition for good from an application that paused every 0.4 s. Now only a lack of credit does.
 
+- *The window may shrink before a slice is late.* A lying home then held each slice for 0.44 s, was never hedged, and kept a bulk publisher at 256 KiB for ever. Only a slice that outlasts the patience counts now.
+
 Two more rules were built and removed, because no test noticed their absence: keeping standbys open through an outage, and restarting the slices' clocks after one.
 
 ## What is still wrong
@@ -73,3 +75,4 @@ Two more rules were built and removed, because no test noticed their absence: ke
 - After a split or a power cut the targets are missed. The backlog is worked off at the nodes' full speed, and a partition resumes only when its turn comes.
   Subscribers fall behind at every member then, and 100 of them moved 91 times in vain (150 before their patience doubled).
 - In `pause` and `hiccups`, the p99 of unaffected traffic is 2.3 to 3.6 times the usual in its worst window, where the target is 1.5. In `pause` that is after two members return.
+- Flooding publishers hop from member to member, since a new connection goes first: about 90 moves in the story `flood`. The others' p99 there is 148 ms, and 129 ms with hedges switched off. Both miss 43.
