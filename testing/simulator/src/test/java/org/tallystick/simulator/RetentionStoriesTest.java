@@ -6,7 +6,9 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.client.model.Receipt;
+import org.tallystick.ledger.proof.Phase;
 import org.tallystick.faults.lies.Lie;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Retention;
@@ -19,6 +21,8 @@ import org.tallystick.simulator.machine.SimulatedStorage;
 import org.tallystick.simulator.world.Milestone;
 
 class RetentionStoriesTest extends SevenMemberStory {
+    private static final Retention FORTY_SECONDS = new Retention(40_000, Retention.UNLIMITED);
+
     /** Its one partition is led by the south port. */
     private final Topic brief = topicOf("brief", 1, new Retention(5_000, Retention.UNLIMITED));
 
@@ -84,6 +88,50 @@ class RetentionStoriesTest extends SevenMemberStory {
         assertThat(publishBriefly("new").receipt())
                 .extracting(Receipt::sequence, Receipt::offset)
                 .containsExactly(1L, 1L);
+    }
+
+    /** The simulator's own checks add that the message is logged once, and has really been trimmed when the publisher is told so. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3, 33, 50})
+    void aMessageThatIsCertifiedLateKeepsItsReceiptForTheRetention(int lateSeconds) {
+        Topic trades = topicOf("trades", 1, FORTY_SECONDS);
+        long sentMicros = nowMicros();
+        Runnable mend = loseVotes(Phase.ATTEST, exchange.machines());
+        Publication late = desk.publish(trades, 0, "late", 10);
+        exchange.runFor(lateSeconds * SECOND);
+        assertThat(late.isAcknowledged()).isFalse();
+        mend.run();
+        exchange.runUntil(late::isAcknowledged);
+
+        resendUntilExpired(late);
+
+        assertThat(nowMicros() - sentMicros).isGreaterThanOrEqualTo(40 * SECOND);
+        Publication next = desk.publish(trades, 0, "next", 10);
+        exchange.runUntil(next::isAcknowledged);
+        assertThat(next.receipt()).extracting(Receipt::sequence, Receipt::offset).containsExactly(1L, 1L);
+    }
+
+    /** Retention is promised by honest members' wall clocks. On one machine, a step of its clock moves all seven. */
+    @Test
+    void whenAllClocksJumpAheadAReceiptExpiresThatMuchSooner() {
+        Topic trades = topicOf("trades", 1, FORTY_SECONDS);
+        long sentMicros = nowMicros();
+        Publication trade = desk.publish(trades, 0, "trade", 10);
+        exchange.runFor(10 * SECOND);
+        exchange.machines().forEach(machine -> machine.clock().setDateError(15_000));
+
+        resendUntilExpired(trade);
+
+        assertThat(nowMicros() - sentMicros).isBetween(25 * SECOND, 39 * SECOND);
+    }
+
+    private void resendUntilExpired(Publication publication) {
+        for (int resends = 0; !publication.hasExpired(); resends++) {
+            assertThat(resends).isLessThan(400);
+            exchange.runFor(SECOND / 4);
+            desk.resend(publication);
+            exchange.runUntilAppsAreDone();
+        }
     }
 
     @Test

@@ -98,7 +98,7 @@ final class PublisherLoad extends PublisherDriver.Task {
         if (nextPayload == null) {
             nextPayload = Payload.of(driver.workload.seed(), message, accepted[slot]);
         }
-        if (!new Send(this, message, accepted[slot], nextPayload, false).handOver(nextPayload, nowMicros)) {
+        if (!new Send(this, message, accepted[slot], nextPayload, nowMicros, false).handOver(nextPayload, nowMicros)) {
             return false;
         }
         accepted[slot]++;

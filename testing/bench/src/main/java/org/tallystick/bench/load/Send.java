@@ -18,11 +18,14 @@ final class Send implements BenchPublisher.Outcome {
     private final int sequence;
     private final org.tallystick.checker.history.ObservedMessage recorded;
     private final boolean isResend;
+    /** No member can have had the message before this. */
+    private final long firstSentMicros;
 
-    Send(PublisherLoad owner, PlannedMessage message, int sequence, Payload payload, boolean isResend) {
+    Send(PublisherLoad owner, PlannedMessage message, int sequence, Payload payload, long firstSentMicros, boolean isResend) {
         this.owner = owner;
         this.message = message;
         this.sequence = sequence;
+        this.firstSentMicros = firstSentMicros;
         this.isResend = isResend;
         driver = owner.driver;
         recorded = new org.tallystick.checker.history.ObservedMessage(
@@ -84,11 +87,19 @@ final class Send implements BenchPublisher.Outcome {
         driver.seen.history.receipt(recorded, offset, Observations.fingerprint(chainHash), saved);
     }
 
+    /**
+     * No receipt is owed once the retention has passed since the first send. Any sooner, the log has trimmed too early. Members
+     * trim by the wall clock, so the error also says whether that has jumped.
+     */
     @Override
     public void expired(Throwable proof) {
         Double retention = driver.workload.retention();
-        if (retention == null || driver.clock.micros() - message.intendedMicros() < Workload.micros(retention)) {
-            failed(proof);
+        long now = driver.clock.micros();
+        if (retention == null || now - firstSentMicros < Workload.micros(retention)) {
+            long jumpMillis = System.currentTimeMillis() - driver.clock.epochMillisAt(now);
+            failed(new IllegalStateException(
+                    "Trimmed too early: %d ms after it was first sent. This machine's wall clock has jumped by %d ms in the run."
+                            .formatted((now - firstSentMicros) / 1000, jumpMillis), proof));
             return;
         }
         driver.seen.history.abandoned(recorded);
@@ -108,7 +119,7 @@ final class Send implements BenchPublisher.Outcome {
         long run(long nowMicros) {
             Payload payload = Payload.of(driver.workload.seed(), message, sequence);
             if (!driver.hasMemory()
-                    || !new Send(owner, message, sequence, payload, true).handOver(payload, nowMicros)) {
+                    || !new Send(owner, message, sequence, payload, firstSentMicros, true).handOver(payload, nowMicros)) {
                 return nowMicros + RESEND_RETRY_MICROS;
             }
             driver.seen.resent.increment();
