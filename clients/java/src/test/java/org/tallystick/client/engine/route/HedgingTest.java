@@ -390,6 +390,38 @@ class HedgingTest {
     }
 
     @Test
+    void aSubscriberStaysWhileItsHomeCatchesUpForAMomentAsASplitEnds() {
+        app.subscriber().subscribe(TOPIC, Start.beginning());
+        exchange.runFor(3_000);
+        IntStream.of(6, 5, 4, 3, 2, 1, HOME)
+                .forEach(member -> exchange.nodes.get(member).becomes(Standing.CUT_OFF));
+        exchange.runFor(5_000);
+        exchange.home().becomes(Standing.CATCHING_UP);
+        exchange.runFor(50);
+        exchange.nodes.forEach(node -> node.becomes(Standing.CURRENT));
+        exchange.runFor(1_000);
+
+        assertThat(app.changes).isEmpty();
+    }
+
+    @Test
+    void aSubscriberMovesEverMoreRarelyWhenEveryMemberIsSlowToDeliver() {
+        app.subscriber().subscribe(TOPIC, Start.beginning());
+        exchange.runFor(3_000);
+        exchange.nodes.forEach(node -> node.says = message ->
+                message instanceof ToClient.Deliver deliver && deliver.range().partition() == FIRST_ID
+                        ? null
+                        : message);
+        exchange.write(FIRST_ID, "news");
+        for (int i = 0; i < 600; i++) {
+            exchange.write(SECOND_ID, "other");
+            exchange.runFor(100);
+        }
+
+        assertThat(state().moves()).as("about one for each longest patience").isBetween(3L, 17L);
+    }
+
+    @Test
     void aDeadConnectionIsNoticedThoughEveryStandbyHidesTheNews() {
         app.subscriber().subscribe(TOPIC, Start.beginning());
         exchange.runFor(15_000);
