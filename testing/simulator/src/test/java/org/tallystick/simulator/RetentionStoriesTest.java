@@ -8,11 +8,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.client.model.Receipt;
-import org.tallystick.ledger.proof.Phase;
 import org.tallystick.faults.lies.Lie;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.Phase;
 import org.tallystick.simulator.app.Publication;
 import org.tallystick.simulator.app.SubscriberApp;
 import org.tallystick.simulator.lie.SimulatedLiar;
@@ -108,7 +108,9 @@ class RetentionStoriesTest extends SevenMemberStory {
         assertThat(nowMicros() - sentMicros).isGreaterThanOrEqualTo(40 * SECOND);
         Publication next = desk.publish(trades, 0, "next", 10);
         exchange.runUntil(next::isAcknowledged);
-        assertThat(next.receipt()).extracting(Receipt::sequence, Receipt::offset).containsExactly(1L, 1L);
+        assertThat(next.receipt())
+                .extracting(Receipt::sequence, Receipt::offset)
+                .containsExactly(1L, 1L);
     }
 
     /** Retention is promised by honest members' wall clocks. On one machine, a step of its clock moves all seven. */

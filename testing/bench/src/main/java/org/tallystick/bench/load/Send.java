@@ -21,7 +21,13 @@ final class Send implements BenchPublisher.Outcome {
     /** No member can have had the message before this. */
     private final long firstSentMicros;
 
-    Send(PublisherLoad owner, PlannedMessage message, int sequence, Payload payload, long firstSentMicros, boolean isResend) {
+    Send(
+            PublisherLoad owner,
+            PlannedMessage message,
+            int sequence,
+            Payload payload,
+            long firstSentMicros,
+            boolean isResend) {
         this.owner = owner;
         this.message = message;
         this.sequence = sequence;
@@ -99,7 +105,8 @@ final class Send implements BenchPublisher.Outcome {
             long jumpMillis = System.currentTimeMillis() - driver.clock.epochMillisAt(now);
             failed(new IllegalStateException(
                     "Trimmed too early: %d ms after it was first sent. This machine's wall clock has jumped by %d ms in the run."
-                            .formatted((now - firstSentMicros) / 1000, jumpMillis), proof));
+                            .formatted((now - firstSentMicros) / 1000, jumpMillis),
+                    proof));
             return;
         }
         driver.seen.history.abandoned(recorded);
@@ -119,7 +126,8 @@ final class Send implements BenchPublisher.Outcome {
         long run(long nowMicros) {
             Payload payload = Payload.of(driver.workload.seed(), message, sequence);
             if (!driver.hasMemory()
-                    || !new Send(owner, message, sequence, payload, firstSentMicros, true).handOver(payload, nowMicros)) {
+                    || !new Send(owner, message, sequence, payload, firstSentMicros, true)
+                            .handOver(payload, nowMicros)) {
                 return nowMicros + RESEND_RETRY_MICROS;
             }
             driver.seen.resent.increment();

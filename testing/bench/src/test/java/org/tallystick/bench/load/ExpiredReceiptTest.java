@@ -28,7 +28,6 @@ import org.tallystick.checker.Violation;
 /** Which sends may end without a receipt. The message is due at the start of the run, and the clock stands at second 5,000. */
 class ExpiredReceiptTest {
     private static final Map<Violation, Long> ONE_UNACKNOWLEDGED = Map.of(Violation.NEVER_ACKNOWLEDGED, 1L);
-    private static final Consumer<Send> EXPIRES = send -> send.expired(new IllegalStateException("trimmed"));
 
     private final RunFolder folder;
 
@@ -38,12 +37,12 @@ class ExpiredReceiptTest {
 
     @Test
     void aMessageThatIsProvedTrimmedAfterItsRetentionIsExcused() throws IOException {
-        assertThat(judge("4000", 999, EXPIRES).violations()).isEmpty();
+        assertThat(judge("4000", 999, ExpiredReceiptTest::expire).violations()).isEmpty();
     }
 
     @Test
     void theTimeThatAMessageWaitedToBeSentIsNoPartOfItsAge() throws IOException {
-        HistoryVerdict verdict = judge("4000", 2_000, EXPIRES);
+        HistoryVerdict verdict = judge("4000", 2_000, ExpiredReceiptTest::expire);
 
         assertThat(verdict.violations()).isEqualTo(ONE_UNACKNOWLEDGED);
         assertThat(verdict.examples()).singleElement().asString().contains("Trimmed too early", "wall clock");
@@ -51,18 +50,24 @@ class ExpiredReceiptTest {
 
     @Test
     void nothingMayBeTrimmedFromATopicThatIsKeptForEver() throws IOException {
-        assertThat(judge("forever", 999, EXPIRES).violations()).isEqualTo(ONE_UNACKNOWLEDGED);
+        assertThat(judge("forever", 999, ExpiredReceiptTest::expire).violations())
+                .isEqualTo(ONE_UNACKNOWLEDGED);
     }
 
     @Test
     void ageDoesNotExcuseARefusal() throws IOException {
-        assertThat(judge("4000", 999, send -> send.failed(new IllegalStateException("refused"))).violations())
+        assertThat(judge("4000", 999, send -> send.failed(new IllegalStateException("refused")))
+                        .violations())
                 .isEqualTo(ONE_UNACKNOWLEDGED);
     }
 
     @Test
     void ageDoesNotExcuseCensorship() throws IOException {
         assertThat(judge("4000", 999, _ -> {}).violations()).isEqualTo(ONE_UNACKNOWLEDGED);
+    }
+
+    private static void expire(Send send) {
+        send.expired(new IllegalStateException("trimmed"));
     }
 
     private HistoryVerdict judge(String retention, long sentAtSecond, Consumer<Send> answer) throws IOException {
