@@ -23,6 +23,12 @@ but shared its host. Old is `33091275`. The replica's threads are those of all s
 **The last run failed.** Messages waited for up to 33 s, with a retention of 40 s, and the checker counted 549 violations. Those whose text we saw were `NEVER_ACKNOWLEDGED`: the log had
 taken the message and trimmed it before its publisher got a receipt. The old code's run just before was also bad, so the machine may have been to blame for the delay. The logs were not kept.
 
+**The delay does not explain those violations, and their cause is not known.** The runner already excused `RECEIPT_EXPIRED` for a message older than the retention, so these were under 40 s old by its
+monotonic clock. A mark is dated after its records have reached the leader, and is trimmed 44 s later, so honest members with steady clocks cannot do that. In `RetentionStoriesTest`, a message that is
+certified 33 s late keeps its receipt until 86 s after it was sent. On real processes, with a retention of 6 s, pauses, delays of 24 s and 85 leader changes, 7,573 resends expired and none too early.
+The one way that we found to get the symptom is a step of the wall clock, which on one machine moves all seven members and not the runner. That is a guess, so the violation now gives the message's age
+and the size of any step. The rule also became stricter: age counts from the first send, and no longer from when the message was due.
+
 | Second series: new is `5b758460` | Old | New | Old | New | Old | New |
 |---|---|---|---|---|---|---|
 | Delivery p50, ms | 74.8 | 124 | 23.4 | 22.1 | 21.2 | 21.6 |
