@@ -62,3 +62,5 @@ We had suspected that liars could restart a node's timers by making it briefly n
 - A publisher's slice is timed from its predecessor's certificate. A leader whose only traffic is a few steady pipelines can delay them all unnoticed, by less than a timeout.
 - A node whose clients' thread alone is short of CPU does not step down.
 - A process's first failover still runs cold code ([the first failover](the-first-failover.md)). Nothing rehearses it.
+- An honest member can still be accused. Of 8,000 random seeds five found that, and three of those had a cause that is now mended. In one of the others a leader's store was full for over 0.6 s, so that it was truly late in eight partitions.
+  In the last, a home's relays had not reached the leader for 0.2 s, and we have not found why.
