@@ -1,5 +1,6 @@
-# The first lies of workloads/liars.yaml, short and small. They cost the liars their partitions for longer than
-# the whole run, so the lies that only a leader can tell are in lying-leaders.yaml.
+# The lies of workloads/liars.yaml, short and small, are shared among this run, lying-leaders.yaml and
+# dragging-leader.yaml. A run has one lie that needs clients (tamper, stale) and one that needs partitions to lead
+# (equivocate, censor, drag). A caught liar loses them, so a second lie of either kind would fire only by luck.
 seed: 104
 seconds: 27
 warmup: 2
@@ -17,6 +18,5 @@ streams:
 faults:
   - {at: 3, for: 4, do: equivocate, members: [1, 6]}
   - {at: 7, for: 4, do: tamper, members: [1, 6]}
-  - {at: 11, for: 4, do: stale, members: [1, 6]}
   - {at: 19, for: 4, do: slow_disk, members: [6], ms: 100}
   - {at: 23, for: 3, do: spam, members: [1, 6]}

@@ -1,4 +1,4 @@
-# workloads/liars.yaml, short and small, without the equivocation: see liars.yaml.
+# More lies of workloads/liars.yaml, short and small: see liars.yaml.
 seed: 104
 seconds: 27
 warmup: 2
@@ -15,8 +15,6 @@ streams:
       - {copies: 2, split: 11}
 faults:
   - {at: 7, for: 4, do: tamper, members: [1, 6]}
-  - {at: 11, for: 4, do: stale, members: [1, 6]}
   - {at: 15, for: 4, do: censor, members: [1, 6]}
-  - {at: 19, for: 4, do: drag, members: [1], ms: 600}
   - {at: 19, for: 4, do: slow_disk, members: [6], ms: 100}
   - {at: 23, for: 3, do: spam, members: [1, 6]}

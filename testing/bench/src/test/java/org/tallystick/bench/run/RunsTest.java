@@ -33,7 +33,7 @@ class RunsTest {
     Path out;
 
     @ParameterizedTest
-    @ValueSource(strings = {"pause", "liars", "lying-leaders", "blackout"})
+    @ValueSource(strings = {"pause", "liars", "lying-leaders", "dragging-leader", "blackout"})
     void everyFaultFiresAndEveryMessageArrives(String name) throws IOException {
         int exitCode =
                 BenchCommand.execute(WORKLOADS + name + ".yaml", "--out", out.toString(), "--load-processes", "2");
