@@ -66,3 +66,5 @@ of the clients, on a machine that was also building:
 
 The race itself remains for any other lie that slows all leaders. `RunsTest` had to be split, as its liars no longer led
 anything by the time that they were to censor and drag.
+It was split once more when the controls were rebuilt. The readers had all left the liars for tampering before `stale` began, and a sentence for
+censoring had taken their partitions before `drag` began. Each run now has one lie that needs clients and one that needs partitions to lead.
