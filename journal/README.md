@@ -128,6 +128,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [attacks-that-worked](attacks-that-worked.md) | Two readings by an attacker found ways to stop a partition or exhaust a node. | Amended by [every-veto-lets-go](every-veto-lets-go.md), [shares-that-come-back](shares-that-come-back.md) and [publisher-ids-that-end](publisher-ids-that-end.md) |
 | [attacking-the-vetoes](attacking-the-vetoes.md) | Liars could keep six vetoes set, and could pass over the honest leaders. | Holds |
 | [attacking-the-shares](attacking-the-shares.md) | The accounting around publisher IDs and shares had holes. | Holds |
+| [attacking-the-measures](attacking-the-measures.md) | Liars could lengthen the period, and could keep every honest node from calling itself current. | Holds |
 
 ## Measurements
 
