@@ -163,7 +163,8 @@ public final class GrayStorm {
                         exchange.begin(Fault.SLOW_DISK, victims, random.nextInt(150, 1_200)));
             case STUTTER -> {
                 for (int n = 0; n < 10; n++) {
-                    recordedExchange.during(begin(Fault.PAUSE, n % 3 == 2 ? some(ALL, 2) : victims), () -> pass(100, 1_200));
+                    recordedExchange.during(
+                            begin(Fault.PAUSE, n % 3 == 2 ? some(ALL, 2) : victims), () -> pass(100, 1_200));
                     pass(50, 400);
                 }
             }
@@ -179,7 +180,8 @@ public final class GrayStorm {
                 recordedExchange.during(begin(Fault.CRASH, ALL), () -> end(Fault.SLOW_DISK, slow));
             }
             case NO_QUORUM -> {
-                Fault fault = some(List.of(Fault.ISOLATE, Fault.PAUSE, Fault.CRASH), 1).getFirst();
+                Fault fault = some(List.of(Fault.ISOLATE, Fault.PAUSE, Fault.CRASH), 1)
+                        .getFirst();
                 recordedExchange.during(begin(fault, some(ALL, 3)), this::expectNoAcknowledgement);
             }
             case EMPTY_DISK -> {
@@ -194,8 +196,11 @@ public final class GrayStorm {
                         begin(Fault.CRASH, List.of(member)), () -> ReturningMemberTest.copy(data, backup));
                 // The backup must lack votes that the others have seen.
                 String name = exchange.roster().memberName(member);
-                Wait.until(name + " had voted again", () -> prober.publishToEach(probed).stream()
-                        .anyMatch(sent -> sent.receipt().join().signers().contains(member)));
+                Wait.until(
+                        name + " had voted again",
+                        () -> prober.publishToEach(probed).stream()
+                                .anyMatch(
+                                        sent -> sent.receipt().join().signers().contains(member)));
                 RecordedExchange.Episode down = begin(Fault.CRASH, List.of(member));
                 ReturningMemberTest.restore(backup, data);
                 bringBack(member, down);
@@ -235,7 +240,9 @@ public final class GrayStorm {
     private void expectNoAcknowledgement() {
         var waiting = prober.sendToEach(probed);
         Wait.pass(Wait.REFUSAL_WATCH);
-        assertThat(waiting).as("sent with no quorum that remembers its votes").noneMatch(sent -> sent.receipt().isDone());
+        assertThat(waiting)
+                .as("sent with no quorum that remembers its votes")
+                .noneMatch(sent -> sent.receipt().isDone());
     }
 
     private void flood() {
@@ -290,6 +297,7 @@ public final class GrayStorm {
     }
 
     private void note(String event) {
-        System.out.printf("%tT, %d s in: %s%n", System.currentTimeMillis(), elapsed().toSeconds(), event);
+        System.out.printf(
+                "%tT, %d s in: %s%n", System.currentTimeMillis(), elapsed().toSeconds(), event);
     }
 }
