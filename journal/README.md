@@ -31,11 +31,12 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 
 | Page | What it records | State |
 |---|---|---|
-| [judging-whole-members](judging-whole-members.md) | Replicas accuse a slow or lying member as a whole, in their heartbeats. | Amended by [every-veto-lets-go](every-veto-lets-go.md) |
+| [judging-whole-members](judging-whole-members.md) | Replicas accuse a slow or lying member as a whole, in their heartbeats. | **Superseded** by [one-measure-of-a-leader](one-measure-of-a-leader.md) |
 | [failing-over](failing-over.md) | The first steps towards a quick failover and return. | Amended by [a-frozen-member-in-a-third-of-a-second](a-frozen-member-in-a-third-of-a-second.md) |
-| [a-frozen-member-in-a-third-of-a-second](a-frozen-member-in-a-third-of-a-second.md) | A busy member that falls silent is missed sooner. | Amended by [leader-changes-that-do-not-feed-themselves](leader-changes-that-do-not-feed-themselves.md) |
+| [a-frozen-member-in-a-third-of-a-second](a-frozen-member-in-a-third-of-a-second.md) | A busy member that falls silent is missed sooner. | Amended by [leader-changes-that-do-not-feed-themselves](leader-changes-that-do-not-feed-themselves.md) and [one-measure-of-a-leader](one-measure-of-a-leader.md) |
 | [the-first-failover](the-first-failover.md) | A process's first failover is slow because it throws away compiled code. | Holds |
-| [leader-changes-that-do-not-feed-themselves](leader-changes-that-do-not-feed-themselves.md) | Timeouts have no ceiling, and view changes take turns. | Amended by [attacking-the-vetoes](attacking-the-vetoes.md) |
+| [leader-changes-that-do-not-feed-themselves](leader-changes-that-do-not-feed-themselves.md) | Timeouts have no ceiling, and view changes take turns. | Amended by [attacking-the-vetoes](attacking-the-vetoes.md) and [one-measure-of-a-leader](one-measure-of-a-leader.md) |
+| [one-measure-of-a-leader](one-measure-of-a-leader.md) | One measure judges leaders, one timer backs it up, and trust returns in steps. | Holds |
 | [every-veto-lets-go](every-veto-lets-go.md) | Every reason to withhold a vote has a release that needs no vote. | Amended by [attacking-the-vetoes](attacking-the-vetoes.md) |
 | [floods-rivals-and-dead-links](floods-rivals-and-dead-links.md) | A flooding peer counts as down, evidence sentences a leader, and slices go round a dead link. | Holds |
 | [stopping-gracefully](stopping-gracefully.md) | A stopping node gives its partitions and its clients away first. | Amended by [walling-off-the-client](walling-off-the-client.md) |
@@ -47,7 +48,9 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [surviving-overload](surviving-overload.md) | Six ways in which an overload fed itself. | Amended by [holding-overload-at-the-door](holding-overload-at-the-door.md) |
 | [holding-overload-at-the-door](holding-overload-at-the-door.md) | Overload waits at admission, where a flood delays only its sender. | Amended by [an-overload-that-does-not-feed-itself](an-overload-that-does-not-feed-itself.md) and [credits](credits.md) |
 | [credits](credits.md) | One admission controller for each node, with one law. A flood and a storm still miss their targets. | Holds |
+| [a-replica-that-is-behind](a-replica-that-is-behind.md) | It does less for each batch. The archive pass is what put it behind. A storm and a restart still miss their targets. | Holds |
 | [an-overload-that-does-not-feed-itself](an-overload-that-does-not-feed-itself.md) | Clients are shown proof that moving to another member will not help. | Holds |
+| [an-overload-that-does-not-feed-itself](an-overload-that-does-not-feed-itself.md) | Clients are shown proof that moving to another member will not help. | Amended by [hedging](hedging.md) |
 | [rights-under-a-lying-leader](rights-under-a-lying-leader.md) | Every voter checks rights and rates for itself. | Amended by [every-veto-lets-go](every-veto-lets-go.md) |
 | [shares-that-come-back](shares-that-come-back.md) | Each member has a share of the governance log, the disks and the connections. | Amended by [attacking-the-shares](attacking-the-shares.md) |
 
@@ -91,7 +94,8 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | Page | What it records | State |
 |---|---|---|
 | [resuming-a-publisher](resuming-a-publisher.md) | A restarted publisher guesses its sequence number, and is corrected by proof. | Amended by [publisher-ids-that-end](publisher-ids-that-end.md) |
-| [when-a-client-changes-member](when-a-client-changes-member.md) | A client suspects a member first, and leaves once another has answered. | Amended by [a-frozen-member-in-a-third-of-a-second](a-frozen-member-in-a-third-of-a-second.md) and [an-overload-that-does-not-feed-itself](an-overload-that-does-not-feed-itself.md) |
+| [when-a-client-changes-member](when-a-client-changes-member.md) | A client suspects a member first, and leaves once another has answered. | **Superseded** by [hedging](hedging.md) |
+| [hedging](hedging.md) | A client asks a second member when the first is late, and moves to one that wins. | Holds |
 | [catching-up-in-the-client](catching-up-in-the-client.md) | A subscriber verifies history faster than one thread could. | Holds |
 | [a-mass-return](a-mass-return.md) | History is what is seconds old, and it gets a quarter of the cores and no allowance. | Holds |
 | [cheap-clients](cheap-clients.md) | A client checks each vote once, and paces its requests. | Amended by [walling-off-the-client](walling-off-the-client.md) |
@@ -143,6 +147,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [when-the-disk-slows-down](when-the-disk-slows-down.md) | One disk cannot take seven copies for long. The problem is still open. | Amended by [never-standing-still](never-standing-still.md), [an-overload-that-does-not-feed-itself](an-overload-that-does-not-feed-itself.md) and [packing-the-journal](packing-the-journal.md) |
 | [where-the-brokers-cpu-goes](where-the-brokers-cpu-goes.md) | The brokers' profile is flat, and their CPU buys a shorter delay. | Holds |
 | [the-replicas-cost-per-batch](the-replicas-cost-per-batch.md) | A batch costs the replica's thread mostly cache misses. | Holds |
+| [what-the-restructuring-cost](what-the-restructuring-cost.md) | The restructuring slowed the replica's thread, and little of that has been won back. | Holds |
 | [the-cost-of-a-delivery](the-cost-of-a-delivery.md) | Deliveries are gathered, to save writes. | Amended by [where-the-brokers-cpu-goes](where-the-brokers-cpu-goes.md) |
 | [cost-of-a-frame](cost-of-a-frame.md) | What a frame costs, and why our own TLS loop stays. | Holds |
 | [choosing-a-collector](choosing-a-collector.md) | Which garbage collector a node uses, and with what sizes. | Holds |

@@ -61,13 +61,13 @@ final class Witness {
         }
     }
 
-    /** Members learn of a batch at slightly different times, so a claim has to stand for as long as a pong may take. */
+    /** Members learn of a batch at slightly different times, so a claim has to stand for as long as a pong may take, unless that has passed. */
     private void onHeads(@Nullable ToClient answer) {
         List<PartitionHeight> ahead = answer instanceof ToClient.Heads heads ? unreached(heads.heights()) : List.of();
         isAsking = !ahead.isEmpty() && race == null;
         if (isAsking) {
             route.probe(Long.MIN_VALUE);
-            scheduler.alarm(() -> askForProof(unreached(ahead))).setIn(route.delay.pongMicros());
+            scheduler.alarm(() -> askForProof(unreached(ahead))).setIn(route.isSilent() ? 0 : route.delay.pongMicros());
         } else if (ahead.isEmpty() && answer != null) {
             route.delay.onTimely(scheduler.now() - askedAtMicros);
         }
@@ -144,13 +144,19 @@ final class Witness {
 
     /**
      * Returning subscribers take turns behind the live ones at every member, so moving helps them only if nothing comes. But a
-     * liar could trickle for ever, so in the end another member gets a turn anyway.
+     * liar could trickle for ever, so in the end another member gets a turn anyway. That time runs on from race to race, or
+     * the liar could finish each just in time.
      */
     private long deadlineMicros(Race running) {
-        long dueMicros = running.isBacklog
-                ? Math.max(running.atMicros, fetcher.deliveredAtMicros()) + TIMEOUT_MICROS
-                : running.atMicros + (isBusy(running) ? BUSY_FACTOR : 1) * route.delay.patienceMicros();
-        return Math.min(Math.max(dueMicros, fetcher.catchUp.endsAtMicros()), running.atMicros + MEMORY_MICROS);
+        long dueMicros = running.atMicros + (isBusy(running) ? BUSY_FACTOR : 1) * route.delay.patienceMicros();
+        if (scheduler.now() < dueMicros) {
+            return dueMicros;
+        }
+        long firstExcusedMicros = fetcher.onLate(running.atMicros);
+        if (running.isBacklog) {
+            dueMicros = Math.max(running.atMicros, fetcher.deliveredAtMicros()) + TIMEOUT_MICROS;
+        }
+        return Math.min(Math.max(dueMicros, fetcher.catchUp.endsAtMicros()), firstExcusedMicros + MEMORY_MICROS);
     }
 
     private boolean isBusy(Race running) {
@@ -164,8 +170,8 @@ final class Witness {
         race = null;
         check.cancel();
         if (isOpen(ended)) {
-            if (isBusy(ended)) {
-                // If the client itself is too slow, no member will do better, so it moves ever more rarely.
+            if (reason == Reason.STALE) {
+                // If the client or every member is too slow, none will do better, so it moves ever more rarely.
                 route.delay.backOffTo(2 * route.delay.patienceMicros());
             }
             route.moveTo(
