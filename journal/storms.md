@@ -95,3 +95,22 @@ test for that wedge, and we did not find out why it misses it. `ProgressTest` an
 
 **Not covered.** No storm attacks a node's memory or disk, forges a report, causes a loss in a recovery, or replays a slice after its row has gone. The race of finding 1 has one chance a minute in each full
 partition, so two clean runs say little about it: its test in the client does.
+
+## Gray failures
+
+**Problem.** Failover, admission, the leaders' timers and the detours round dead links were rebuilt. No storm cut a link in one direction, starved a member or slowed a home, and none asked a returning
+member for stale answers under load.
+
+**What was built.** `tools/storm gray` deals ten kinds of accident from a shuffled deck, so that each comes once before any comes again. With an odd seed two members tell two lies throughout, though only one of them
+does while a disk is lost. Every publisher must get on in every partition after each accident, and during a cut, a starvation or a slow disk if that leaves five honest members alone. A member that returns with an empty or old disk is asked how far the log
+has come. With an even seed it returns as the fifth, and nothing may be acknowledged. A workload could not do this: it has no old disks, records no origins, and does not wait for progress.
+
+**What was run.** Each run had 8 cores for its seven nodes and its clients, at commit 21b8b6e8.
+
+| Run | Seeds | Acknowledged | Result |
+|---|---|---|---|
+| gray, with two liars | 48101, 48103, 48105 | 109,489; 125,912; 107,404 | Held |
+| gray, with none | 48102, 48104 | 124,463; 128,589 | Held |
+| recovery | 48106 | 45,365 | Held |
+
+The slowest accident was a power cut amid a flood of 50 MB. The last publisher got on 7 s after it without liars, and 10, 21 and 31 s after it with them. We did not trace the difference.
