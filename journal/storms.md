@@ -114,3 +114,8 @@ has come. With an even seed it returns as the fifth, and nothing may be acknowle
 | recovery | 48106 | 45,365 | Held |
 
 The slowest accident was a power cut amid a flood of 50 MB. The last publisher got on 7 s after it without liars, and 10, 21 and 31 s after it with them. We did not trace the difference.
+
+**Can it fail?** Seed 48102 failed with each of four planted bugs: `answers-before-catching-up`, `rollback-unnoticed`, `quorum-of-four` and `forgotten-sequence-table`. One gave a stale answer as current, two
+answered a publish without a quorum that remembers its votes, and one stalled.
+
+**Not covered.** The storm sends about 700 messages a second, lets no history expire, and does not use the Kafka gateway. Its liars tell the rig's lies only, and do not adapt to the control loops.
