@@ -39,6 +39,24 @@ A wrong guess: that the later write winning was enough. A reader that was still 
 `OVER_QUOTA` became `POLICY_VIOLATION`, and a right lost under way `TOPIC_AUTHORIZATION_FAILED`. Both tell a producer that nothing was written, while a member may have kept the slice. They are now
 `REQUEST_TIMED_OUT`, which clients already take for an unknown outcome. The retry of a batch whose right is gone stops in the gateway, and there the final error is true of that request.
 
+## Answers that make a producer renumber
+
+On an overloaded machine, the test with frozen gateways and rising epochs once found 5,989 records for 5,988 sent. Its output named no contents, so the extra record is not known.
+The first suspect was the client's hedging, but a slice has the same numbers through every member. Reading found two ways to a double that need no hedge, and each now has a test that failed before its mend.
+
+**A refusal behind a timeout.** A batch is answered `REQUEST_TIMED_OUT` and is logged. The next is too large. The Java client raises its epoch and renumbers the first, which is logged again.
+The client's own timeout is as long as the gateway's and usually comes first, so this takes a producer that is slow to be scheduled. It fits the failure best.
+
+| Option | Why not |
+|---|---|
+| Never answer a timeout. | A stopping gateway and a refusal by the members leave the same doubt, and the producer would not learn the reason. |
+| Hang up instead of refusing. | It disturbs the connection's other partitions. |
+| Recognise a renumbered batch by its contents. | Two equal messages are not a duplicate. |
+| **Have the refused batch sent again first.** | Chosen. The client retries in order, one batch at a time, so by then the earlier ones are settled. It costs one retry. |
+
+**A replaced gateway's word.** One that woke from a freeze called a batch out of order that its successor had logged, and the client renumbers at that answer too. The wrong guess was that a
+replaced gateway is harmless because it can log nothing new. It now confirms its claim before it gives that answer.
+
 ## Numbering a producer
 
 The obvious mapping, one publisher ID for each Kafka producer ID, fails slowly. A producer gets a new ID at every start, and a member has 5,714

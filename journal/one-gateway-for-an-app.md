@@ -11,8 +11,8 @@ everything twice without an error. With different `--id`s they also knew nothing
 | The newcomer connects to the holder. | Most gateways listen on loopback. |
 | **The newcomer asks through the exchange, and the holder looks once a second.** | Chosen. Nothing is written while nothing happens. |
 
-Every write is a publish under a fixed sequence number, so the log itself is the compare-and-set. The producers' runs are in the same register, and so exactly-once
-does not depend on any of the timings. Only groups do: the holder serves them for 4 s after it last looked, and the newcomer waits 5 s. Both are measured on one
+Every write is a publish under a fixed sequence number, so the log itself is the compare-and-set. The producers' runs are in the same register, and so what is logged under them
+does not depend on any of the timings. Groups do, and so does the answer that a batch is out of order: the holder serves them for 4 s after it last looked, and the newcomer waits 5 s. Both are measured on one
 machine's own clock. A frozen process's clock runs on, but that of a suspended machine may not, and then it serves until its next look, at most a second later.
 
 A process that has bound the holder's own host and port knows that the holder is dead, which spares the usual restart those 5 s.

@@ -8,11 +8,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.apache.kafka.common.errors.OutOfOrderSequenceException;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.claim.HandoverLog;
 import org.tallystick.gateway.claim.ServingClaim;
+import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.governance.Topic;
@@ -47,9 +49,15 @@ final class IdempotentProducers implements ProducerState.Runs {
         this.ids = new SharedIds(client, claim, thread, idle);
     }
 
-    /** @param allowed fails if the batch must not be sent */
+    /**
+     * @param allowed fails if the batch must not be sent
+     * @param isToldToRetry completes when the batch is answered
+     */
     CompletableFuture<List<Receipt>> publish(
-            TopicPartition partition, IncomingBatch batch, CompletableFuture<Topic> allowed) {
+            TopicPartition partition,
+            IncomingBatch batch,
+            CompletableFuture<Topic> allowed,
+            CompletableFuture<Boolean> isToldToRetry) {
         return CompletableFuture.supplyAsync(
                         () -> {
                             // The claim need not be confirmed again: a gateway that has been replaced can begin no run.
@@ -58,11 +66,23 @@ final class IdempotentProducers implements ProducerState.Runs {
                             }
                             CompletableFuture<Void> loaded = inherited;
                             forgetIdle();
-                            return stateOf(new Key(batch.producerId(), partition))
-                                    .publish(batch, allowed.thenCompose(topic -> loaded.thenApply(_ -> topic)));
+                            ProducerState state = stateOf(new Key(batch.producerId(), partition));
+                            CompletableFuture<Topic> ready = allowed.thenCompose(topic -> loaded.thenApply(_ -> topic));
+                            return state.refusals.putOffIfEarly(batch, state.publish(batch, ready), isToldToRetry);
                         },
                         thread)
-                .thenCompose(receipts -> receipts);
+                .thenCompose(receipts -> receipts)
+                .exceptionallyCompose(this::failAsTheHolder);
+    }
+
+    /**
+     * P4: only the claim's holder may say that a batch is out of order. The producer takes that for proof that it is not logged, and
+     * renumbers it, while a gateway that has been replaced does not know what its successor has logged.
+     */
+    private <T> CompletableFuture<T> failAsTheHolder(Throwable error) {
+        return KafkaErrors.causeOf(error) instanceof OutOfOrderSequenceException
+                ? claim.confirmed().thenCompose(_ -> CompletableFuture.failedFuture(error))
+                : CompletableFuture.failedFuture(error);
     }
 
     private ProducerState stateOf(Key key) {

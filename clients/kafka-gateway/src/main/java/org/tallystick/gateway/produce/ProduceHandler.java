@@ -10,6 +10,7 @@ import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.errors.NotEnoughReplicasException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
@@ -94,14 +95,16 @@ public final class ProduceHandler {
     private CompletableFuture<PartitionProduceResponse> answer(
             String topic, PartitionProduceData part, int timeoutMillis, MemoryShare memory, StepQueue order) {
         var response = new PartitionProduceResponse().setIndex(part.index()).setBaseOffset(UNKNOWN_OFFSET);
-        return Futures.attempt(() -> publish(topic, part, memory, order))
+        var isToldToRetry = new CompletableFuture<Boolean>();
+        return Futures.attempt(() -> publish(topic, part, memory, order, isToldToRetry))
                 .thenApply(ProduceHandler::baseOffsetOf)
                 .orTimeout(Math.max(timeoutMillis, 1), TimeUnit.MILLISECONDS)
                 .handle((offset, error) -> {
-                    if (error == null) {
+                    ApiException cause = error == null ? null : answerFor(error);
+                    isToldToRetry.complete(cause instanceof RetriableException);
+                    if (cause == null) {
                         return response.setBaseOffset(offset);
                     }
-                    ApiException cause = answerFor(error);
                     return response.setErrorCode(KafkaErrors.codeOf(cause)).setErrorMessage(cause.getMessage());
                 });
     }
@@ -128,7 +131,11 @@ public final class ProduceHandler {
 
     /** A batch stays with the client library after its request has timed out or its connection has closed, and is charged as long. */
     private CompletableFuture<List<Receipt>> publish(
-            String topic, PartitionProduceData part, MemoryShare memory, StepQueue order) {
+            String topic,
+            PartitionProduceData part,
+            MemoryShare memory,
+            StepQueue order,
+            CompletableFuture<Boolean> isToldToRetry) {
         IncomingBatch batch = IncomingBatch.of(part.records());
         boolean isTaken = !batch.isTooLarge() && memory.takeForBatch(batch.bytes());
         int charged = isTaken ? batch.bytes() : 0;
@@ -141,7 +148,10 @@ public final class ProduceHandler {
         // Even a batch that is refused must be noted, as its producer's next one may not overtake it.
         CompletableFuture<List<Receipt>> receipts = batch.isIdempotent() && Names.isValid(topic) && part.index() >= 0
                 ? idempotent.publish(
-                        new TopicPartition(topic, part.index()), batch, allowed.thenCompose(_ -> app.topic(topic)))
+                        new TopicPartition(topic, part.index()),
+                        batch,
+                        allowed.thenCompose(_ -> app.topic(topic)),
+                        isToldToRetry)
                 : order.then(() -> allowed.thenApply(partition -> publishPlainly(partition, batch)))
                         .thenCompose(sent -> sent);
         return receipts.whenComplete((_, _) -> memory.give(charged));

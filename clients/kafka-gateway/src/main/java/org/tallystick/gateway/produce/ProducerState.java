@@ -39,6 +39,7 @@ final class ProducerState {
 
     final long producerId;
     final TopicPartition partition;
+    final Refusals refusals = new Refusals();
 
     private final SharedIds ids;
     private final Runs stored;

@@ -113,7 +113,15 @@ final class RawKafkaClient implements AutoCloseable {
 
     /** The offset, or the error's name. */
     String produce(String topic, MemoryRecords records) throws IOException {
+        sendBatch(topic, records);
+        return receiveOutcome();
+    }
+
+    void sendBatch(String topic, MemoryRecords records) throws IOException {
         send(encode(batchOf(topic, records), PRODUCE_VERSION));
+    }
+
+    String receiveOutcome() throws IOException {
         var answer = (ProduceResponse)
                 AbstractResponse.parseResponse(receive(), new RequestHeader(ApiKeys.PRODUCE, PRODUCE_VERSION, "", 1));
         PartitionProduceResponse part =

@@ -19,7 +19,9 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.SaslAuthenticationException;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -177,6 +179,40 @@ class SecondGatewayTest {
             } finally {
                 stale.close(CloseOptions.timeout(Duration.ZERO));
             }
+        }
+    }
+
+    /** A producer takes that answer for proof that the batch is not logged, and sends it again under new numbers. */
+    @Test
+    void aGatewayThatWasFrozenAndReplacedDoesNotCallALoggedBatchOutOfOrder() throws Exception {
+        String topic = gatewayRig.topic(1);
+        int secondPort = GatewayRig.freePort();
+        try (var first = gatewayRig.startGateway(firstPort, app).awaitOutput("ready:");
+                var toFirst = new RawKafkaClient(firstPort)) {
+            assertThat(toFirst.produce(topic, batch(0))).isEqualTo("0");
+            first.signal("STOP");
+            try (var _ = gatewayRig.startGateway(secondPort, app).awaitOutput("ready:");
+                    var toSecond = new RawKafkaClient(secondPort)) {
+                assertThat(toSecond.produce(topic, batch(1))).isEqualTo("1");
+                assertThat(toSecond.produce(topic, batch(2))).isEqualTo("2");
+
+                toFirst.sendBatch(topic, batch(2));
+                first.signal("CONT");
+                assertThat(outcomeOrHangUp(toFirst)).isIn("NOT_LEADER_OR_FOLLOWER", "REQUEST_TIMED_OUT", "hung up");
+                first.awaitExit().failedSaying("has taken over");
+            }
+        }
+    }
+
+    private static MemoryRecords batch(int sequence) {
+        return RawKafkaClient.records(Compression.NONE, 1, 0, sequence, "message " + sequence);
+    }
+
+    private static String outcomeOrHangUp(RawKafkaClient client) {
+        try {
+            return client.receiveOutcome();
+        } catch (IOException e) {
+            return "hung up";
         }
     }
 
