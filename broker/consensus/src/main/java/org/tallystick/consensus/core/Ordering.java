@@ -237,10 +237,9 @@ final class Ordering {
             rounds.close(slot);
             return;
         }
-        // Once a quorum has attested, every honest replica can attest too, so nobody needs an earlier vote. A replica
-        // that is behind
-        // thus does less for each batch than one that keeps up. It still attests, as liars may have shown their votes
-        // only to it.
+        // Once a quorum has attested, every honest replica can attest too, so nobody needs an earlier vote.
+        // A replica that is behind thus does less for each batch than one that keeps up. It still attests,
+        // as liars may have shown their votes only to it.
         boolean needsVotes = slot.votes(Phase.ATTEST) < quorum;
         if (needsVotes
                 && !slot.isPrepared

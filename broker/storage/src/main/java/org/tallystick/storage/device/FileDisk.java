@@ -120,7 +120,8 @@ public final class FileDisk implements Disk {
     /** Direct I/O takes no fresh pages of memory, and leaves nothing for the kernel to write back in one burst. */
     @Override
     public void writeInBulk(String file, long position, ByteBuffer bytes) throws IOException {
-        // Gathering the bytes takes a whole core, and a busy replica would fall behind for the length of each archive pass.
+        // Gathering the bytes takes a whole core, and a busy replica would fall behind for the length of each archive
+        // pass.
         restAfter(System.nanoTime() - BULK_WRITTEN_AT_NANOS.get());
         long startNanos = System.nanoTime();
         long block = directBlockBytes;
