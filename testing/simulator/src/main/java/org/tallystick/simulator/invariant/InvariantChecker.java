@@ -230,11 +230,7 @@ public final class InvariantChecker {
                     world.coverage().count(Milestone.BUNDLE_OF_MANY_PARTITIONS);
                 }
             }
-            case Envelope envelope
-            when honestMembers.isHonest(member) ->
-                envelope.statements().stream()
-                        .sorted(Comparator.comparingInt(InvariantChecker::causalOrder))
-                        .forEachOrdered(statement -> onStatement(member, statement));
+            case Envelope envelope when honestMembers.isHonest(member) -> onEnvelope(member, envelope);
             case NewViews starts
             when honestMembers.isHonest(member) -> starts.views().forEach(start -> onNewView(member, start));
             case EvidenceNotice(Evidence evidence)
@@ -257,15 +253,29 @@ public final class InvariantChecker {
         }
     }
 
-    /** An envelope is signed at once, so its statements count as made in the order that excuses them best. */
-    private static int causalOrder(Statement statement) {
-        return statement instanceof Statement.Vote vote ? vote.phase().ordinal() : Phase.values().length;
+    private record Cast(Statement.Vote vote, Leaf leaf) {}
+
+    /**
+     * An envelope is signed at once, so its statements count as made in the order that excuses them best: the votes first, by phase,
+     * and PREPAREs from the lowest up. The envelope itself lists them by bundle.
+     */
+    private void onEnvelope(int member, Envelope envelope) {
+        var casts = new ArrayList<Cast>();
+        for (Statement statement : envelope.statements()) {
+            if (statement instanceof Statement.Vote vote) {
+                leavesOf(member, vote).forEach(leaf -> casts.add(new Cast(vote, leaf)));
+            }
+        }
+        casts.sort(Comparator.comparing((Cast cast) -> cast.vote.phase())
+                .thenComparingLong(cast -> cast.vote.phase() == Phase.PREPARE ? cast.leaf.height() : 0));
+        casts.forEach(cast -> onVote(member, cast.vote, cast.leaf));
+        envelope.statements().forEach(statement -> onStatement(member, statement));
     }
 
     private void onStatement(int member, Statement statement) {
         SyncedState disk = synced.get(member);
         switch (statement) {
-            case Statement.Vote vote -> onVote(member, vote);
+            case Statement.Vote _ -> {}
             case Statement.ViewChange viewChange -> {
                 requireSynced(member, disk.partition(viewChange.partition()).view >= viewChange.view(), statement);
                 votesOf(viewChange.partition()).onReport(member, viewChange);
@@ -278,7 +288,7 @@ public final class InvariantChecker {
         }
     }
 
-    private void onVote(int member, Statement.Vote vote) {
+    private List<Leaf> leavesOf(int member, Statement.Vote vote) {
         if (messageRecord.bundle(vote.bundle()).isEmpty()) {
             throw new IllegalStateException(
                     honestMembers.nameOf(member) + " voted on a bundle that the checks have not seen");
@@ -287,14 +297,16 @@ public final class InvariantChecker {
             world.coverage().count(Milestone.VOTE_ON_PART_OF_A_BUNDLE);
         }
         apps.onVote(member);
-        for (Leaf leaf : messageRecord.leavesOf(vote)) {
-            requireSynced(member, synced.get(member).backs(vote.phase(), leaf), vote);
-            requireOwnPartition(member, leaf);
-            votesOf(leaf.partition())
-                    .onVote(member, vote.phase(), leaf, synced.get(member).partition(leaf.partition()).certifiedHeight);
-            if (vote.phase() == Phase.ATTEST) {
-                attesters.computeIfAbsent(leaf.batchHash(), _ -> new BitSet()).set(member);
-            }
+        return messageRecord.leavesOf(vote);
+    }
+
+    private void onVote(int member, Statement.Vote vote, Leaf leaf) {
+        requireSynced(member, synced.get(member).backs(vote.phase(), leaf), vote);
+        requireOwnPartition(member, leaf);
+        votesOf(leaf.partition())
+                .onVote(member, vote.phase(), leaf, synced.get(member).partition(leaf.partition()).certifiedHeight);
+        if (vote.phase() == Phase.ATTEST) {
+            attesters.computeIfAbsent(leaf.batchHash(), _ -> new BitSet()).set(member);
         }
     }
 
