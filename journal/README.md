@@ -138,6 +138,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 
 | Page | What it records | State |
 |---|---|---|
+| [old-controls-and-new](old-controls-and-new.md) | What real machines said of the rebuilt controls. Most targets are still missed there. | Holds |
 | [runs-on-one-machine](runs-on-one-machine.md) | Every run of the targets on one machine, and why most miss. | Holds |
 | [runs-on-separate-machines](runs-on-separate-machines.md) | Every run with a machine for each node. | Holds |
 | [on-separate-machines](on-separate-machines.md) | Where the time goes at the full peak. | Holds |

@@ -21,7 +21,7 @@ A *story* is [simulated](../docs/guides/stories.md) and repeats exactly. A *real
 
 | | Before | Now | Target |
 |---|---|---|---|
-| Story `one-writer`: the job's worst p99 of a second | 87 ms | 69 ms; 74 and 50 with other seeds | met: 71, 78 and 62 |
+| Story `one-writer`: the job's worst p99 of a second | 87 ms | 69 ms; 74 and 50 with other seeds | met then: 71, 78 and 62. It has since been [missed](old-controls-and-new.md#tests-that-the-new-design-weakened) |
 | Story `resends`: p99 | 57 ms | 53 ms | met: 56 |
 | Story `flood`: the others' p99 | 116 ms | 126 ms. Its slices are four times too large | missed: 42 |
 | The same at `--thinning 5`, where slices have their true size | not run | 89 ms | missed: 39 |

@@ -49,6 +49,8 @@ No seed forked a log, lost an acknowledged message, or delivered a false one.
 
 - The first rule on PREPAREs allowed one chain for each member and view. The protocol lets a member turn to the certified chain,
   and the check now allows exactly that.
+- The same rule read an envelope's PREPAREs in the order in which it lists them, which is by bundle. In one seed of 20,000 a member attested height 7, prepared a rival at height 6, and after that height's
+  certificate prepared height 7, all in one sync. That is allowed, so the check now reads them from the lowest up.
 - When the check on failed syncs fired, it was narrowed to the file that had failed. That was a mistake: the store was wrong,
   and the wide check is back.
 - The bound on disk space was nearly widened in the same way, to whole ranges. But a lying source chooses the ranges.

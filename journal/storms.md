@@ -113,6 +113,8 @@ has come. With an even seed it returns as the fifth, and nothing may be acknowle
 | gray, with none | 48102, 48104 | 124,463; 128,589 | Held |
 | recovery | 48106 | 45,365 | Held |
 
+The same six runs held again at commit 18592589, and so did two open-loop workloads, both times.
+
 The slowest accident was a power cut amid a flood of 50 MB. The last publisher got on 7 s after it without liars, and 10, 21 and 31 s after it with them. We did not trace the difference.
 
 **Can it fail?** Seed 48102 failed with each of four planted bugs: `answers-before-catching-up`, `rollback-unnoticed`, `quorum-of-four` and `forgotten-sequence-table`. One gave a stale answer as current, two
