@@ -17,6 +17,7 @@
 
   <modules>
     <module>testing/architecture</module>
+    <module>testing/known-bugs</module>
     <module>core/ledger</module>
     <module>core/config</module>
     <module>core/transport</module>

@@ -52,6 +52,7 @@ class ArchitectureTest {
             Map.entry("cli", List.of("ledger", "config", "transport", "client", "node", "gateway")),
             // Test code. The checker judges the rest, so it shares no code with it.
             Map.entry("checker", List.of()),
+            Map.entry("knownbugs", List.of()),
             Map.entry("simulator", List.of("ledger", "consensus", "storage", "serving", "client", "node", "faults")),
             Map.entry(
                     "stories",
