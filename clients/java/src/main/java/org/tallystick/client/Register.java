@@ -22,6 +22,7 @@ import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.governance.TopicCreationRules;
 import org.tallystick.ledger.log.Retention;
 
 /**
@@ -60,7 +61,7 @@ public final class Register implements AutoCloseable {
 
     /** Holds the registers of a member's apps. The first write creates it, for that member's apps only. */
     public static String topicOf(String member) {
-        return member + ".registers";
+        return TopicCreationRules.registersOf(member);
     }
 
     private CompletableFuture<Topic> createTopic() {

@@ -279,7 +279,11 @@ public final class AdminEngine {
     private void logCommand(Encodable command, CompletableFuture<?> result, ObjLongConsumer<Catalog> whenRead) {
         // A slice holds each record with its length.
         int maxBytes = Catalog.averageBytesFor(app) - Integer.BYTES;
-        if (!(command instanceof AddGroup || command instanceof Enactment) && command.encode().length > maxBytes) {
+        byte[] record = command.encode();
+        boolean mayBeLong = command instanceof AddGroup
+                || command instanceof Enactment
+                || (Courier.is(app) && OpenMotion.isSeatChange(record));
+        if (!mayBeLong && record.length > maxBytes) {
             result.completeExceptionally(new ClientException(
                     Failure.TOO_LARGE,
                     "Nothing was sent: this app may log governance commands of " + maxBytes

@@ -109,18 +109,26 @@ public final class Catalog {
     }
 
     /**
-     * The log is kept for ever, so a slice's records must be short. One of them may be long if the members have signed it.
+     * The log is kept for ever, so a slice's records must be short. One of them may be long if the members have signed it, or if
+     * it is a courier's proposal to change a seat, which lists a node for each group.
      */
     public static boolean isTooLong(Slice slice, Roster roster) {
-        int average = averageBytesFor(slice.header().publisher().app());
-        long excess = slice.records().sizeBytes() - (long) slice.records().count() * average;
-        return excess > 0
-                && slice.records().toList().stream()
-                        .filter(record ->
-                                (AddGroup.isTypeOf(record) || Enactment.isTypeOf(record)) && record.length >= excess)
-                        .findFirst()
-                        .filter(record -> isSignedByMembers(record, roster))
-                        .isEmpty();
+        AppId app = slice.header().publisher().app();
+        long excess = slice.records().sizeBytes() - (long) slice.records().count() * averageBytesFor(app);
+        if (excess <= 0) {
+            return false;
+        }
+        List<byte[]> longEnough = slice.records().toList().stream()
+                .filter(record -> record.length >= excess)
+                .toList();
+        if (Courier.is(app) && longEnough.stream().anyMatch(OpenMotion::isSeatChange)) {
+            return false;
+        }
+        return longEnough.stream()
+                .filter(record -> AddGroup.isTypeOf(record) || Enactment.isTypeOf(record))
+                .findFirst()
+                .filter(record -> isSignedByMembers(record, roster))
+                .isEmpty();
     }
 
     /** How long the app's commands may be. */

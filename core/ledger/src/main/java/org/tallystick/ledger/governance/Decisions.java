@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.ChainHead;
@@ -33,6 +34,16 @@ public final class Decisions {
 
     public Optional<Decision> on(Digest motion) {
         return numbered(numbers.getOrDefault(motion, 0));
+    }
+
+    /** The holders of the seats in all changes of the roster that can still be enacted. */
+    Stream<String> proposedMembers() {
+        return all.stream()
+                .filter(decision ->
+                        decision.stateAt(catalog.head().timeMillis()).isPending())
+                .map(decision -> decision.motion().changes().get(0))
+                .filter(ChangeSeat.class::isInstance)
+                .map(change -> ((ChangeSeat) change).change().holder().name());
     }
 
     /** Returns why the record has no effect, or null if it has one. */

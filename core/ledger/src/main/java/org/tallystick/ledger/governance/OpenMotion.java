@@ -7,10 +7,14 @@ import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.Signature;
 import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.roster.Group;
 
 /** A record of the governance log that opens a motion. The signature is that of the proposer's own approval. */
 public record OpenMotion(Motion motion, Signature signature) implements Encodable {
     static final int TYPE = 3;
+
+    /** It leaves room for the approvals of the largest group, at about 100 bytes each. */
+    private static final int MAX_SEAT_CHANGE_BYTES = Enactment.MAX_BYTES - 128 * Group.MAX_SIZE;
 
     public static OpenMotion sign(Digest exchange, SigningKey authority, Motion motion) {
         return new OpenMotion(
@@ -21,6 +25,18 @@ public record OpenMotion(Motion motion, Signature signature) implements Encodabl
 
     public MotionVote approval() {
         return new MotionVote(motion.digest(), motion.proposer(), true, signature);
+    }
+
+    /** True for a proposal to change a seat whose {@link Enactment} would fit in the log with every member's approval. */
+    public static boolean isSeatChange(byte[] record) {
+        if (record.length == 0 || record[0] != TYPE || record.length > MAX_SEAT_CHANGE_BYTES) {
+            return false;
+        }
+        try {
+            return ByteReader.decode(record, OpenMotion::read).motion.changes().get(0) instanceof ChangeSeat;
+        } catch (MalformedException e) {
+            return false;
+        }
     }
 
     public static OpenMotion read(ByteReader in) {

@@ -10,7 +10,14 @@ import org.tallystick.ledger.roster.Roster;
 
 /** Who may create which topic. */
 public final class TopicCreationRules {
+    private static final String REGISTERS = ".registers";
+
     private TopicCreationRules() {}
+
+    /** The topic in which a member's apps keep their registers. No other member can create it, even before that one has joined. */
+    public static String registersOf(String member) {
+        return member + REGISTERS;
+    }
 
     /** The member in whose namespace a name lies: the one with the longest name that is followed there by a dot. */
     public static Optional<String> namespaceOf(String topic, Roster roster) {
@@ -62,6 +69,10 @@ public final class TopicCreationRules {
                             ? "a topic of that name has been deleted, and the name can never be used again"
                             : "a topic of that name exists");
         }
+        String reservation = reservationOf(command.name(), owner, catalog);
+        if (reservation != null) {
+            return ChangeEffect.impossible(reservation);
+        }
         Topic topic = catalog.topicTable()
                 .place(command, owner, catalog.head().height())
                 .orElse(null);
@@ -81,6 +92,26 @@ public final class TopicCreationRules {
                             catalog.topicTable().add(topic);
                             catalog.publisherRules().onCreated(topic);
                         }));
+    }
+
+    /**
+     * Why the name is kept for a member that has yet to join, or null. A proposal shows the newcomer's name to the liars, so it
+     * closes that namespace while it is pending. The name of the registers is always kept, as a liar may guess who will join.
+     */
+    private static @Nullable String reservationOf(String name, String owner, Catalog catalog) {
+        if (name.endsWith(REGISTERS) && !name.equals(registersOf(owner))) {
+            return "a name that ends in '" + REGISTERS + "' is kept for the member whose name comes before that";
+        }
+        // A proposal takes one signature, so it must not close any part of a present member's namespace.
+        if (namespaceOf(name, catalog.roster()).isPresent()) {
+            return null;
+        }
+        return catalog.decisions()
+                .proposedMembers()
+                .filter(newcomer -> name.startsWith(newcomer + "."))
+                .findFirst()
+                .map(newcomer -> "the name is in the namespace of " + newcomer + ", whose admission has been proposed")
+                .orElse(null);
     }
 
     /** The limit that the topic would break, or null. */
