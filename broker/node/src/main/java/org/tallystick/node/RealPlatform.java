@@ -1,6 +1,7 @@
 package org.tallystick.node;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import java.lang.management.ManagementFactory;
 import java.time.InstantSource;
 import java.util.EnumMap;
 import java.util.List;
@@ -73,7 +74,8 @@ final class RealPlatform implements Platform {
                 rosters, seat.groupId(), seat.member(), config.keys().signing());
         peerLoops = parts.add(new PeerLoops(seat.member(), threads.peers()), PeerLoops::close);
         clientLoops = parts.add(new Transport("clients", threads.clients()), Transport::close);
-        replicaThread = new ReplicaThread(meters, onFailure, System::nanoTime);
+        replicaThread = new ReplicaThread(
+                meters, onFailure, System::nanoTime, ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime);
         outbound = new OutboundPeers(seat, self, peerLoops, replicaThread::nowMicros, meters);
         peers = interceptors.toPeers(outbound);
         parents = new ParentLinks(seat, self, peerLoops, meters);

@@ -40,6 +40,8 @@ public final class CatchUp {
         long queryId;
         List<Partition> asked = List.of();
         long busyUntil = Clock.NEVER;
+        /** When its heartbeat last led to a look at its claims. A liar can have 50,000, and send heartbeats without a pause. */
+        long promptedAt = Clock.NEVER;
     }
 
     /** Who is fetching one partition, and who has tried. */
@@ -83,7 +85,11 @@ public final class CatchUp {
         }
         // Some leader's batches may reach this node only by fetching, and its clients wait for those.
         if (peers.unfit() != 0 && !throttle.isBehind() && !disk.isBehind() && isFree(member)) {
-            fetchFrom(peers.get(member));
+            Source source = sources.get(member);
+            if (env.since(source.promptedAt) >= Timings.TICK_MICROS) {
+                source.promptedAt = env.now();
+                fetchFrom(peers.get(member));
+            }
         }
     }
 

@@ -1,5 +1,7 @@
 package org.tallystick.consensus.inspect;
 
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.GovernanceShares;
 import org.tallystick.ledger.log.Submission;
 
 /**
@@ -11,6 +13,7 @@ public final class AuthenticSlice implements SliceVerdict {
     private final Submission submission;
     private final int epoch;
     private final boolean isTagged;
+    private final long governanceCostBytes;
     private boolean isSigned;
 
     AuthenticSlice(SliceAuthenticator checker, Submission submission, int epoch, boolean isSigned) {
@@ -23,6 +26,14 @@ public final class AuthenticSlice implements SliceVerdict {
         this.checker = checker;
         this.submission = submission;
         this.isSigned = isSigned;
+        governanceCostBytes = submission.header().partition() == Catalog.GOVERNANCE_PARTITION
+                ? GovernanceShares.costOf(submission.slice())
+                : 0;
+    }
+
+    /** What it counts for in the governance log. That takes a walk through its records, which the replica's thread must not repeat. */
+    public long governanceCostBytes() {
+        return governanceCostBytes;
     }
 
     public Submission submission() {

@@ -2,6 +2,7 @@ package org.tallystick.consensus.intake;
 
 import java.util.LinkedHashMap;
 import org.tallystick.consensus.core.Chain;
+import org.tallystick.consensus.env.Clock;
 import org.tallystick.ledger.log.PublisherId;
 
 /** One partition's slices that wait to be certified, and its places on the lists of work that they cause. */
@@ -16,4 +17,10 @@ public final class Backlog {
     int watchIndex = -1;
     /** True until the waiting slices have been sent to a new leader. */
     boolean hasNewLeader;
+
+    /** The last answer of {@link Requests#oldestLoggableSince}, and the time and certified height for which it holds. */
+    long oldestSince;
+
+    long oldestFoundAt = Clock.NEVER;
+    long oldestFoundAtHeight;
 }

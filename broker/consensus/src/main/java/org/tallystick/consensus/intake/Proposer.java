@@ -212,7 +212,7 @@ public final class Proposer {
         int bytes = 0;
         boolean isAnyHeldBack = false;
         Sequences sequences = partition.chain.sequences();
-        Predicate<Slice> fitsShares = partitions.governanceSharesFor(partition, env.wallMillis());
+        Predicate<PublisherQueue.Request> fitsShares = requests.sharesFor(partition, env.wallMillis());
         long governanceHeight = governanceHeightFor(partition);
         Sequences.Trial trial =
                 sequences.trial(Math.max(env.wallMillis(), partition.chain.tip().timeMillis()), governanceHeight);
@@ -228,7 +228,7 @@ public final class Proposer {
                                         partition.restrictedTopic(),
                                         next.submission().slice(),
                                         governanceHeight)
-                        || !fitsShares.test(next.submission().slice())
+                        || !fitsShares.test(next)
                         || !trial.admit(next.header())) {
                     isAnyHeldBack = true;
                     break;

@@ -83,7 +83,7 @@ public final class RequestTimers {
         Backlog backlog = backlogs.of(partition);
         times.setUnfinished(partition.hasUnfinishedBatches(), env.now());
         if (times.hasFailedLeaders() && partition.isStarted()) {
-            times.forgetFailedLeadersIfDone(requests.oldestLoggableSince(partition));
+            times.forgetFailedLeadersIfDone(requests.findOldestLoggable(partition));
         }
         if (times.hasBatchesToCome() || !backlog.queues.isEmpty()) {
             if (backlog.watchIndex < 0) {

@@ -19,6 +19,8 @@ import org.tallystick.consensus.health.Peers;
 import org.tallystick.consensus.health.PerPartition;
 import org.tallystick.consensus.inspect.AuthenticSlice;
 import org.tallystick.consensus.rules.Sequences;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.GovernanceShares;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
@@ -104,7 +106,7 @@ public final class Requests {
             refuse(request, Refusal.OVER_DISK_SHARE);
         } else if (!isAllowed(partition, request) || isVoid(request)) {
             refuse(request, Refusal.FORBIDDEN);
-        } else if (isFull(partition, request)) {
+        } else if (isFull(partition, request) || !fitsSharesNow(partition, request)) {
             // Were it kept waiting, it might be logged after its publisher had been told that it was refused.
             refuse(request, Refusal.OVER_QUOTA);
         } else if (!isCheckedEnough(partition, request)
@@ -133,7 +135,9 @@ public final class Requests {
         SliceHeader header = request.header();
         PublisherQueue queue = backlogs.of(partition).queues.get(header.publisher());
         PublisherQueue.Request rival = queue == null ? null : queue.byFirstSequence.get(header.firstSequence());
-        if (rival != null && !replaces(request, rival)) {
+        // A rival that has ceased to fit gives way, or the others would time this leader for a slice that it never
+        // took.
+        if (rival != null && fitsSharesNow(partition, rival) && !replaces(request, rival)) {
             return;
         }
         boolean isNext = isNext(partition, request);
@@ -428,8 +432,21 @@ public final class Requests {
         return false;
     }
 
-    /** Since when the partition's oldest loggable slice has waited, or NEVER. */
+    /**
+     * Since when the partition's oldest loggable slice has waited, or NEVER. It is worked out once for each turn and certificate, because
+     * a peer can raise the question thousands of times in one message. What comes within a turn is newer than any blame.
+     */
     public long oldestLoggableSince(Partition partition) {
+        Backlog backlog = backlogs.of(partition);
+        if (backlog.oldestFoundAt != env.now() || backlog.oldestFoundAtHeight != partition.certifiedHeight()) {
+            backlog.oldestFoundAt = env.now();
+            backlog.oldestFoundAtHeight = partition.certifiedHeight();
+            backlog.oldestSince = findOldestLoggable(partition);
+        }
+        return backlog.oldestSince;
+    }
+
+    long findOldestLoggable(Partition partition) {
         long oldest = Clock.NEVER;
         for (PublisherQueue queue : backlogs.of(partition).queues.values()) {
             if ((oldest == Clock.NEVER || queue.since < oldest) && isLoggable(queue)) {
@@ -470,10 +487,22 @@ public final class Requests {
     /** The governance log's shares are judged by the slowest clock that an honest leader may have, so that none is blamed. */
     private boolean isOverQuota(Partition partition, PublisherQueue.Request request) {
         return isFull(partition, request)
-                || !partitions
-                        .governanceSharesFor(
-                                partition, env.wallMillis() - env.tuning().clockToleranceMillis())
-                        .test(request.submission().slice());
+                || !sharesFor(partition, env.wallMillis() - env.tuning().clockToleranceMillis())
+                        .test(request);
+    }
+
+    private boolean fitsSharesNow(Partition partition, PublisherQueue.Request request) {
+        return sharesFor(partition, env.wallMillis()).test(request);
+    }
+
+    /** Like {@link Partitions#governanceSharesFor}, for waiting slices, whose cost is known. */
+    Predicate<PublisherQueue.Request> sharesFor(Partition partition, long timeMillis) {
+        if (partition.id != Catalog.GOVERNANCE_PARTITION) {
+            return _ -> true;
+        }
+        GovernanceShares.Trial trial = partitions.catalog().shares().trial(timeMillis);
+        return request ->
+                trial.admit(request.header().publisher().app(), request.slice().governanceCostBytes());
     }
 
     /**

@@ -17,7 +17,7 @@ public final class ReplicaInbox implements ReplicaQueue {
     /** What each inbox may use of one turn, on average. */
     static final long SHARE_NANOS = 1_000 * NodeDurations.TURN_MICROS / 4;
 
-    /** An inbox owes at most this, because a collector's pause is charged to whichever input was running. */
+    /** Beyond this an inbox owes only processor time, because a collector's pause falls on whichever input was running. */
     private static final long MAX_DEBT_NANOS = 8 * SHARE_NANOS;
 
     /** Null unless its source is a peer. */
@@ -27,9 +27,16 @@ public final class ReplicaInbox implements ReplicaQueue {
     private final Runnable wakeReplica;
     private final Runnable whenEmpty;
     private final LongSupplier nanos;
+    private final ProcessorTime processor;
     private long creditNanos;
 
-    ReplicaInbox(@Nullable Lane lane, Runnable wakeReplica, Runnable whenEmpty, LongSupplier nanos) {
+    ReplicaInbox(
+            @Nullable Lane lane,
+            Runnable wakeReplica,
+            Runnable whenEmpty,
+            LongSupplier nanos,
+            ProcessorTime processor) {
+        this.processor = processor;
         this.lane = lane;
         this.nanos = nanos;
         this.wakeReplica = wakeReplica;
@@ -64,7 +71,11 @@ public final class ReplicaInbox implements ReplicaQueue {
             input.accept(replica);
             usedNanos = nanos.getAsLong() - start;
         }
-        creditNanos = Math.max(-MAX_DEBT_NANOS, creditNanos - usedNanos);
+        long leftNanos = creditNanos - usedNanos;
+        if (usedNanos > 0 && leftNanos < -MAX_DEBT_NANOS) {
+            leftNanos = Math.min(-MAX_DEBT_NANOS, creditNanos - Math.min(usedNanos, processor.lapNanos()));
+        }
+        creditNanos = leftNanos;
         if (inputs.isEmpty()) {
             whenEmpty.run();
             return false;

@@ -30,6 +30,7 @@ public final class ReplicaThread implements AutoCloseable {
 
     private final TokenBucket tokenBucket = new TokenBucket(() -> NodeDurations.TURN_MICROS, BURST_TURNS);
     private final LongSupplier nanos;
+    private final ProcessorTime processor;
     private final long startNanos;
     private final List<ReplicaInbox> inboxes = new ArrayList<>();
     private final Thread.UncaughtExceptionHandler onFailure;
@@ -42,7 +43,18 @@ public final class ReplicaThread implements AutoCloseable {
     private int voters;
     private int votersWaiting;
 
+    /** For a clock that runs only while the thread does. */
     public ReplicaThread(MeterRegistry meters, Thread.UncaughtExceptionHandler onFailure, LongSupplier nanos) {
+        this(meters, onFailure, nanos, nanos);
+    }
+
+    /** @param processorNanos how much processor time the calling thread has had */
+    public ReplicaThread(
+            MeterRegistry meters,
+            Thread.UncaughtExceptionHandler onFailure,
+            LongSupplier nanos,
+            LongSupplier processorNanos) {
+        processor = new ProcessorTime(processorNanos);
         this.nanos = nanos;
         startNanos = nanos.getAsLong();
         this.onFailure = onFailure;
@@ -62,7 +74,7 @@ public final class ReplicaThread implements AutoCloseable {
     }
 
     private ReplicaInbox add(@Nullable Lane lane, Runnable whenEmpty) {
-        var inbox = new ReplicaInbox(lane, this::wake, whenEmpty, nanos);
+        var inbox = new ReplicaInbox(lane, this::wake, whenEmpty, nanos, processor);
         inboxes.add(inbox);
         return inbox;
     }
@@ -111,6 +123,7 @@ public final class ReplicaThread implements AutoCloseable {
     public void takeShares(Replica replica) {
         long forProposals = ReplicaInbox.SHARE_NANOS / (votersWaiting > voters / 3 ? 8 : 1);
         isBehind = false;
+        processor.lapNanos();
         votersWaiting = 0;
         for (ReplicaInbox inbox : inboxes) {
             if (inbox.takeShare(replica, inbox.lane == Lane.PROPOSALS ? forProposals : ReplicaInbox.SHARE_NANOS)) {

@@ -55,6 +55,32 @@ class ReplicaThreadTest {
     }
 
     @Test
+    void anInboxOwesAllTheProcessorTimeThatItsInputTook(@TempDir Path folder) {
+        assertThat(turnsUntilTheInputAfterOneOfASecond(folder, true)).isGreaterThan(1000);
+    }
+
+    @Test
+    void butNotACollectorsPause(@TempDir Path folder) {
+        assertThat(turnsUntilTheInputAfterOneOfASecond(folder, false)).isLessThan(12);
+    }
+
+    private static int turnsUntilTheInputAfterOneOfASecond(Path folder, boolean computes) {
+        var nanos = new AtomicLong();
+        var thread = new ReplicaThread(
+                new SimpleMeterRegistry(), (_, _) -> {}, nanos::get, () -> computes ? nanos.get() : 0);
+        ReplicaInbox inbox = thread.newInbox(Lane.VOTES, () -> {});
+        inbox.add(_ -> nanos.addAndGet(TimeUnit.SECONDS.toNanos(1)));
+        inbox.add(_ -> {});
+
+        Replica replica = idleReplica(Founding.onLoopback(folder, 4).roster());
+        int turns = 0;
+        for (; !inbox.isEmpty(); turns++) {
+            thread.takeShares(replica);
+        }
+        return turns;
+    }
+
+    @Test
     void whenItIsBehindTheProposalsWaitAndNotTheVotes(@TempDir Path folder) {
         assertThat(proposalsLeftOnceTheVotesAreRead(folder, 3)).isTrue();
     }

@@ -8,7 +8,7 @@ import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 
 /** A SHA-256 hash. */
-public record Digest(long a, long b, long c, long d) implements Encodable {
+public record Digest(long a, long b, long c, long d) implements Encodable, Comparable<Digest> {
     public static final int BYTES = 32;
 
     public static Digest of(byte[] bytes) {
@@ -54,6 +54,15 @@ public record Digest(long a, long b, long c, long d) implements Encodable {
     @Override
     public int hashCode() {
         return (int) d;
+    }
+
+    /** A peer can name any digest, and so choose its hash code. Hash maps stay fast among such keys only if they can order them. */
+    @Override
+    public int compareTo(Digest other) {
+        int order = Long.compare(a, other.a);
+        order = order != 0 ? order : Long.compare(b, other.b);
+        order = order != 0 ? order : Long.compare(c, other.c);
+        return order != 0 ? order : Long.compare(d, other.d);
     }
 
     @Override

@@ -141,16 +141,19 @@ public final class GovernanceShares {
 
         /** Counts the slice, unless there is no room for it. */
         public boolean admit(Slice slice) {
-            AppId app = slice.header().publisher().app();
+            return admit(slice.header().publisher().app(), costOf(slice));
+        }
+
+        /** The same, for a slice whose {@link GovernanceShares#costOf cost} is known. */
+        public boolean admit(AppId app, long costBytes) {
             String credential = app.member() + " " + keyOf(app);
             int share = 2 * app.member() + (Courier.is(app) ? 1 : 0);
-            long ofCredential = byCredential.getOrDefault(credential, 0L) + costOf(slice);
-            if (share >= byShare.length
-                    || roomAtMillis(app, ofCredential, byShare[share] + costOf(slice)) > timeMillis) {
+            long ofCredential = byCredential.getOrDefault(credential, 0L) + costBytes;
+            if (share >= byShare.length || roomAtMillis(app, ofCredential, byShare[share] + costBytes) > timeMillis) {
                 return false;
             }
             byCredential.put(credential, ofCredential);
-            byShare[share] += costOf(slice);
+            byShare[share] += costBytes;
             return true;
         }
     }

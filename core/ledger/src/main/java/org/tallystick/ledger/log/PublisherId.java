@@ -22,7 +22,7 @@ import org.tallystick.ledger.roster.AppId;
  * <p>Every slice carries one and is looked up by it several times, so reading the same bytes again usually gives the same
  * object, whose hash is known.
  */
-public final class PublisherId implements Encodable {
+public final class PublisherId implements Encodable, Comparable<PublisherId> {
     /** The expiry of a named ID. */
     public static final long NO_EXPIRY = 0;
 
@@ -151,6 +151,12 @@ public final class PublisherId implements Encodable {
     @Override
     public int hashCode() {
         return (int) fingerprint;
+    }
+
+    /** An app can search for IDs with one hash code. See {@link Digest#compareTo}. */
+    @Override
+    public int compareTo(PublisherId other) {
+        return Arrays.compare(encoded, other.encoded);
     }
 
     @Override

@@ -9,7 +9,7 @@ import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.Limits;
 
 /** Names a bundle. The count is there because a root alone does not fix the size of its tree. */
-public record BundleId(Digest root, int leafCount) implements Encodable {
+public record BundleId(Digest root, int leafCount) implements Encodable, Comparable<BundleId> {
     public BundleId {
         MalformedException.require(
                 leafCount > 0 && leafCount <= Limits.MAX_BUNDLE_LEAVES, "a bundle has no leaves or too many");
@@ -27,6 +27,13 @@ public record BundleId(Digest root, int leafCount) implements Encodable {
     @Override
     public int hashCode() {
         return root.hashCode();
+    }
+
+    /** See {@link Digest#compareTo}. */
+    @Override
+    public int compareTo(BundleId other) {
+        int order = root.compareTo(other.root);
+        return order != 0 ? order : Integer.compare(leafCount, other.leafCount);
     }
 
     @Override
