@@ -85,10 +85,12 @@ final class RandomFaults {
         isRaging = false;
         world.trace("storm", () -> "ends");
         network.heal();
+        // P8 asks only that clocks are within 30 s of each other, which leaves some room for a batch to travel.
+        long clockErrorMillis = world.seed() % 3 == 0 ? 14_000 : 1_000;
         for (SimulatedMachine machine : exchange.machines()) {
             machine.storage().cancelFailure();
             machine.storage().setSyncTime(World.MILLISECOND);
-            machine.clock().setDateError(dice.nextLong(-1_000, 1_000));
+            machine.clock().setDateError(dice.nextLong(-clockErrorMillis, clockErrorMillis));
             machine.setDiskSpace(DiskSpace.ENOUGH);
             machine.setHiddenFromApps(false);
             machine.setPaused(false);

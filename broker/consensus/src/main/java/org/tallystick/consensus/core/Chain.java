@@ -164,16 +164,22 @@ public final class Chain {
     /** Null if none is due by that time. One is due at once if it removes rows, or if the last was judged under a governance height below {@code dueSince}. */
     @Nullable
     Checkpoint checkpointAt(long timeMillis, long governanceHeight, Retention inForce, long dueSince) {
-        LogSummary atTip = backed.isEmpty() ? summary : summary.copy();
-        for (Link link : backed) {
-            atTip.add(link.batch());
-        }
+        LogSummary atTip = summaryAtTip();
         RowRemoval removal = sequences.removalAt(atTip.lastRemoval(), timeMillis, governanceHeight);
         boolean isDue = atTip.checkpointedUnder() < dueSince
                 || timeMillis >= atTip.checkpointDueAtMillis(inForce)
                 || !removal.rows().isEmpty()
                 || sequences.isCheckpointDue(atTip.lastRemoval(), timeMillis);
         return isDue ? atTip.checkpointAt(timeMillis, tip(), sequences.tableAtTip(), inForce, removal) : null;
+    }
+
+    /** For reading only. */
+    LogSummary summaryAtTip() {
+        LogSummary atTip = backed.isEmpty() ? summary : summary.copy();
+        for (Link link : backed) {
+            atTip.add(link.batch());
+        }
+        return atTip;
     }
 
     /** Holds a batch without backing it. Returns false if it was held already. */

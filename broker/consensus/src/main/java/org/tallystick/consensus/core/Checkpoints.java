@@ -84,11 +84,21 @@ public final class Checkpoints {
         long height = batch.header().governanceHeight();
         Retention retention = partition.retentionAt(height);
         long time = batch.header().timeMillis();
-        return (Math.abs(time - clockMillis) <= retention.clockSlackMillis() || time == timeFor(partition, clockMillis))
+        return (isHarmless(partition, time, clockMillis, height) || time == timeFor(partition, clockMillis))
                 // Or a leader could go on trimming by a retention that has been lengthened.
                 && retention.equals(partition.retentionAt(
                         Math.max(height, partitions.rights().settledHeight())))
                 && Objects.requireNonNull(batch.checkpoint()).equals(next(partition, time, clockMillis, height));
+    }
+
+    /** Any time that an honest clock may show is allowed (P8), unless it would cut a retention short. A deleted topic has none to cut. */
+    private static boolean isHarmless(Partition partition, long timeMillis, long clockMillis, long governanceHeight) {
+        return Math.abs(timeMillis - clockMillis) <= Retention.MAX_CLOCK_SLACK_MILLIS
+                && (partition.isDeletedAt(governanceHeight)
+                        || partition
+                                .chain
+                                .summaryAtTip()
+                                .keepsAllThatIsOwed(timeMillis, clockMillis, partition.retentionAt(governanceHeight)));
     }
 
     /** How many partitions have no certified checkpoint yet from after the last change of this group's keys. */

@@ -640,6 +640,10 @@ public final class Partition {
         return topic == null ? Retention.FOREVER : topic.at(governanceHeight).retention();
     }
 
+    boolean isDeletedAt(long governanceHeight) {
+        return topic != null && topic.deletedAtHeight() <= governanceHeight;
+    }
+
     /** Null unless its topic has ever been closed to some publisher. It spares the others a look at the topic. */
     public @Nullable TopicHistory restrictedTopic() {
         return isRestricted ? topic : null;

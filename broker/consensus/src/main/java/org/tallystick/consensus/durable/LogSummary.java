@@ -23,6 +23,9 @@ public final class LogSummary implements Encodable {
     /** Of the checkpoints in each such part of the retention, only the last can become the trim point. */
     private static final int MARKS_PER_RETENTION = 32;
 
+    /** Records that have waited so much longer than an interval for their checkpoint make it a late one. */
+    private static final long LATE_MILLIS = 20_000;
+
     private static final long NO_MARK = -1;
 
     private final Accumulator history;
@@ -30,7 +33,7 @@ public final class LogSummary implements Encodable {
     private final TrimPoints trimPoints;
     private final RetainedBytes retained;
 
-    /** The first mark's time, if there is one. It is needed after every batch. */
+    /** The earliest time of any mark, if there is one. It is needed after every batch. */
     private long oldestMarkMillis;
 
     private long totalBytes;
@@ -116,11 +119,12 @@ public final class LogSummary implements Encodable {
             return;
         }
         if (uncoveredBytes > 0) {
-            if (isInPartOfLastMark(time, checkpoint.here().totalBytes(), checkpoint.retention())) {
+            long markMillis = time + doubtMillis(time, checkpoint.retention());
+            if (isInPartOfLastMark(markMillis, checkpoint.here().totalBytes(), checkpoint.retention())) {
                 trimPoints.removeLast();
             }
             retained.onMark(trimPoints.lastHeight(), checkpoint.here().height());
-            trimPoints.add(time, checkpoint.here());
+            trimPoints.add(markMillis, checkpoint.here());
         }
         trimPoints.trimTo(checkpoint.start());
         retained.trimTo(checkpoint.start().height());
@@ -134,6 +138,41 @@ public final class LogSummary implements Encodable {
 
     private void onMarksChanged() {
         oldestMarkMillis = trimPoints.count() == 0 ? NO_MARK : trimPoints.timeMillis(0);
+        for (int mark = 1; mark < trimPoints.count(); mark++) {
+            oldestMarkMillis = Math.min(oldestMarkMillis, trimPoints.timeMillis(mark));
+        }
+    }
+
+    /**
+     * How much more than the slack the next checkpoint's time may be wrong. Clocks that are further apart than the slack agree on no time,
+     * so a late checkpoint has the widest slack. To make up, it marks as if it were so much later, and trims as if it were so much earlier.
+     */
+    private long doubtMillis(long timeMillis, Retention retention) {
+        boolean isLate = uncoveredBytes > 0
+                && timeMillis >= uncoveredSinceMillis + retention.checkpointIntervalMillis() + LATE_MILLIS;
+        return isLate ? Retention.MAX_CLOCK_SLACK_MILLIS - retention.clockSlackMillis() : 0;
+    }
+
+    /**
+     * True if by this clock, give or take the slack, a next checkpoint with this time dates no mark early and trims no mark early. Any
+     * other error in its time only keeps data longer.
+     */
+    public boolean keepsAllThatIsOwed(long timeMillis, long clockMillis, Retention retention) {
+        long doubt = doubtMillis(timeMillis, retention);
+        long slack = retention.clockSlackMillis();
+        return (uncoveredBytes == 0 || timeMillis + doubt >= clockMillis - slack)
+                && expiredMarks(timeMillis - doubt, retention) <= expiredMarks(clockMillis + slack, retention);
+    }
+
+    /** A mark that has expired takes those before it along, whatever their times: all their records are older. */
+    private int expiredMarks(long timeMillis, Retention retention) {
+        int expired = trimPoints.count();
+        while (expired > 0
+                && timeMillis < expiresAt(trimPoints.timeMillis(expired - 1), retention)
+                && totalBytes - trimPoints.totalBytes(expired - 1) < retention.bytes()) {
+            expired--;
+        }
+        return expired;
     }
 
     private boolean isInPartOfLastMark(long timeMillis, long bytesSoFar, Retention retention) {
@@ -168,12 +207,7 @@ public final class LogSummary implements Encodable {
     public Checkpoint checkpointAt(
             long timeMillis, ChainHead head, SequenceTable sequences, Retention retention, RowRemoval removal) {
         var here = new Snapshot(head, totalBytes, history.root(), sequences.size(), sequences.root());
-        int expired = 0;
-        while (expired < trimPoints.count()
-                && (timeMillis >= expiresAt(trimPoints.timeMillis(expired), retention)
-                        || totalBytes - trimPoints.totalBytes(expired) >= retention.bytes())) {
-            expired++;
-        }
+        int expired = expiredMarks(timeMillis - doubtMillis(timeMillis, retention), retention);
         Snapshot trimTo = expired == 0 ? trimPoints.start() : trimPoints.snapshot(expired - 1);
         // With no record left, the checkpoints in between are of no use either.
         boolean isAllGone = trimTo.head().nextOffset() == head.nextOffset();

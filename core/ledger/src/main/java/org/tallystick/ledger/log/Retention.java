@@ -14,6 +14,9 @@ public record Retention(long millis, long bytes) implements Encodable {
     /** Large enough to mean no limit, small enough to add to a time. */
     public static final long UNLIMITED = 1L << 60;
 
+    /** As far as honest clocks may be apart (P8). */
+    public static final long MAX_CLOCK_SLACK_MILLIS = 30_000;
+
     public static final Retention DEFAULT = new Retention(30L * 24 * 60 * 60 * 1000, UNLIMITED);
     public static final Retention FOREVER = new Retention(UNLIMITED, UNLIMITED);
 
@@ -34,9 +37,9 @@ public record Retention(long millis, long bytes) implements Encodable {
         return Math.min(bytes / 16, 256L * Limits.MIB);
     }
 
-    /** How far a checkpoint's time may be from a voter's clock. Data is kept twice this much longer, to make up. */
+    /** How far a checkpoint's time may err towards dropping data early, by a voter's clock. Data is kept twice this much longer, to make up. */
     public long clockSlackMillis() {
-        return Math.max(2000, Math.min(millis / 32, 30_000));
+        return Math.max(2000, Math.min(millis / 32, MAX_CLOCK_SLACK_MILLIS));
     }
 
     public boolean isAtLeast(Retention other) {
