@@ -33,6 +33,7 @@ import org.tallystick.consensus.health.FlushTimer;
 import org.tallystick.consensus.health.Heartbeats;
 import org.tallystick.consensus.health.HeightTable;
 import org.tallystick.consensus.health.Lag;
+import org.tallystick.consensus.health.LaneQueues;
 import org.tallystick.consensus.health.Lateness;
 import org.tallystick.consensus.health.LeaderTimeout;
 import org.tallystick.consensus.health.MemberConduct;
@@ -65,6 +66,7 @@ import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.HistoryReply;
+import org.tallystick.consensus.message.LaneProbe;
 import org.tallystick.consensus.message.LeaderVote;
 import org.tallystick.consensus.message.LockChain;
 import org.tallystick.consensus.message.LockQuery;
@@ -110,6 +112,7 @@ public final class Replica {
     private final Peers peers;
     private final Heartbeats heartbeats;
     private final Lag lag;
+    private final LaneQueues lanes;
     private final Pacemaker pacemaker;
     private final CheckpointSchedule checkpointSchedule;
     private final PreferredLeaders preferredLeaders;
@@ -164,13 +167,14 @@ public final class Replica {
         var shortage = new Shortage(env, strain, disk, usual);
         peers = new Peers(env, timeout, usual, lateness, shortage);
         var heights = new HeightTable();
-        heartbeats = new Heartbeats(env, core, heights, peers, strain);
+        lanes = new LaneQueues(env, usual, peers);
+        heartbeats = new Heartbeats(env, core, heights, peers, strain, lanes);
         lag = new Lag(env, heights, peers, shortage);
 
         var backlogs = new PerPartition<>(Backlog::new);
         diskShares = new DiskShares(core.holdings(), seat.size());
         quotas = new RateQuotas(env, partitions.catalog());
-        relays = new RelaySender(env, sendInterval);
+        relays = new RelaySender(env, sendInterval, lanes);
         requests = new Requests(
                 env, partitions, core.epochs(), backlogs, peers, timeout, disk, diskShares, quotas, relays);
 
@@ -182,13 +186,14 @@ public final class Replica {
 
         requestTimers = new RequestTimers(
                 env, backlogs, peers, timeout, lateness, lag, checkpointSchedule, requests, pacemaker);
-        proposer = new Proposer(env, core, backlogs, requests, checkpointSchedule, pacemaker, disk, sendInterval);
+        proposer =
+                new Proposer(env, core, backlogs, requests, checkpointSchedule, pacemaker, disk, sendInterval, lanes);
         deferred = new DeferredProposals(seat.size(), core, disk);
         badSignatures = new BadSignatures(env, core, requests, proposer);
 
         catchUp = new CatchUp(env, core, peers, disk);
         uncertifiedBytes = new UncertifiedBytes(core.holdings(), seat.size(), tuning.uncertifiedBytes());
-        locks = new LockExchange(env, core, disk, uncertifiedBytes, timeout);
+        locks = new LockExchange(env, core, disk, uncertifiedBytes, timeout, lanes);
         abandoned = new AbandonedBatches(env, core, timeout);
         recoveryBases = new RecoveryBaseFetcher(env, peers);
         governanceFetcher = seat.ordersGovernance() ? null : new GovernanceFetcher(env, core, peers, disk);
@@ -279,6 +284,7 @@ public final class Replica {
                 partitions.ifHosted(
                         chain.proof().leaf().partition(),
                         in -> locks.onLockChain(sender, in, chain, inspected.keysThrough(0)));
+            case LaneProbe probe -> lanes.onProbe(sender, probe);
             case Rejoin rejoin -> rejoins.onRejoin(sender, rejoin);
             case HistoryQuery query -> env.effects().serveHistory(sender, query);
             case EvidenceNotice _ -> evidence.keep(inspected.proven());
@@ -356,6 +362,7 @@ public final class Replica {
         if (isHeartbeatDue) {
             lag.step();
             catchUp.step();
+            lanes.step();
         }
         boolean wasCutOff = peers.standing() == Standing.CUT_OFF;
         strain.setHeldUp(requestTimers.heldUpMicros());

@@ -12,6 +12,7 @@ import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Environment;
 import org.tallystick.consensus.env.Timings;
 import org.tallystick.consensus.health.DiskState;
+import org.tallystick.consensus.health.LaneQueues;
 import org.tallystick.consensus.health.LeaderTimeout;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.LockChain;
@@ -41,6 +42,7 @@ public final class LockExchange {
     private final DiskState disk;
     private final UncertifiedBytes uncertifiedBytes;
     private final LeaderTimeout timeout;
+    private final LaneQueues lanes;
     /** By peer. It limits what each can draw with questions, so that a flood of them cannot hold up a change of leader. */
     private final TokenBucket[] answers;
 
@@ -49,7 +51,13 @@ public final class LockExchange {
     private final Set<Partition> waiting = new LinkedHashSet<>();
 
     public LockExchange(
-            Environment env, Core core, DiskState disk, UncertifiedBytes uncertifiedBytes, LeaderTimeout timeout) {
+            Environment env,
+            Core core,
+            DiskState disk,
+            UncertifiedBytes uncertifiedBytes,
+            LeaderTimeout timeout,
+            LaneQueues lanes) {
+        this.lanes = lanes;
         this.env = env;
         this.core = core;
         this.disk = disk;
@@ -67,7 +75,9 @@ public final class LockExchange {
 
     public void onLockQuery(int member, Partition partition, long askerHeight) {
         LockChain lock = mayAnswer(member) ? partition.lockChainAbove(askerHeight) : null;
-        if (lock != null) {
+        // A peer asks again four times a second, and on a narrow link the last answer may be all that it waits for.
+        if (lock != null && (lock.batches().isEmpty() || !lanes.areLocksQueuedFor(member))) {
+            lanes.onLockSent(member, lock.batchBytes());
             answer(member, lock, lock.batchBytes());
         }
     }

@@ -17,17 +17,19 @@ public final class Heartbeats {
     private final HeightTable certified;
     private final Peers peers;
     private final Strain strain;
+    private final LaneQueues lanes;
 
     private long number;
     private boolean saidFit;
     private long saidAccused;
 
-    public Heartbeats(Environment env, Core core, HeightTable certified, Peers peers, Strain strain) {
+    public Heartbeats(Environment env, Core core, HeightTable certified, Peers peers, Strain strain, LaneQueues lanes) {
         this.env = env;
         this.core = core;
         this.certified = certified;
         this.peers = peers;
         this.strain = strain;
+        this.lanes = lanes;
     }
 
     public void announce(Partition partition) {
@@ -52,6 +54,8 @@ public final class Heartbeats {
         saidFit = isFit;
         saidAccused = accused;
         number++;
+        // A slice is queued twice, as a relay and in a proposal.
+        long strainMicros = strain.micros() + 2 * lanes.sharedMicros();
         List<Height> changed = PackedHeights.of(certified.takeUnannounced());
         for (Peer peer : peers.others()) {
             var survey = peer.wantsSurvey ? core.amnesia().surveyFor(peer.member, peer.boot) : null;
@@ -59,7 +63,7 @@ public final class Heartbeats {
             boolean wantsSurvey = !peer.isSurveyed || !peers.isAlive(peer.member);
             peer.wantsSurvey = false;
             var opinion = new Heartbeat.Opinion(
-                    accused, peers.isLeaving, strain.micros(), env.now(), env.now() + peer.clockOffsetMicros);
+                    accused, peers.isLeaving, strainMicros, env.now(), env.now() + peer.clockOffsetMicros);
             env.effects()
                     .send(peer.member, new Heartbeat(env.boot(), number, isFit, wantsSurvey, survey, opinion, heights));
         }

@@ -17,6 +17,7 @@ import org.tallystick.consensus.message.EvidenceNotice;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.HistoryReply;
+import org.tallystick.consensus.message.LaneProbe;
 import org.tallystick.consensus.message.LeaderVote;
 import org.tallystick.consensus.message.LockChain;
 import org.tallystick.consensus.message.LockQuery;
@@ -167,7 +168,7 @@ public final class Inspector {
             }
             case EvidenceNotice(Evidence evidence) -> result.proven = inspect(evidence);
             case LeaderVote(QuorumProof vote) -> verifier.verifyVote(seat.groupId(), vote, 0);
-            case LockQuery _, ViewQuery _, Rejoin _, HistoryQuery _ -> {}
+            case LockQuery _, ViewQuery _, Rejoin _, HistoryQuery _, LaneProbe _ -> {}
         }
         return result;
     }

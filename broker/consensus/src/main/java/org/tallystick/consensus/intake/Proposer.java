@@ -14,6 +14,7 @@ import org.tallystick.consensus.durable.SequenceState;
 import org.tallystick.consensus.env.Environment;
 import org.tallystick.consensus.health.CheckpointSchedule;
 import org.tallystick.consensus.health.DiskState;
+import org.tallystick.consensus.health.LaneQueues;
 import org.tallystick.consensus.health.Pacemaker;
 import org.tallystick.consensus.health.PerPartition;
 import org.tallystick.consensus.health.SendInterval;
@@ -52,6 +53,7 @@ public final class Proposer {
     private final List<Partition> unsynced = new ArrayList<>();
 
     private final TokenBucket bucket;
+    private final LaneQueues lanes;
     private final long windowBytes;
 
     public Proposer(
@@ -62,8 +64,10 @@ public final class Proposer {
             CheckpointSchedule checkpointSchedule,
             Pacemaker pacemaker,
             DiskState disk,
-            SendInterval sendInterval) {
+            SendInterval sendInterval,
+            LaneQueues lanes) {
         this.env = env;
+        this.lanes = lanes;
         this.core = core;
         this.partitions = core.partitions();
         this.backlogs = backlogs;
@@ -137,6 +141,7 @@ public final class Proposer {
         if (!entries.isEmpty()) {
             bucket.spend(env.now());
             core.propose(entries);
+            lanes.onProposed(bytes);
         }
     }
 

@@ -53,6 +53,9 @@ final class PublisherQueue {
     /** When it was last shown to the other replicas for being late. */
     long shownAt = Clock.NEVER;
 
+    /** When it last went to a leader, for whatever reason, or else when its turn came. */
+    long relayedAt;
+
     PublisherQueue(Partition partition) {
         this.partition = partition;
     }
@@ -63,6 +66,7 @@ final class PublisherQueue {
 
     void restartTimer(long now) {
         since = now;
+        relayedAt = now;
         wasHeldBack = false;
         wasStuck = false;
         isLeaderReminded = false;

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.tallystick.consensus.env.Environment;
+import org.tallystick.consensus.health.LaneQueues;
 import org.tallystick.consensus.health.SendInterval;
 import org.tallystick.consensus.message.Relay;
 import org.tallystick.ledger.log.Limits;
@@ -20,9 +21,11 @@ public final class RelaySender {
 
     private boolean hasWaiting;
     private final TokenBucket bucket;
+    private final LaneQueues lanes;
 
-    public RelaySender(Environment env, SendInterval sendInterval) {
+    public RelaySender(Environment env, SendInterval sendInterval, LaneQueues lanes) {
         this.env = env;
+        this.lanes = lanes;
         bucket = new TokenBucket(sendInterval::micros, 2);
         waiting = IntStream.range(0, 2 * env.seat().size())
                 .<List<Submission>>mapToObj(_ -> new ArrayList<>())
@@ -38,6 +41,19 @@ public final class RelaySender {
             waiting.get(2 * member + (isLate ? 1 : 0)).add(submission);
             hasWaiting = true;
         }
+    }
+
+    /**
+     * False while what was sent to this member at that time is probably still queued, so that a copy would only hold up other slices. A
+     * lane that is always busy delays a copy by twice its queue, and never stops it (P6).
+     */
+    boolean mayRepeat(int member, long sentAt) {
+        return env.since(sentAt) >= 2 * lanes.slicesWaitMicros(member);
+    }
+
+    /** The same, for a copy to every member. */
+    boolean mayRepeatToAll(long sentAt) {
+        return env.since(sentAt) >= 2 * lanes.sharedMicros();
     }
 
     /** Returns when to call again. */
@@ -65,6 +81,7 @@ public final class RelaySender {
             bytes += submissions.get(to - 1).sizeBytes();
             if (to == submissions.size() || to - from == Relay.MAX_SUBMISSIONS || bytes >= MESSAGE_BYTES) {
                 env.effects().send(member, new Relay(List.copyOf(submissions.subList(from, to)), isLate));
+                lanes.onRelayed(member, bytes);
                 from = to;
                 bytes = 0;
             }

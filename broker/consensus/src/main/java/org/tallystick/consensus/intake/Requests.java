@@ -547,20 +547,24 @@ public final class Requests {
 
     /** In case the relay was lost. */
     void resendToLeader(PublisherQueue queue) {
-        queue.resentAt = env.now();
-        sendLocal(queue.partition.leader(), queue);
+        if (relays.mayRepeat(queue.partition.leader(), queue.relayedAt)) {
+            queue.resentAt = env.now();
+            sendLocal(queue.partition.leader(), queue);
+        }
     }
 
     /** An honest leader may have dropped it with a bad signature of the same member's, so it now travels apart from unchecked ones. */
     void remindLeaderOnce(PublisherQueue queue) {
-        if (!queue.isLeaderReminded && queue.first().slice().provesSigned()) {
+        if (!queue.isLeaderReminded
+                && relays.mayRepeat(queue.partition.leader(), queue.relayedAt)
+                && queue.first().slice().provesSigned()) {
             queue.isLeaderReminded = true;
             relays.send(queue.partition.leader(), queue.first().submission(), true);
         }
     }
 
     void showOwnOnce(PublisherQueue queue) {
-        if (queue.shownAt == Clock.NEVER && isLocal(queue.first())) {
+        if (queue.shownAt == Clock.NEVER && isLocal(queue.first()) && relays.mayRepeatToAll(queue.since)) {
             show(queue, false);
         }
     }
@@ -570,14 +574,18 @@ public final class Requests {
      * it to this replica alone, whose lone complaint would never end.
      */
     void pushLate(PublisherQueue queue, boolean isLeaderUnfit, boolean isLongOverdue) {
-        queue.shownAt = env.now();
+        if (!relays.mayRepeatToAll(Math.max(queue.since, queue.shownAt))) {
+            return;
+        }
         PublisherQueue.Request first = queue.first();
-        if (!isLocal(first)) {
+        if (!isLocal(first) && relays.mayRepeat(queue.partition.leader(), queue.relayedAt)) {
+            queue.relayedAt = env.now();
             relays.send(queue.partition.leader(), first.submission());
         }
         if (isLocal(first) || queue.partition.isLeader() || (!first.isSigned() && !isLeaderUnfit) || isLongOverdue) {
             show(queue, isLeaderUnfit);
         }
+        queue.shownAt = env.now();
     }
 
     /**
@@ -585,9 +593,10 @@ public final class Requests {
      * unless the leader is unfit, which needs no witness.
      */
     private void show(PublisherQueue queue, boolean isLeaderUnfit) {
+        long lastAt = queue.shownAt;
         queue.shownAt = env.now();
         for (int member = 0; member < env.seat().size(); member++) {
-            if (member != queue.partition.leader()) {
+            if (member != queue.partition.leader() && relays.mayRepeat(member, lastAt)) {
                 relays.send(member, queue.first().submission(), !isLeaderUnfit);
             }
         }
@@ -596,6 +605,7 @@ public final class Requests {
     private void sendLocal(int member, PublisherQueue queue) {
         for (PublisherQueue.Request request : queue.byFirstSequence.values()) {
             if (isLocal(request)) {
+                queue.relayedAt = env.now();
                 relay(member, request);
             }
         }

@@ -19,12 +19,14 @@ public sealed interface PeerMessage extends Encodable
                 HistoryReply,
                 BadSignature,
                 EvidenceNotice,
-                LeaderVote {
+                LeaderVote,
+                LaneProbe {
     default Lane lane() {
         return switch (this) {
             case Envelope _, Heartbeat _ -> Lane.VOTES;
             case Proposal _ -> Lane.PROPOSALS;
             case Relay _ -> Lane.REQUESTS;
+            case LaneProbe probe -> probe.isEcho() ? Lane.VOTES : probe.probed();
             // A bad signature may call for a new view, and must not wait behind the slices that it is to stop.
             case BadSignature _,
                     EvidenceNotice _,
@@ -60,6 +62,7 @@ public sealed interface PeerMessage extends Encodable
             case BadSignature.TYPE -> BadSignature.readBody(in);
             case EvidenceNotice.TYPE -> EvidenceNotice.readBody(in);
             case LeaderVote.TYPE -> LeaderVote.readBody(in);
+            case LaneProbe.TYPE -> LaneProbe.readBody(in);
             default -> throw new MalformedException("unknown kind of peer message");
         };
     }
