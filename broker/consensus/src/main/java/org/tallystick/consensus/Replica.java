@@ -573,6 +573,11 @@ public final class Replica {
         }
 
         @Override
+        public boolean holdsAllOf(int member, Partition partition) {
+            return !peers.get(member).isAheadIn(partition.id, partition.certifiedHeight());
+        }
+
+        @Override
         public long governanceHeight(int member) {
             return peers.get(member).governanceHeight();
         }

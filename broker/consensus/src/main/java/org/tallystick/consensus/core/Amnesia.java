@@ -110,10 +110,12 @@ public final class Amnesia {
 
     /**
      * The echoes show that this view is above any that the node took part in. A batch that was committed with its
-     * forgotten help is locked by one of the members that echo, so the node's own lock must cover each of theirs.
+     * forgotten help is locked by one of the members that echo, so the node must have certified as much as each has locked.
+     * A lock of its own would not do: it must also know again what that batch decided, such as a placement or a change of keys.
+     * Heights say nothing in the views of a recovery that it does not know, where its log may be a lost branch.
      */
     void rejoinIfSafe(Partition partition) {
-        if (!partition.hasForgotten()) {
+        if (!partition.hasForgotten() || eligibility.recovery().enacted().endsBefore(partition.view())) {
             return;
         }
         var nonce = new Statement.Echo(seat.member(), boot);
@@ -122,8 +124,7 @@ public final class Amnesia {
                 .map(Signed::statement)
                 .filter(viewChange -> viewChange.echoes().contains(nonce))
                 .map(Statement.ViewChange::lock)
-                .filter(lock -> lock.height() <= partition.certifiedHeight()
-                        || !lock.outranks(partition.lock().leaf()))
+                .filter(lock -> lock.height() <= partition.certifiedHeight())
                 .count();
         if (covered >= seat.quorum()) {
             partition.rejoin();

@@ -79,7 +79,9 @@ public final class Core {
         viewChanges = new ViewChanges(seat, clock, vetoes, peers, listener);
         amnesia = new Amnesia(boot, recovered.counter(), partitions, epochs, shared, effects);
         recoveries = new Recoveries(partitions, shared, effects);
-        follower = seat.ordersGovernance() ? null : new GovernanceFollower(partitions, epochs, shared, peers, effects);
+        follower = seat.ordersGovernance()
+                ? null
+                : new GovernanceFollower(partitions, epochs, shared, peers, recoveries, effects);
         keysRetiredUpTo = seat.roster().epoch();
     }
 
@@ -311,7 +313,19 @@ public final class Core {
 
     /** Whether to believe a lock or a view's start, none of whose keys was retired by the epoch {@code keysThrough}. */
     public boolean honours(int keysThrough, Partition partition) {
-        return epochs.honours(keysThrough, partition, peers.isCurrent());
+        return epochs.honours(keysThrough, partition, () -> lacksNoCompleteRekeying(partition));
+    }
+
+    /**
+     * A quorum had the rekey checkpoint of a change that is complete, and any quorum includes an honest one of them. But one that
+     * has lost its disk since has that checkpoint again only once it has rejoined, so only those count who remember their votes.
+     */
+    private boolean lacksNoCompleteRekeying(Partition partition) {
+        long notAhead = IntStream.range(0, seat.size())
+                .filter(member -> member != seat.member())
+                .filter(member -> peers.remembersItsVotes(member) && peers.holdsAllOf(member, partition))
+                .count();
+        return peers.isCurrent() && !partition.hasForgotten() && notAhead + 1 >= seat.quorum();
     }
 
     public boolean hasRoomToPropose(long windowBytes) {

@@ -1,6 +1,7 @@
 package org.tallystick.consensus.core;
 
 import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.tallystick.consensus.env.Effects;
 import org.tallystick.ledger.governance.Enactment;
@@ -60,14 +61,14 @@ public final class Epochs {
 
     /**
      * Whether to believe a lock or a view's start, none of whose keys was retired by the epoch {@code through}. Retired keys
-     * are needed to finish what was under way, and for nothing once the partition has its rekey checkpoint. A replica that is not current
-     * cannot tell whether it is.
+     * are needed to finish what was under way, and for nothing once the partition has its rekey checkpoint. A replica that may be behind
+     * cannot tell whether it has.
      */
-    boolean honours(int through, Partition partition, boolean isCurrent) {
+    boolean honours(int through, Partition partition, BooleanSupplier isUpToDate) {
         // The least governance height that a batch after its certified head can name.
         long judgedUnder =
                 Math.max(partition.createdAt, partition.chain.certified().governanceHeight());
-        return through >= lastRekeying || (isCurrent && through >= at(judgedUnder));
+        return through >= lastRekeying || (through >= at(judgedUnder) && isUpToDate.getAsBoolean());
     }
 
     void learn(Roster other) {

@@ -20,6 +20,7 @@ final class GovernanceFollower {
     private final Epochs epochs;
     private final Partition.Shared shared;
     private final PeerStatus peers;
+    private final Recoveries recoveries;
     private final Effects effects;
     /** The height that each of the next two flushes will put on the disk. The log may grow during every one of them. */
     private final Map<Long, Long> heightByFlush = new HashMap<>();
@@ -27,11 +28,17 @@ final class GovernanceFollower {
     private long syncedHeight;
 
     GovernanceFollower(
-            Partitions partitions, Epochs epochs, Partition.Shared shared, PeerStatus peers, Effects effects) {
+            Partitions partitions,
+            Epochs epochs,
+            Partition.Shared shared,
+            PeerStatus peers,
+            Recoveries recoveries,
+            Effects effects) {
         this.partitions = partitions;
         this.epochs = epochs;
         this.shared = shared;
         this.peers = peers;
+        this.recoveries = recoveries;
         this.effects = effects;
     }
 
@@ -88,10 +95,12 @@ final class GovernanceFollower {
 
     /**
      * Whatever this node once voted in, q - 1 others had stored its placement. They share an honest member with any q others
-     * that have spoken since this start and remember their votes.
+     * that have spoken since this start and remember their votes. So do the others that reported for a recovery with it, which
+     * is why it must know every recovery that those q state. It would otherwise take up a new partition in views that are closed.
      */
     void confirmNoneLacking() {
         long notAhead = others().filter(peers::remembersItsVotes)
+                .filter(member -> !recoveries.isAhead(member))
                 .filter(member -> peers.governanceHeight(member) <= partitions.governanceHeight())
                 .count();
         if (notAhead >= shared.seat().quorum()) {

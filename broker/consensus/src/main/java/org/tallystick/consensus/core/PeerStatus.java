@@ -11,6 +11,9 @@ public interface PeerStatus {
     /** True if the member has sent a survey since this start, and says that it remembers its votes. */
     boolean remembersItsVotes(int member);
 
+    /** True if this replica has certified all that the member has announced in the partition, since its last silence or restart. */
+    boolean holdsAllOf(int member, Partition partition);
+
     /** How much of the governance log the member has said, since its last silence or restart, that it has on its disk. */
     long governanceHeight(int member);
 }

@@ -35,6 +35,11 @@ final class Recoveries {
         }
     }
 
+    /** True if the member has stated, since this start, a recovery that this replica does not know. */
+    boolean isAhead(int member) {
+        return claimed.containsKey(member);
+    }
+
     private void follow(RecoveryBases recovery) {
         shared.eligibility().onEnacted(recovery);
         shared.groupCommit().record(shared.eligibility().recovery());

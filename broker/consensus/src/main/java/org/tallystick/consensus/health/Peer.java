@@ -142,6 +142,12 @@ public final class Peer {
         return isSurveyed && saysFit;
     }
 
+    /** True if it has announced more than this height in the partition. */
+    public boolean isAheadIn(int partition, long certifiedHeight) {
+        Claim claim = claims.get(partition);
+        return claim != null && claim.latest > certifiedHeight;
+    }
+
     public long heardAt() {
         return heardAt;
     }

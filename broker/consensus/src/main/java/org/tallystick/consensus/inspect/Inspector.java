@@ -41,6 +41,7 @@ import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LogStart;
+import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.ProofCache;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.Verifier;
@@ -289,6 +290,25 @@ public final class Inspector {
                 batches.isEmpty()
                         || batches.getLast().hash().equals(chain.proof().leaf().batchHash()),
                 "the batches do not lead to the lock");
-        return verifier.verifyQuorum(seat.groupId(), chain.proof());
+        QuorumProof proof = chain.proof();
+        int keysThrough = verifier.verifyQuorum(seat.groupId(), proof);
+        if (proof.phase() == Phase.ATTEST && keysThrough < verifier.roster().epoch()) {
+            requireConclusive(verifier, proof);
+        }
+        return keysThrough;
+    }
+
+    /**
+     * A lock of ATTESTs certifies its batches, so like any certificate it needs more than f keys that are in use. One that has
+     * fewer is from before a change that is complete, and no view needs it.
+     */
+    private void requireConclusive(Verifier verifier, QuorumProof proof) throws InvalidProofException {
+        int inUse = 0;
+        for (int i = 0; i < proof.votes().size(); i++) {
+            inUse += verifier.verifyVote(seat.groupId(), proof, i).isCurrent() ? 1 : 0;
+        }
+        if (inUse <= seat.maxFaulty()) {
+            throw InvalidProofException.outdated("too many of the keys that certify a lock are retired");
+        }
     }
 }

@@ -1,0 +1,18 @@
+# CON-1: a wiped member voted again in a partition that it had forgotten
+
+**How it showed.** With two liars and one lost disk, which was noticed, honest members certified two batches at height 1 of a new partition, and an acknowledged message was gone at three of them.
+
+**Cause.** A node with amnesia rejoined a partition once its *lock* covered the locks in a quorum's echoes. That is enough for its votes in that partition. But the governance log also
+creates partitions, and only a *certified* checkpoint does so. A node that rejoined the governance log with a lock on a placement certified it a moment later, took the partition
+for a new one, and voted in view 0 there for the second time.
+
+**Fix.** `Amnesia.rejoinIfSafe` counts an echo only if its lock is no higher than the node's certified height. The rule holds in every partition, because a rekey checkpoint
+is a decision too ([FORK-2](bug-fork-2.md)). The proof of P7 in [protocol.md](../docs/reference/protocol.md#why-it-is-safe) now covers partitions that the node no longer knows.
+Keeping the node silent in new partitions up to the highest echoed lock was rejected: that height would have to survive a restart, and it does not mend [FORK-4](bug-fork-4.md).
+
+**Siblings.** [FORK-1](bug-fork-1.md) to [FORK-4](bug-fork-4.md) are other things that a wiped node had forgotten besides its votes.
+
+**Test.** `ForgottenPartitionTest`, which failed before the fix. The planted bug `rejoins-on-a-lock` is the old rule.
+
+**Cost.** Where the view in which a node rejoins inherits an uncertified batch, the node waits for that batch's certificate. The q members that echo are enough to make it.
+If an echoed lock is never certified, the node asks for another view after three periods, as it does when an echo is lost.

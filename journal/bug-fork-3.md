@@ -1,0 +1,13 @@
+# FORK-3: in a following group, a recovery did not close the old views
+
+**How it showed.** After a recovery that lost nothing, a message was acknowledged in a new topic and then replaced at all five honest members. It took two liars, two members that had missed the recovery,
+and one reporter that lost its disk afterwards.
+
+**Cause.** The proof assumed that a node which has halted remembers that. In group 0 a wiped reporter must rejoin the governance log in the new views. In a following group it took up new partitions
+without any view change, once q peers were not ahead in the governance log. Only two honest peers stated the recovery, which is too few to believe, so it voted in view 0 with the liars and those who had missed it.
+
+**Fix.** `GovernanceFollower.confirmNoneLacking` does not count a peer that has stated a recovery which the node does not know. Any q others include an honest reporter.
+
+**Test.** `ForgottenRecoveryTest`, which failed before the fix. The planted bug `follower-forgets-a-recovery` is the old code.
+
+**Cost.** A liar can keep itself out of that count by stating a recovery that never was. It could do so before, by overstating its height.
