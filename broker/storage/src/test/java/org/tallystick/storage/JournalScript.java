@@ -70,6 +70,10 @@ final class JournalScript {
             modelStore.apply(records.getLast());
         }
         records.add(random.nextInt(records.size() + 1), new JournalRecord.Counter(number));
+        if (number % 5 == 0) {
+            records.add(new JournalRecord.Starts(number, List.of(-1L, (long) number)));
+            modelStore.apply(records.getLast());
+        }
         return records;
     }
 

@@ -32,6 +32,7 @@ final class ModelStore {
     long counter;
     boolean hasAmnesia;
     JournalRecord.RecoveryStatus recovery = JournalRecord.RecoveryStatus.NONE;
+    JournalRecord.Starts starts = JournalRecord.Starts.NONE;
 
     static final class Partition {
         final ModelLog log;
@@ -105,6 +106,7 @@ final class ModelStore {
             case JournalRecord.Witnessed(var progress) -> witnessed.put(progress.signer(), progress);
             case JournalRecord.Amnesia(boolean isPresent) -> hasAmnesia = isPresent;
             case JournalRecord.RecoveryStatus status -> recovery = status;
+            case JournalRecord.Starts latest -> starts = latest;
         }
         partitions
                 .values()
@@ -129,6 +131,7 @@ final class ModelStore {
         assertThat(state.counter()).isEqualTo(counter);
         assertThat(state.hasAmnesia()).as("amnesia").isEqualTo(hasAmnesia);
         assertThat(state.recovery()).isEqualTo(recovery);
+        assertThat(state.starts()).isEqualTo(starts);
         assertThat(state.witnessed()).containsExactlyElementsOf(witnessed.values());
         assertThat(hashes(state.governance()))
                 .isEqualTo(hashes(partitions.getOrDefault(0, new Partition(0)).log.batches));

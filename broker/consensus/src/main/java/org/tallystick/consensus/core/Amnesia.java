@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.env.Effects;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.Signed;
@@ -18,6 +19,7 @@ public final class Amnesia {
     private final Seat seat;
     private final long boot;
     private final long counterAtStart;
+    private final JournalRecord.Starts earlierStarts;
     private final Partitions partitions;
     private final Epochs epochs;
     private final Eligibility eligibility;
@@ -32,11 +34,23 @@ public final class Amnesia {
     private boolean isPresent;
     private boolean wasFound;
     private long endedByFlush;
+    private long settledStart;
 
-    Amnesia(long boot, long counter, Partitions partitions, Epochs epochs, Partition.Shared shared, Effects effects) {
+    Amnesia(
+            long boot,
+            RecoveredState recovered,
+            Partitions partitions,
+            Epochs epochs,
+            Partition.Shared shared,
+            Effects effects) {
         this.seat = shared.seat();
         this.boot = boot;
-        this.counterAtStart = counter;
+        this.counterAtStart = recovered.counter();
+        // What was signed before a recovery that this disk has enacted is in views to which it will never go back.
+        this.earlierStarts = recovered
+                .starts()
+                .atLeast(Statement.Progress.startsAbove(
+                        counterAtStart, recovered.recovery().enacted().number()));
         this.partitions = partitions;
         this.epochs = epochs;
         this.eligibility = shared.eligibility();
@@ -80,11 +94,14 @@ public final class Amnesia {
         return true;
     }
 
-    /** An old disk looks healthy from inside. Only a peer can show, by this node's own signature, that there was more. */
+    /**
+     * An old disk looks healthy from inside. Only a peer can show, by this node's own signature, that there was more. A counter
+     * that is not higher does not clear the disk: its own may be ahead, by its clock or by envelopes that never arrived.
+     */
     void onSurvey(int member, Heartbeat.Survey survey) {
         Statement.Progress seen =
                 survey.lastSeen() == null ? null : survey.lastSeen().statement();
-        if (seen != null && seen.boot() != boot && seen.counter() > counterAtStart) {
+        if (seen != null && seen.boot() != boot && (seen.counter() > counterAtStart || earlierStarts.lacks(seen))) {
             if (!wasFound) {
                 effects.note("This node's disk is empty or older than its last vote, as "
                         + epochs.roster().memberName(member)
@@ -92,6 +109,9 @@ public final class Amnesia {
                 begin();
             }
             groupCommit.raiseCounter(seen.counter());
+            if (seen.start() > settledStart) {
+                settleStartsUpTo(seen.start());
+            }
         }
         vouching.set(member);
         if (!eligibility.isDiskVouchedFor() && vouching.cardinality() + 1 >= seat.quorum()) {
@@ -104,8 +124,15 @@ public final class Amnesia {
         wasFound = true;
         isPresent = true;
         groupCommit.record(new JournalRecord.Amnesia(true));
+        settleStartsUpTo(groupCommit.lastStart());
         eligibility.setMayLackGovernance(!seat.ordersGovernance());
         partitions.all().forEach(Partition::forget);
+    }
+
+    /** One rejoining covers them all. A liar could otherwise silence the node at each restart, with an envelope of its lost disk. */
+    private void settleStartsUpTo(long number) {
+        groupCommit.settleStartsUpTo(number);
+        settledStart = groupCommit.lastStart();
     }
 
     /**

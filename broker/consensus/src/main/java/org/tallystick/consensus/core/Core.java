@@ -64,8 +64,8 @@ public final class Core {
         this.effects = env.effects();
         this.peers = peers;
         var eligibility = new Eligibility(seat, recovered.recovery());
-        var groupCommit =
-                new GroupCommit(boot, recovered.counter(), seat.roster().keyEpoch(seat.groupId(), seat.member()));
+        var groupCommit = new GroupCommit(
+                boot, recovered.counter(), recovered.starts(), seat.roster().keyEpoch(seat.groupId(), seat.member()));
         var holdings = new Holdings(seat.size(), listener::onAbandoned);
         shared = new Partition.Shared(
                 seat, eligibility, groupCommit, holdings, new Invariants(), listener, new ArrayDeque<>());
@@ -77,7 +77,7 @@ public final class Core {
         var rules = new BatchRules(partitions, epochs, checkpoints, vetoes, clockToleranceMillis);
         ordering = new Ordering(shared, clock, effects, partitions, rounds, rules, vetoes, certification);
         viewChanges = new ViewChanges(seat, clock, vetoes, peers, listener);
-        amnesia = new Amnesia(boot, recovered.counter(), partitions, epochs, shared, effects);
+        amnesia = new Amnesia(boot, recovered, partitions, epochs, shared, effects);
         recoveries = new Recoveries(partitions, shared, effects);
         follower = seat.ordersGovernance()
                 ? null
@@ -305,7 +305,8 @@ public final class Core {
     public void flush() {
         shared.invariants().checkIntact();
         if (!groupCommit().isFlushing()) {
-            effects.flush(groupCommit().take(clock.wallMillis()));
+            effects.flush(
+                    groupCommit().take(clock.wallMillis(), recovery().enacted().number()));
         }
     }
 

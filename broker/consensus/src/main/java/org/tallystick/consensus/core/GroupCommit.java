@@ -22,6 +22,7 @@ public final class GroupCommit {
     private final Map<Integer, Signed<Statement.Progress>> witnessed = new TreeMap<>();
     private List<JournalRecord> records = new ArrayList<>();
     private long counter;
+    private JournalRecord.Starts starts;
     private long flushesDone;
     // The last flush with an envelope that was started, and the last that is done.
     private long signingFlush;
@@ -32,9 +33,10 @@ public final class GroupCommit {
     private long flushingBytes;
     private boolean isFlushing;
 
-    GroupCommit(long boot, long counter, int keyEpoch) {
+    GroupCommit(long boot, long counter, JournalRecord.Starts starts, int keyEpoch) {
         this.boot = boot;
         this.counter = counter;
+        this.starts = starts;
         this.keyEpoch = keyEpoch;
     }
 
@@ -64,6 +66,25 @@ public final class GroupCommit {
     void raiseCounter(long value) {
         counter = Math.max(counter, value);
         record(new JournalRecord.Counter(counter));
+    }
+
+    /** Only for a replica that has found amnesia in this start, since its rejoining covers whatever was signed before. */
+    void settleStartsUpTo(long number) {
+        starts = JournalRecord.Starts.settledUpTo(Math.max(starts.last(), number));
+        record(starts);
+    }
+
+    long lastStart() {
+        return starts.last();
+    }
+
+    /** An envelope names a start that is on the disk, with a number in the range of its key and of the recovery that it knows. */
+    private void numberThisStart(int recovery) {
+        starts = starts.atLeast(Statement.Progress.startsAbove(counter, recovery));
+        if (starts.boots().isEmpty() || starts.boots().getLast() != boot) {
+            starts = starts.followedBy(boot);
+            record(starts);
+        }
     }
 
     public long unsyncedBytes() {
@@ -109,12 +130,13 @@ public final class GroupCommit {
         flushingBytes = 0;
     }
 
-    Flush take(long wallMillis) {
+    Flush take(long wallMillis, int recovery) {
         if (hasNews()) {
             signingFlush = flushesDone + 1;
             // Following the clock puts a wiped node's counter above its old one, even if no peer shows the old one
             // (P7).
             raiseCounter(Math.max(counter + 1, Statement.Progress.counterAt(keyEpoch, wallMillis)));
+            numberThisStart(recovery);
         }
         witnessed.values().forEach(progress -> records.add(new JournalRecord.Witnessed(progress)));
         witnessed.clear();
@@ -135,12 +157,12 @@ public final class GroupCommit {
         var taken = new ArrayList<Statement>(statements.size() + 1);
         for (Statement statement : statements) {
             if (taken.size() % Envelope.MAX_STATEMENTS == 0) {
-                taken.add(new Statement.Progress(counter, boot));
+                taken.add(new Statement.Progress(counter, boot, starts.last()));
             }
             taken.add(statement);
         }
         if (owesCounter && taken.isEmpty()) {
-            taken.add(new Statement.Progress(counter, boot));
+            taken.add(new Statement.Progress(counter, boot, starts.last()));
         }
         owesCounter = false;
         statements.clear();

@@ -1,6 +1,8 @@
 package org.tallystick.consensus.durable;
 
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import org.tallystick.consensus.message.RecoveryBases;
 import org.tallystick.consensus.message.Signed;
 import org.tallystick.consensus.message.Statement;
@@ -51,6 +53,55 @@ public sealed interface JournalRecord {
 
     /** The counter of the replica's latest envelope. */
     record Counter(long value) implements JournalRecord {}
+
+    /**
+     * The latest starts in which the replica has signed from this disk. It replaces the last one. Starts with lower numbers are
+     * settled: they are this disk's own, or came before an amnesia that it knows of, a recovery or its key.
+     *
+     * @param last the number of the latest
+     * @param boots their nonces, that of the latest last
+     */
+    record Starts(long last, List<Long> boots) implements JournalRecord, Encodable {
+        public static final Starts NONE = settledUpTo(0);
+
+        private static final int MAX_KEPT = 64;
+
+        public Starts {
+            boots = List.copyOf(boots);
+        }
+
+        public static Starts settledUpTo(long last) {
+            return new Starts(last, List.of());
+        }
+
+        /** True if it was signed in a start that is neither this disk's nor settled, and so from another disk. */
+        public boolean lacks(Statement.Progress progress) {
+            long age = last - progress.start();
+            return age < 0 || (age < boots.size() && boots.get(boots.size() - 1 - (int) age) != progress.boot());
+        }
+
+        public Starts atLeast(long number) {
+            return number > last ? settledUpTo(number) : this;
+        }
+
+        public Starts followedBy(long boot) {
+            var kept = new ArrayList<>(boots.subList(boots.size() < MAX_KEPT ? 0 : 1, boots.size()));
+            kept.add(boot);
+            return new Starts(last + 1, kept);
+        }
+
+        public static Starts read(ByteReader in) {
+            return new Starts(in.u64(), in.list(MAX_KEPT, ByteReader::i64));
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.i64(last)
+                    .list(boots.stream()
+                            .<Encodable>map(boot -> rest -> rest.i64(boot))
+                            .toList());
+        }
+    }
 
     /** The highest counter seen from a peer. It replaces that signer's last one. */
     record Witnessed(Signed<Statement.Progress> progress) implements JournalRecord {}

@@ -18,7 +18,26 @@ public record RecoveredState(
         List<Signed<Statement.Progress>> witnessed,
         List<Batch> governance,
         List<RecoveredPartition> partitions,
-        JournalRecord.RecoveryStatus recovery) {
+        JournalRecord.RecoveryStatus recovery,
+        JournalRecord.Starts starts) {
     public static final RecoveredState EMPTY =
             new RecoveredState(0, false, List.of(), List.of(), List.of(), JournalRecord.RecoveryStatus.NONE);
+
+    /** A disk against which only a higher counter can be held. */
+    public RecoveredState(
+            long counter,
+            boolean hasAmnesia,
+            List<Signed<Statement.Progress>> witnessed,
+            List<Batch> governance,
+            List<RecoveredPartition> partitions,
+            JournalRecord.RecoveryStatus recovery) {
+        this(
+                counter,
+                hasAmnesia,
+                witnessed,
+                governance,
+                partitions,
+                recovery,
+                JournalRecord.Starts.settledUpTo(counter));
+    }
 }

@@ -71,15 +71,33 @@ public sealed interface Statement extends Encodable {
         }
     }
 
-    /** Opens every envelope. Peers keep the highest, so that they can show a node that its disk is an old one. */
-    record Progress(long counter, long boot) implements Statement {
+    /**
+     * Opens every envelope. Peers keep the one with the highest counter, so that they can show a node that its disk is an old one.
+     *
+     * @param start the number that the signer's disk has given to this boot, from 1 up. No clock has a part in it
+     */
+    record Progress(long counter, long boot, long start) implements Statement {
         /** Each key of a node has a range of counters above the last one's, so a retired key can show nothing against a later. */
         private static final int RANGE_BITS = 52;
 
         private static final long LATEST_MILLIS = (1L << RANGE_BITS) / 1024;
 
+        /** Within a key's range of start numbers, each recovery has a range above the last one's. */
+        private static final int STARTS_BITS = 32;
+
         public Progress {
             requireU64(counter);
+            requireU64(start);
+        }
+
+        /** One that only its counter can hold against a disk. */
+        public Progress(long counter, long boot) {
+            this(counter, boot, 0);
+        }
+
+        /** The starts that sign counters of this one's range, and know this recovery, have higher numbers. */
+        public static long startsAbove(long counter, int recovery) {
+            return (counter >> RANGE_BITS << RANGE_BITS) + ((long) recovery << STARTS_BITS);
         }
 
         public static long counterAt(int keyEpoch, long wallMillis) {
@@ -87,12 +105,12 @@ public sealed interface Statement extends Encodable {
         }
 
         public boolean suits(KeyPeriod key) {
-            return counter >> RANGE_BITS <= key.from();
+            return Math.max(counter, start) >> RANGE_BITS <= key.from();
         }
 
         @Override
         public void write(ByteWriter out) {
-            out.u8(5).i64(counter).i64(boot);
+            out.u8(5).i64(counter).i64(boot).i64(start);
         }
     }
 
@@ -102,7 +120,7 @@ public sealed interface Statement extends Encodable {
             case 0, 1, 2 -> new Vote(Phase.values()[type], BundleId.read(in), LeafSet.read(in));
             case 3 -> new AskView(in.u32(), in.u64(), in.bool());
             case 4 -> new ViewChange(in.u64(), Leaf.read(in), in.list(Group.MAX_SIZE, Echo::read));
-            case 5 -> new Progress(in.u64(), in.i64());
+            case 5 -> new Progress(in.u64(), in.i64(), in.u64());
             default -> throw new MalformedException("unknown kind of statement");
         };
     }

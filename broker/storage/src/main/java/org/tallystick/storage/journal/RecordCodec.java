@@ -36,6 +36,7 @@ public final class RecordCodec {
     private static final int COMMITTED_LAST_LOCKED = 12;
     private static final int RELEASED = 13;
     private static final int RECOVERY_STATUS = 20;
+    private static final int STARTS = 21;
 
     private final AppNumbers apps;
     private @Nullable Batch lastHeld;
@@ -96,6 +97,7 @@ public final class RecordCodec {
             case JournalRecord.Witnessed witnessed -> out.u8(WITNESSED).put(witnessed.progress());
             case JournalRecord.Amnesia amnesia -> out.u8(AMNESIA).bool(amnesia.isPresent());
             case JournalRecord.RecoveryStatus status -> out.u8(RECOVERY_STATUS).put(status);
+            case JournalRecord.Starts starts -> out.u8(STARTS).put(starts);
             case JournalRecord.Held _, JournalRecord.Prepared _, JournalRecord.Committed _ ->
                 throw new AssertionError();
         }
@@ -136,6 +138,7 @@ public final class RecordCodec {
             case WITNESSED -> new JournalRecord.Witnessed(Signed.read(in, Statement.Progress.class));
             case AMNESIA -> new JournalRecord.Amnesia(in.bool());
             case RECOVERY_STATUS -> JournalRecord.RecoveryStatus.read(in);
+            case STARTS -> JournalRecord.Starts.read(in);
             default -> readProof(type, in);
         };
         remember(record);

@@ -52,6 +52,7 @@ final class JournalState {
     private long counter;
     private boolean hasAmnesia;
     private JournalRecord.RecoveryStatus recovery;
+    private JournalRecord.Starts starts;
 
     JournalState(Roster roster, int blockBytes, StateImage image) {
         this.exchange = roster.exchange();
@@ -61,6 +62,7 @@ final class JournalState {
         counter = image.header.counter();
         hasAmnesia = image.header.hasAmnesia();
         recovery = image.header.recovery();
+        starts = image.header.starts();
         newestCheckpointMillis = image.header.newestCheckpointMillis();
         image.header.witnessed().forEach(progress -> witnessed.put(progress.signer(), progress));
         image.apps.forEach(apps::assign);
@@ -112,6 +114,7 @@ final class JournalState {
             case JournalRecord.Witnessed(var progress) -> witnessed.put(progress.signer(), progress);
             case JournalRecord.Amnesia(boolean isPresent) -> hasAmnesia = isPresent;
             case JournalRecord.RecoveryStatus status -> recovery = status;
+            case JournalRecord.Starts latest -> starts = latest;
             case JournalRecord.Held _, JournalRecord.Prepared _, JournalRecord.Committed _ ->
                 throw new AssertionError();
         }
@@ -209,7 +212,13 @@ final class JournalState {
             blocks.add(partition.log.takeBlocks(catalog.retentionOf(partition.id)));
         }
         var header = new StateImage.Header(
-                lastFrame, counter, hasAmnesia, newestCheckpointMillis, List.copyOf(witnessed.values()), recovery);
+                lastFrame,
+                counter,
+                hasAmnesia,
+                newestCheckpointMillis,
+                List.copyOf(witnessed.values()),
+                recovery,
+                starts);
         return new PendingImage(header, apps.all(), List.copyOf(governance), buffer, all, heights, blocks);
     }
 
@@ -226,6 +235,7 @@ final class JournalState {
                 List.copyOf(witnessed.values()),
                 List.copyOf(governance),
                 inOrder().stream().map(PartitionState::recovered).toList(),
-                recovery);
+                recovery,
+                starts);
     }
 }

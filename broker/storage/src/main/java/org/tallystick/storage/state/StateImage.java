@@ -18,7 +18,14 @@ import org.tallystick.storage.journal.FrameHeader;
 /** All that the journal added up to after one frame: the contents of a state file. */
 public final class StateImage {
     public static final StateImage EMPTY = new StateImage(
-            new Header(FrameHeader.NONE, 0, false, 0, List.of(), JournalRecord.RecoveryStatus.NONE),
+            new Header(
+                    FrameHeader.NONE,
+                    0,
+                    false,
+                    0,
+                    List.of(),
+                    JournalRecord.RecoveryStatus.NONE,
+                    JournalRecord.Starts.NONE),
             List.of(),
             List.of(),
             List.of(),
@@ -36,7 +43,8 @@ public final class StateImage {
             boolean hasAmnesia,
             long newestCheckpointMillis,
             List<Signed<Statement.Progress>> witnessed,
-            JournalRecord.RecoveryStatus recovery)
+            JournalRecord.RecoveryStatus recovery,
+            JournalRecord.Starts starts)
             implements Encodable {
         static Header read(ByteReader in) {
             return new Header(
@@ -45,7 +53,8 @@ public final class StateImage {
                     in.bool(),
                     in.u64(),
                     in.list(256, _ -> Signed.read(in, Statement.Progress.class)),
-                    JournalRecord.RecoveryStatus.read(in));
+                    JournalRecord.RecoveryStatus.read(in),
+                    JournalRecord.Starts.read(in));
         }
 
         @Override
@@ -55,7 +64,8 @@ public final class StateImage {
                     .bool(hasAmnesia)
                     .i64(newestCheckpointMillis)
                     .list(witnessed)
-                    .put(recovery);
+                    .put(recovery)
+                    .put(starts);
         }
     }
 

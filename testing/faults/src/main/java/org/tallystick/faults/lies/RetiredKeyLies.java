@@ -105,7 +105,8 @@ public final class RetiredKeyLies extends LieFamily {
                 || !liar.tells(Lie.COUNTER_BY_A_RETIRED_KEY)) {
             return real;
         }
-        var progress = new Statement.Progress(Statement.Progress.counterAt(dice.nextInt(1, 3), 0) - 1, 0);
+        long highest = Statement.Progress.counterAt(dice.nextInt(1, 3), 0) - 1;
+        var progress = new Statement.Progress(highest, 0, highest);
         var forged = new Heartbeat.Survey(survey.askerBoot(), new Signed<>(progress, endorse(0, peer, progress)));
         return new Heartbeat(
                 real.boot(),

@@ -112,7 +112,10 @@ final class SyncedState {
             case JournalRecord.Witnessed(var progress) ->
                 witnessed.put(progress.signer(), progress.statement().counter());
             case JournalRecord.Released release -> released.add(release.batchHash());
-            case JournalRecord.Amnesia _, JournalRecord.RecoveryStatus _, JournalRecord.Skipped _ -> {}
+            case JournalRecord.Amnesia _,
+                    JournalRecord.RecoveryStatus _,
+                    JournalRecord.Starts _,
+                    JournalRecord.Skipped _ -> {}
         }
     }
 
