@@ -61,8 +61,12 @@ final class Certification {
             return false;
         }
         if (!isBarredByRecovery(partition, range.certificate()) && partition.agreesWithItsCommit(range.batches())) {
+            // The jump is judged once, before it is made. Until the range is certified the head is above the lock, and
+            // would pass
+            // for one that a recovery gave up.
             partition.skipTo(start);
-            adopt(partition, range);
+            listener.onProof(partition, range.certificate(), range.batches());
+            certifyFetched(partition, range.batches(), range.certificate(), Holdings.NOBODY);
             listener.onSkipped(partition);
         }
         return true;
@@ -99,18 +103,26 @@ final class Certification {
             listener.onFork(partition, Math.min(leaf.height(), partition.committedHeight()), proof, path);
             return false;
         }
-        path.forEach(batch -> partition.hold(batch, onTheWordOf));
         if (certifies) {
-            groupCommit.record(new JournalRecord.Adopted(proof.bare()));
-            noteLiveBatches(partition, path);
-            certify(partition, path, leaf, () -> proof);
-        } else if (leaf.height() >= partition.certifiedHeight()
+            certifyFetched(partition, path, proof, onTheWordOf);
+            return true;
+        }
+        path.forEach(batch -> partition.hold(batch, onTheWordOf));
+        if (leaf.height() >= partition.certifiedHeight()
                 && leaf.outranks(partition.lock().leaf())) {
             groupCommit.record(new JournalRecord.Adopted(proof.bare()));
             partition.raiseLock(Lock.of(proof));
         }
         partition.markChanged();
         return true;
+    }
+
+    private void certifyFetched(Partition partition, List<Batch> path, QuorumProof certificate, int onTheWordOf) {
+        path.forEach(batch -> partition.hold(batch, onTheWordOf));
+        groupCommit.record(new JournalRecord.Adopted(certificate.bare()));
+        noteLiveBatches(partition, path);
+        certify(partition, path, certificate.leaf(), () -> certificate);
+        partition.markChanged();
     }
 
     /**
