@@ -13,6 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -103,12 +104,17 @@ public final class RecoveryFolder {
                 .toList();
     }
 
-    /** The file gets its name only once it is whole. */
+    /**
+     * The file gets its name only once it is whole. The draft is always a new file, because a rival may have left a link to this
+     * member's keys under its name, or a pipe. Neither deleting nor renaming follows a link.
+     */
     Path write(int member, Kind kind, Consumer<Consumer<Encodable>> parts) throws IOException {
         Files.createDirectories(path);
         Path file = file(member, kind);
         Path draft = file.resolveSibling(file.getFileName() + ".draft");
-        try (var out = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(draft)))) {
+        Files.deleteIfExists(draft);
+        try (var out = new DataOutputStream(
+                new BufferedOutputStream(Files.newOutputStream(draft, StandardOpenOption.CREATE_NEW)))) {
             out.write(kind.firstLine());
             parts.accept(part -> writePart(out, part.encode()));
         }
