@@ -147,7 +147,8 @@ final class RecoverSignCommand implements Callable<Integer> {
         if (review.shortcomings().containsKey(signer)) {
             throw new CommandException(
                     "Nothing was signed, because the plan lacks what your own node holds. If its report is valid,"
-                            + " run `tally recover supply` there. If not, check that your roster is of the latest epoch.");
+                            + " run `tally recover supply` there. If not, check that your roster is of the latest epoch."
+                            + " docs/guides/recovery.md says what to do about each problem.");
         }
         int quorum = roster.group(0).quorum();
         if (review.plan().reporters().size() < quorum) {

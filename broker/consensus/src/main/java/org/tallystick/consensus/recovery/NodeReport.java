@@ -21,10 +21,15 @@ import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.RecoveryPlan;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.CertifiedHeader;
+import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.Verifier;
+import org.tallystick.ledger.roster.GroupTree;
 import org.tallystick.ledger.roster.Roster;
 
 /**
@@ -50,21 +55,40 @@ public record NodeReport(int group, int member, int number, long counter, List<C
             return head == null ? ChainHead.genesis(roster.exchange(), partition) : ChainHead.at(head.header());
         }
 
-        /** Returns the last epoch in which none of the lock's keys was retired. */
-        int verify(Verifier verifier, int group) throws InvalidProofException {
+        /**
+         * Throws if any part is false. A part for which only retired keys vouch proves nothing, because those may be in any hands.
+         * But an honest node's old backup holds such parts, so they are only left out.
+         */
+        Proven verify(Verifier verifier, int group) throws InvalidProofException {
+            check(
+                    group == GroupTree.ROOT || partition != Catalog.GOVERNANCE_PARTITION,
+                    "only group 0 orders the governance log");
+            int epoch = verifier.roster().epoch();
             if (head != null) {
                 check(
                         head.chain().size() == 1
                                 && head.header().partition() == partition
                                 && head.header().group() == group,
                         "a certificate is for another partition");
-                verifier.verify(head);
+                try {
+                    verifier.verify(head);
+                } catch (InvalidProofException e) {
+                    if (!e.isOutdated()) {
+                        throw e;
+                    }
+                    return new Proven(null, null, epoch);
+                }
             }
             if (lock == null) {
-                return verifier.roster().epoch();
+                return new Proven(head, null, epoch);
             }
-            List<Batch> batches = lock.batches();
-            Leaf leaf = lock.proof().leaf();
+            int keysThrough = verifyLock(lock, verifier, group);
+            return new Proven(head, hasAnHonestVote(lock.proof(), verifier, group) ? lock : null, keysThrough);
+        }
+
+        private int verifyLock(LockChain chain, Verifier verifier, int group) throws InvalidProofException {
+            List<Batch> batches = chain.batches();
+            Leaf leaf = chain.proof().leaf();
             Verifier.verifyLinks(batches);
             check(
                     !batches.isEmpty()
@@ -72,7 +96,26 @@ public record NodeReport(int group, int member, int number, long counter, List<C
                                     .isFollowedBy(batches.getFirst().header())
                             && leaf.equals(Leaf.of(leaf.view(), batches.getLast())),
                     "a lock comes without its batches");
-            return verifier.verifyQuorum(group, lock.proof());
+            // No view could start from it, and no node could serve it (P8).
+            check(chain.batchBytes() <= Limits.MAX_RANGE_BYTES, "a lock has more bytes than one certificate may cover");
+            if (chain.proof().phase() == Phase.ATTEST) {
+                // Whoever stores it takes it for a certificate.
+                verifier.trustingRetiredKeys().verify(new CertifiedRange(batches, chain.proof()));
+            }
+            return verifier.verifyQuorum(group, chain.proof());
+        }
+
+        /**
+         * Of more than f keys in use one is honest, and votes only for valid batches in views that have begun. Nobody judges an
+         * inherited batch again, so this is all that keeps a made-up one out of the log (P6).
+         */
+        private static boolean hasAnHonestVote(QuorumProof proof, Verifier verifier, int group)
+                throws InvalidProofException {
+            int inUse = 0;
+            for (int i = 0; i < proof.votes().size(); i++) {
+                inUse += verifier.verifyVote(group, proof, i).isCurrent() ? 1 : 0;
+            }
+            return inUse > verifier.roster().group(group).maxFaulty();
         }
 
         static Claim read(ByteReader in) {
@@ -91,6 +134,13 @@ public record NodeReport(int group, int member, int number, long counter, List<C
             out.u32(partition).optional(head).optional(lock);
         }
     }
+
+    /**
+     * The parts of a claim for which keys in use vouch.
+     *
+     * @param lockKeysThrough the last epoch in which none of the lock's keys was retired
+     */
+    record Proven(@Nullable CertifiedHeader head, @Nullable LockChain lock, int lockKeysThrough) {}
 
     /** A report as it travels. */
     public record WithSignature(NodeReport report, Signature signature) implements Encodable {

@@ -57,10 +57,9 @@ public final class RecoveryImport {
         CertifiedRange range = next.range();
         ChainHead head = headOf(range.partition());
         List<Batch> fresh = next.after(head);
-        if (fresh.isEmpty() || bases.givesUp(range.certificate().leaf())) {
+        if (fresh.isEmpty() || bases.givesUp(range.certificate().leaf()) || !next.isProven(verifier, seat.groupId())) {
             return;
         }
-        next.verify(verifier, seat.groupId());
         LogStart start = next.jumpFrom(head);
         if (start != null) {
             waiting.add(new JournalRecord.Skipped(start));
@@ -75,8 +74,8 @@ public final class RecoveryImport {
             if (lock != null
                     && !locked.contains(claim.partition())
                     && bases.of(claim.partition())
-                            .equals(RecoveryBases.Base.of(lock.proof().leaf()))) {
-                claim.verify(verifier, seat.groupId());
+                            .equals(RecoveryBases.Base.of(lock.proof().leaf()))
+                    && claim.verify(verifier, seat.groupId()).lock() != null) {
                 List<Batch> fresh = SuppliedRange.continuing(headOf(claim.partition()), lock.batches());
                 if (!fresh.isEmpty()) {
                     locked.add(claim.partition());

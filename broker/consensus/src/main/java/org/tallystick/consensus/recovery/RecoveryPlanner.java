@@ -43,27 +43,29 @@ public final class RecoveryPlanner {
      * @param losses all of them, of which the plan may list only the first
      * @param unsupplied the members whose reports prove more than the plan keeps
      * @param strayed the members whose nodes are on a branch that an earlier recovery gave up, and so cannot enact the plan
+     * @param unproven the members whose reports claim more than the plan keeps, on the word of retired keys
      */
     public record Outcome(
             RecoveryPlan plan,
             RecoveryBases bases,
             List<RecoveryPlan.Loss> losses,
             Set<Integer> unsupplied,
-            Set<Integer> strayed) {}
+            Set<Integer> strayed,
+            Set<Integer> unproven) {}
 
     /** One member's verified claim, and how far its supplied batches lead on from the floor. */
     private static final class Holding {
         final int member;
-        final NodeReport.Claim claim;
-        final int lockKeysThrough;
+        final NodeReport.Claim stated;
+        final NodeReport.Proven claim;
 
         @Nullable
         CertifiedHeader supplied;
 
-        Holding(int member, NodeReport.Claim claim, int lockKeysThrough) {
+        Holding(int member, NodeReport.Claim stated, NodeReport.Proven claim) {
             this.member = member;
+            this.stated = stated;
             this.claim = claim;
-            this.lockKeysThrough = lockKeysThrough;
         }
 
         /** The highest that any batch names which it offers. */
@@ -113,7 +115,7 @@ public final class RecoveryPlanner {
         }
         reporters.put(member, new RecoveryPlan.Reporter(member, report.counter(), digest));
         enacted.put(member, report.enacted());
-        verified.forEach(holding -> holdings.computeIfAbsent(holding.claim.partition(), _ -> new ArrayList<>())
+        verified.forEach(holding -> holdings.computeIfAbsent(holding.stated.partition(), _ -> new ArrayList<>())
                 .add(holding));
     }
 
@@ -149,11 +151,14 @@ public final class RecoveryPlanner {
      * need not claim them, so that a member that had to report from an empty folder can supply what its old one holds.
      */
     public void addSupplied(int member, SuppliedRange next) throws InvalidProofException {
-        next.verify(verifier, group);
+        if (!next.isProven(verifier, group)) {
+            return;
+        }
         int partition = next.range().partition();
         List<Holding> all = holdings.computeIfAbsent(partition, _ -> new ArrayList<>());
         if (reporters.containsKey(member) && all.stream().noneMatch(holding -> holding.member == member)) {
-            all.add(new Holding(member, new NodeReport.Claim(partition, null, null), roster.epoch()));
+            var none = new NodeReport.Claim(partition, null, null);
+            all.add(new Holding(member, none, none.verify(verifier, group)));
         }
         for (Holding holding : all) {
             if (holding.member == member) {
@@ -221,7 +226,7 @@ public final class RecoveryPlanner {
                 kept.digest(),
                 losses.size(),
                 losses.subList(0, Math.min(losses.size(), RecoveryPlan.MAX_LISTED_LOSSES)));
-        return new Outcome(plan, kept, losses, unsupplied, strayedFrom(kept));
+        return new Outcome(plan, kept, losses, unsupplied, strayedFrom(kept), unprovenBeyond(kept));
     }
 
     /** The recoveries in whose views these bases lie, and so on back, as far as any report knows them and there is room. */
@@ -281,6 +286,23 @@ public final class RecoveryPlanner {
         return strayed;
     }
 
+    /** Such a claim may be true, so the plan does without it only if its member is named. */
+    private Set<Integer> unprovenBeyond(RecoveryBases kept) {
+        var unproven = new TreeSet<Integer>();
+        holdings.forEach((partition, all) -> {
+            RecoveryBases.Base base = kept.of(partition);
+            for (Holding holding : all) {
+                CertifiedHeader head = holding.claim.head() == null ? holding.stated.head() : null;
+                LockChain lock = holding.claim.lock() == null ? holding.stated.lock() : null;
+                if ((head != null && kept.givesUp(head.certificate().leaf()))
+                        || (lock != null && lock.proof().leaf().outranks(base.view(), base.height()))) {
+                    unproven.add(holding.member);
+                }
+            }
+        });
+        return unproven;
+    }
+
     /**
      * The highest lock or certificate whose batches an honest node holds or will be given.
      *
@@ -320,10 +342,10 @@ public final class RecoveryPlanner {
         LockChain lock = holding.claim.lock();
         Leaf highest = head == null ? least : higher(least, head.certificate().leaf());
         boolean isLockHonoured = lock != null
-                && lock.batches().getLast().header().epoch() <= holding.lockKeysThrough
+                && lock.batches().getLast().header().epoch() <= holding.claim.lockKeysThrough()
                 && all.stream()
                         .flatMap(other -> Stream.ofNullable(other.claim.head()))
-                        .allMatch(other -> other.header().epoch() <= holding.lockKeysThrough);
+                        .allMatch(other -> other.header().epoch() <= holding.claim.lockKeysThrough());
         return lock != null && isLockHonoured ? higher(highest, lock.proof().leaf()) : highest;
     }
 

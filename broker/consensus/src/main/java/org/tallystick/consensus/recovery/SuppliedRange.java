@@ -20,7 +20,20 @@ import org.tallystick.ledger.proof.Verifier;
  * @param start the trim point that they follow, if the batches before them have expired
  */
 public record SuppliedRange(@Nullable LogStart start, CertifiedRange range) implements Encodable {
-    void verify(Verifier verifier, int group) throws InvalidProofException {
+    /** Throws if it is false. Returns false if only retired keys vouch for it, as for much of an old backup. */
+    boolean isProven(Verifier verifier, int group) throws InvalidProofException {
+        try {
+            verify(verifier, group);
+            return true;
+        } catch (InvalidProofException e) {
+            if (!e.isOutdated()) {
+                throw e;
+            }
+            return false;
+        }
+    }
+
+    private void verify(Verifier verifier, int group) throws InvalidProofException {
         check(range.last().header().group() == group, "the batches are of another group");
         verifier.verify(range);
         if (start != null) {

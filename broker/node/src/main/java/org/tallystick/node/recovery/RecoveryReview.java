@@ -76,6 +76,8 @@ public final class RecoveryReview {
         outcome.unsupplied()
                 .forEach(member -> shortcomings.put(
                         member, "proves batches that it has not supplied" + badSupplies.getOrDefault(member, "")));
+        outcome.unproven()
+                .forEach(member -> shortcomings.putIfAbsent(member, "claims batches that only retired keys vouch for"));
         outcome.strayed().forEach(member -> shortcomings.put(member, "holds batches that an earlier recovery gave up"));
     }
 
