@@ -175,6 +175,7 @@ final class BackgroundWork {
     /** From now on only {@link #lastArchivePass} and an archive pass that was due already change the folder. */
     void stop() {
         isStopped = true;
+        archive.stopReclaiming();
     }
 
     void lastArchivePass() throws IOException {

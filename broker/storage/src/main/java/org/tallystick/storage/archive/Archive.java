@@ -7,6 +7,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,10 @@ public final class Archive {
     private final KeepPolicy keepPolicy;
     private final DiskBudget budget;
     private volatile @Nullable ArchiveWrite archiveWrite;
+
+    /** Held to change the archive. It is fair, so that whoever waits comes in when the freeing of space gives way. */
+    private final ReentrantLock turn = new ReentrantLock(true);
+
     private long nextFile;
 
     private Archive(
@@ -48,7 +53,7 @@ public final class Archive {
         this.spareFiles = spareFiles;
         this.store = store;
         this.index = new ArchiveIndex(store);
-        this.spaceReclaimer = new SpaceReclaimer(disk, index, this);
+        this.spaceReclaimer = new SpaceReclaimer(disk, index, this, fileBytes);
     }
 
     /** Indexes the files that the index does not know: the last few after a crash, or all if it was lost. */
@@ -93,7 +98,16 @@ public final class Archive {
     }
 
     /** Returns once the blocks are durable and can be read. Each partition's should be in order, to lie side by side. */
-    public synchronized void add(List<IncomingBlock> incoming, JournalSpan span) throws IOException {
+    public void add(List<IncomingBlock> incoming, JournalSpan span) throws IOException {
+        turn.lock();
+        try {
+            write(incoming, span);
+        } finally {
+            turn.unlock();
+        }
+    }
+
+    private void write(List<IncomingBlock> incoming, JournalSpan span) throws IOException {
         // A span of six files or more counts as a tight disk: four are usual, so archive passes are not keeping up.
         boolean isTight = budget.isTight() || span.bytes() >= 6L * fileBytes;
         // A span of under two files is always copied, because keeping it would pin whole segments for little data.
@@ -165,10 +179,31 @@ public final class Archive {
     }
 
     /** Frees what the trim points allow. They must be durable already. It also sorts a file, if one waits and there is time. */
-    public synchronized void reclaim(TrimState trimmed) throws IOException {
-        spareFiles.deleteUnwanted();
-        spaceReclaimer.run(trimmed, nextFile);
-        spaceReclaimer.sortNext(trimmed, budget);
+    public void reclaim(TrimState trimmed) throws IOException {
+        turn.lock();
+        try {
+            spareFiles.deleteUnwanted();
+            spaceReclaimer.run(trimmed, nextFile);
+            spaceReclaimer.sortNext(trimmed, budget);
+        } finally {
+            turn.unlock();
+        }
+    }
+
+    /** Once this returns, {@link #reclaim} frees and moves no more files. What is left waits for the next start. */
+    public void stopReclaiming() {
+        turn.lock();
+        try {
+            spaceReclaimer.stop();
+        } finally {
+            turn.unlock();
+        }
+    }
+
+    /** Lets in all who wait to change the archive. The caller must have no file half written. */
+    void giveWay() {
+        turn.unlock();
+        turn.lock();
     }
 
     /** It rises quickly and falls slowly. */
@@ -186,8 +221,13 @@ public final class Archive {
     }
 
     /** Checks, and if need be mends, one file's directory. Returns false once it has been round all files. */
-    public synchronized boolean checkNextDirectory(Consumer<String> notes) throws IOException {
-        return spaceReclaimer.checkNextDirectory(notes);
+    public boolean checkNextDirectory(Consumer<String> notes) throws IOException {
+        turn.lock();
+        try {
+            return spaceReclaimer.checkNextDirectory(notes);
+        } finally {
+            turn.unlock();
+        }
     }
 
     public <T> Optional<T> scrubPosition(Function<ByteReader, T> read) throws IOException {

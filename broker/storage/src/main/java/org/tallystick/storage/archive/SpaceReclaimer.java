@@ -23,7 +23,15 @@ final class SpaceReclaimer {
 
     private static final int LOOKS_FOR_A_FILE = 64;
 
+    /**
+     * A turn ends after this many files have been freed, or after one file's worth of bytes has been moved. A day's files
+     * expire together, and an archive pass that waited for them all would stop publishing (P8). It is more than a pass
+     * writes, so that freeing keeps up even if one pass follows another.
+     */
+    private static final int FILES_PER_TURN = 16;
+
     private final Disk disk;
+    private final int fileBytes;
     private final ArchiveIndex index;
     private final Archive archive;
     private final BlockTrimmer blockTrimmer;
@@ -35,9 +43,13 @@ final class SpaceReclaimer {
     private boolean hasPutOff;
     private long newsAtLapStart;
     private long newsSeenEverywhere = -1;
+    private int freedInTurn;
+    private long movedInTurnBytes;
+    private boolean isStopped;
 
-    SpaceReclaimer(Disk disk, ArchiveIndex index, Archive archive) {
+    SpaceReclaimer(Disk disk, ArchiveIndex index, Archive archive, int fileBytes) {
         this.disk = disk;
+        this.fileBytes = fileBytes;
         this.index = index;
         this.archive = archive;
         this.blockTrimmer = new BlockTrimmer(archive, index);
@@ -70,7 +82,7 @@ final class SpaceReclaimer {
     /** Returns where to go on: the first file again, once it has seen the last. */
     private ArchiveIndex.FileKey sweep(ArchiveIndex.FileKey from, TrimState trimmed) throws IOException {
         ArchiveIndex.FileKey next = from;
-        for (int looks = 0; looks < LOOKS; ) {
+        for (int looks = 0; looks < LOOKS && mayGoOn(); ) {
             Optional<ArchiveIndex.FileKey> file = index.fileFrom(next);
             if (file.isEmpty()) {
                 return ArchiveIndex.FileKey.FIRST;
@@ -85,6 +97,20 @@ final class SpaceReclaimer {
             next = file.get().next();
         }
         return next;
+    }
+
+    void stop() {
+        isStopped = true;
+    }
+
+    /** Gives way if its turn is over. */
+    private boolean mayGoOn() {
+        if (freedInTurn >= FILES_PER_TURN || movedInTurnBytes >= fileBytes) {
+            freedInTurn = 0;
+            movedInTurnBytes = 0;
+            archive.giveWay();
+        }
+        return !isStopped;
     }
 
     private boolean free(ArchiveIndex.FileKey key, FileSummary file, TrimState trimmed) throws IOException {
@@ -113,8 +139,9 @@ final class SpaceReclaimer {
 
     /** Makes up for one archive pass that had no time to sort, unless its data is about to expire. */
     void sortNext(TrimState trimmed, DiskBudget budget) throws IOException {
-        ArchiveIndex.FileKey key =
-                budget.isTight() ? null : index.unsortedFrom(nextToSort).orElse(null);
+        ArchiveIndex.FileKey key = budget.isTight() || !mayGoOn()
+                ? null
+                : index.unsortedFrom(nextToSort).orElse(null);
         FileSummary file = key == null ? null : index.summary(key).orElse(null);
         if (key != null
                 && file != null
@@ -159,6 +186,7 @@ final class SpaceReclaimer {
         // The file goes first: an entry left behind is tidied up next time, but a file would stay for ever.
         archive.retire(key.file());
         index.remove(key, file.items());
+        freedInTurn++;
     }
 
     /** @param suffixes what to write instead of some of the blocks; the others are copied as they are */
@@ -180,6 +208,7 @@ final class SpaceReclaimer {
         for (int i = 0; i < blocks.size(); i++) {
             BlockEntry block = blocks.get(i);
             BlockSuffix suffix = suffixes.get(needed.get(i));
+            movedInTurnBytes += suffix != null ? suffix.batchBytes() : block.batchBytes();
             if (suffix != null) {
                 file.add(suffix.start(), suffix.batchCount(), suffix.batchBytes(), suffix.bytes());
             } else {
