@@ -125,8 +125,7 @@ public final class FileDisk implements Disk {
         restAfter(System.nanoTime() - BULK_WRITTEN_AT_NANOS.get());
         long startNanos = System.nanoTime();
         long block = directBlockBytes;
-        FileChannel direct =
-                block > 0 && position % block == 0 && bytes.remaining() % block == 0 ? directWriterOf(file) : null;
+        FileChannel direct = isAligned(position, bytes, block) ? directWriterOf(file) : null;
         if (direct != null) {
             write(direct, position, bytes);
         } else {
@@ -135,6 +134,16 @@ public final class FileDisk implements Disk {
         }
         giveWay(startNanos);
         BULK_WRITTEN_AT_NANOS.set(System.nanoTime());
+    }
+
+    /** The JDK refuses direct I/O unless the position, the length and the buffer's address all fit the file system's blocks. */
+    private static boolean isAligned(long position, ByteBuffer bytes, long blockBytes) {
+        return Long.bitCount(blockBytes) == 1
+                && blockBytes <= MAX_TRANSFER_BYTES
+                && position % blockBytes == 0
+                && bytes.remaining() % blockBytes == 0
+                && bytes.isDirect()
+                && bytes.alignmentOffset(bytes.position(), (int) blockBytes) == 0;
     }
 
     private void giveWay(long busySinceNanos) {

@@ -25,7 +25,8 @@ public final class ImmutableFile {
     /** Direct I/O needs no copy of these. There are as many as files were ever written at once. */
     private static final Queue<ByteBuffer> SPARE_BUFFERS = new ConcurrentLinkedQueue<>();
 
-    private static final int ALIGNMENT_BYTES = 4 * Limits.KIB;
+    /** A write fits the blocks of any file system that it fits in length, such as the 128 KiB of ZFS. */
+    private static final int ALIGNMENT_BYTES = WRITE_BYTES;
 
     private final Disk disk;
     private final String name;
