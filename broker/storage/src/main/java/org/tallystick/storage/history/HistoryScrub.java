@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.DamagedHistoryException;
+import org.tallystick.consensus.message.Height;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
@@ -21,6 +22,9 @@ public final class HistoryScrub {
     private final BlockLocator blocks;
     private final StateFiles stateFiles;
     private @Nullable Position position;
+
+    /** The head of the partition that is being read, as it was when the scrub came to it. */
+    private @Nullable Height end;
 
     private record Position(long rounds, int partition, long afterHeight, long bytesChecked) implements Encodable {
         static Position read(ByteReader in) {
@@ -52,13 +56,18 @@ public final class HistoryScrub {
         while (done < partitions.size() && bytes < maxBytes) {
             LogBounds bounds = blocks.storeState.bounds(partitions.get(done));
             after = Math.max(after, bounds.start().height());
+            if (end == null || end.partition() != partitions.get(done)) {
+                end = new Height(partitions.get(done), bounds.head().height());
+            }
+            long endHeight = end.height();
             if (bounds.holds(after + 1)) {
                 Checked checked = check(bounds, after + 1, notes);
                 after = checked.lastHeight();
                 bytes += checked.bytes();
             }
-            // The head as it was a moment ago, or a busy partition would hold the scrub for ever.
-            if (after >= bounds.head().height()) {
+            // What came since waits for the next round, or a busy partition would hold the scrub for ever.
+            if (after >= endHeight) {
+                end = null;
                 done++;
                 after = 0;
             }
