@@ -9,6 +9,7 @@ import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.log.Slice;
@@ -120,7 +121,8 @@ final class LogState {
             }
             growing = new GrowingBlock(
                     new BlockStart(head, skippedTo, summary.history(), summary.lastCheckpointMillis(), sequences),
-                    Math.max(blockBytes, BLOCK_BYTES_PER_PUBLISHER * sequences.size()),
+                    // A block is served whole, so however large the table is, it must fit one range.
+                    Math.clamp((long) BLOCK_BYTES_PER_PUBLISHER * sequences.size(), blockBytes, Limits.MAX_RANGE_BYTES),
                     certificate);
             recent.add(growing);
         }
