@@ -1,16 +1,22 @@
 package org.tallystick.storage.history;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.message.Height;
+import org.tallystick.consensus.message.RecoveryBases;
+import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Accumulator;
+import org.tallystick.ledger.log.BatchHeader;
+import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.storage.archive.Block;
 import org.tallystick.storage.archive.BlockStart;
@@ -47,7 +53,7 @@ public final class HistoryRepair {
         if (!storeState.bounds(partition).holds(last)) {
             return false;
         }
-        BlockStart start = isReadable(partition, range.first().height(), last)
+        BlockStart start = isReadable(partition, range.first().height(), last) || isOfAnotherBranch(range)
                 ? null
                 : startOf(range, peersStart).orElse(null);
         if (start != null) {
@@ -68,6 +74,48 @@ public final class HistoryRepair {
         again.forEach((after, end) -> isReadable(partition, after.height() + 1, end));
         isReadable(partition, last, last + 1);
         return start != null;
+    }
+
+    /**
+     * The batches that a recovery gave up keep their certificates, so a liar can offer them. A range must agree with the last hash
+     * that this node still has at any of its heights. Inside a damaged block it has none, so the recovery's bases count too.
+     */
+    private boolean isOfAnotherBranch(CertifiedRange range) {
+        RecoveryBases recovery = storeState.enactedRecovery();
+        Leaf leaf = range.certificate().leaf();
+        if (recovery.endsBefore(leaf.view()) || recovery.givesUp(leaf)) {
+            return true;
+        }
+        int partition = range.partition();
+        long last = range.last().height();
+        var own = new ArrayList<>(List.of(storeState.bounds(partition).head()));
+        try {
+            for (long height = last; height <= last + 1; height++) {
+                for (Block block : blocks.holding(partition, height, MAX_COPIES)) {
+                    own.add(block.start().parent());
+                    headIn(block, last).ifPresent(own::add);
+                }
+            }
+        } catch (IOException e) {
+            // Without the index it cannot tell.
+            return true;
+        }
+        return range.batches().stream()
+                .anyMatch(batch -> own.stream()
+                        .anyMatch(head ->
+                                head.height() == batch.height() && !head.hash().equals(batch.hash())));
+    }
+
+    /** Empty if the block begins above that height, or cannot be read. */
+    private static Optional<ChainHead> headIn(Block block, long height) {
+        try {
+            return height < block.firstHeight()
+                    ? Optional.empty()
+                    : Optional.of(ChainHead.at(BatchHeader.read(
+                            new ByteReader(block.readAll().batches().get((int) (height - block.firstHeight()))))));
+        } catch (IOException | MalformedException damaged) {
+            return Optional.empty();
+        }
     }
 
     private boolean isReadable(int partition, long from, long to) {

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.Quorum;
 import org.tallystick.consensus.durable.RecoveredState;
+import org.tallystick.consensus.message.RecoveryBases;
 import org.tallystick.consensus.message.Signed;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.codec.ByteWriter;
@@ -71,6 +72,10 @@ final class JournalState {
 
     FrameHeader lastFrame() {
         return lastFrame;
+    }
+
+    RecoveryBases enactedRecovery() {
+        return recovery.enacted();
     }
 
     ChainHead genesis(int partition) {

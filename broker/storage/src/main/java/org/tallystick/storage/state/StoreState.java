@@ -10,6 +10,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.tallystick.consensus.durable.RecoveredState;
+import org.tallystick.consensus.message.RecoveryBases;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Retention;
@@ -248,6 +249,10 @@ public final class StoreState implements TrimState {
     public long lastCheckpointMillis(int partition) {
         applyQueued();
         return locked(() -> partitionOf(partition).log.summary().lastCheckpointMillis());
+    }
+
+    public RecoveryBases enactedRecovery() {
+        return locked(state::enactedRecovery);
     }
 
     public Retention retention(int partition) {

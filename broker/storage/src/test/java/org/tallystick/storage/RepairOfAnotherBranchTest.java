@@ -1,0 +1,108 @@
+package org.tallystick.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.consensus.message.RecoveryBases;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.roster.LeaderSchedule;
+import org.tallystick.storage.archive.BatchLocation;
+
+/**
+ * The batches that a recovery gave up keep their certificates, so a liar's answer to a query for repairs passes the inspector
+ * with them. A repair must put back what the node's own chain had there, and nothing else.
+ */
+class RepairOfAnotherBranchTest {
+    private static final int PARTITION = 9;
+
+    private final TestStore testStore = new TestStore(1);
+    private final List<List<JournalRecord>> kept = logWithEnding("kept");
+
+    RepairOfAnotherBranchTest() {
+        testStore.options = new StoreOptions(512, 64 * Limits.KIB, 0, Limits.MIB);
+    }
+
+    @Test
+    void aLostBranchIsNotTakenAsARepair() throws IOException {
+        Store store = damagedStore();
+
+        store.repair(wholeOf(logWithEnding("lost")), null);
+        store.repair(wholeOf(kept), null);
+
+        assertServesTheKeptLog(store);
+    }
+
+    /** The node has no hash of its own at height 8, so only the recovery tells the branches apart. */
+    @Test
+    void norIsAPartOfItThatEndsInsideTheDamage() throws IOException {
+        Store store = damagedStore();
+        var base = RecoveryBases.Base.of(Leaf.of(0, wholeOf(kept).batches().get(4)));
+        store.appendAndSync(List.of(new JournalRecord.RecoveryStatus(1, 0, new RecoveryBases(1, List.of(base)))));
+
+        assertThat(store.repair(firstEightOf(logWithEnding("lost"), 0), null)).isFalse();
+        assertThat(store.repair(firstEightOf(kept, LeaderSchedule.firstViewOf(1, SampleRecords.SEAT.size())), null))
+                .isTrue();
+    }
+
+    private CertifiedRange firstEightOf(List<List<JournalRecord>> log, long view) {
+        List<Batch> batches = wholeOf(log).batches().subList(0, 8);
+        List<Leaf> leaves = List.of(Leaf.of(view, batches.getLast()));
+        return new CertifiedRange(
+                batches,
+                SampleRecords.quorum(Phase.ATTEST, leaves, testStore.random).proofOf(0));
+    }
+
+    /** The control. */
+    @Test
+    void theNodesOwnBranchIs() throws IOException {
+        Store store = damagedStore();
+
+        store.repair(wholeOf(kept), null);
+
+        assertServesTheKeptLog(store);
+    }
+
+    private void assertServesTheKeptLog(Store store) {
+        assertThat(TestStore.scrubAll(store)).isEmpty();
+        assertThat(store.readBatch(PARTITION, 8).orElseThrow().batch().hash())
+                .as("the batch at height 8, once the scrub finds nothing wrong")
+                .isEqualTo(wholeOf(kept).batches().get(7).hash());
+    }
+
+    /** Heights 1 to 10 are in one block, which has rotted. The log has gone on since. */
+    private Store damagedStore() throws IOException {
+        testStore.run(kept.subList(0, 10)).close();
+        Store store = testStore.run(kept.subList(10, kept.size()));
+        BatchLocation place = store.locate(PARTITION, 2).orElseThrow();
+        testStore.disk.flipBit(place.file(), place.position());
+        assertThat(TestStore.scrubAll(store)).isNotEmpty();
+        return store;
+    }
+
+    private static CertifiedRange wholeOf(List<List<JournalRecord>> log) {
+        return new TestStore(2)
+                .run(log.subList(0, 10))
+                .read(PARTITION, 0, Limits.MIB)
+                .orElseThrow();
+    }
+
+    /** Both branches have the same first five batches. */
+    private static List<List<JournalRecord>> logWithEnding(String branch) {
+        var batchSource = new BatchSource();
+        var log = new ArrayList<>(batchSource.messages(PARTITION, 5));
+        for (int i = 0; i < 10; i++) {
+            byte[] value = branch.getBytes(StandardCharsets.UTF_8);
+            log.add(batchSource.certified(List.of(batchSource.batch(PARTITION, 0, value))));
+        }
+        return log;
+    }
+}

@@ -1,0 +1,14 @@
+# ST-11: a repair accepted batches of another branch
+
+**How it showed.** After rot, the store took a range that a recovery had given up. It served those batches in place of its own, and the scrub called them sound.
+
+**Cause.** Answers to a query for repairs go round the replica, and `HistoryRepair` checked only that a range follows its parent.
+
+**Fix.** It now refuses a range that the enacted recovery gives up, or that is of a later recovery, as the replica does. It also refuses one that contradicts
+the node's own chain: the head, a readable batch at the range's last height, or the start of a block that holds that height or the next.
+
+**What it rests on.** A range that ends inside a damaged block meets no hash of the node's own. There the certificate and the recovery's bases decide.
+
+**Test.** `RepairOfAnotherBranchTest`, in the store. It has not been run with a lying peer on real processes.
+
+**Cost.** Up to two more blocks are read for each repair.
