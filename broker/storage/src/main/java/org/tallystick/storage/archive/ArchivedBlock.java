@@ -11,6 +11,7 @@ import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.log.Limits;
+import org.tallystick.storage.device.BadSectors;
 import org.tallystick.storage.device.Disk;
 import org.tallystick.storage.journal.AppNumbers;
 import org.tallystick.storage.journal.Checksums;
@@ -89,12 +90,12 @@ record ArchivedBlock(Disk disk, AppNumbers numbers, BlockEntry entry) implements
 
     /** Writes it for another file, with its batches. Damage gets no fresh checksum. */
     void copyTo(ByteWriter out) throws IOException {
-        if (!entry.isScattered()) {
-            out.raw(readBytes());
-            return;
-        }
         try {
-            encode(readAll(), out);
+            if (entry.isScattered()) {
+                encode(readAll(), out);
+            } else {
+                out.raw(readBytes());
+            }
         } catch (MalformedException damaged) {
             // An empty block reads as damaged.
         }
@@ -102,7 +103,7 @@ record ArchivedBlock(Disk disk, AppNumbers numbers, BlockEntry entry) implements
 
     private byte[] readBytes() throws IOException {
         byte[] bytes = new byte[entry.length()];
-        disk.read(file(), entry.position(), ByteBuffer.wrap(bytes));
+        BadSectors.read(disk::read, file(), entry.position(), ByteBuffer.wrap(bytes));
         return bytes;
     }
 
@@ -134,7 +135,7 @@ record ArchivedBlock(Disk disk, AppNumbers numbers, BlockEntry entry) implements
     }
 
     private static ByteReader readerOf(byte[] bytes) {
-        MalformedException.require(bytes.length > 0, "it was damaged in the journal, before it was moved here");
+        MalformedException.require(bytes.length > 0, "it was damaged before it was moved here");
         MalformedException.require(Checksums.holds(bytes, 0, bytes.length), "the checksum is wrong");
         return new ByteReader(ByteBuffer.wrap(bytes, 0, bytes.length - Checksums.BYTES));
     }

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.log.Limits;
+import org.tallystick.storage.device.BadSectors;
 import org.tallystick.storage.device.Disk;
 import org.tallystick.storage.journal.AppNumbers;
 import org.tallystick.storage.journal.PackedBatch;
@@ -27,7 +28,8 @@ public final class JournalCopier {
         if (record.capacity() < length) {
             record = ByteBuffer.allocate(2 * length);
         }
-        journal.read(
+        BadSectors.read(
+                journal,
                 Segments.fileOf(position),
                 Segments.offsetOf(position),
                 record.clear().limit(length));

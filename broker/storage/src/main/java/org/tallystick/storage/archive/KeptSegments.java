@@ -11,6 +11,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.log.Limits;
+import org.tallystick.storage.device.BadSectors;
 import org.tallystick.storage.device.Disk;
 import org.tallystick.storage.device.SpareFiles;
 import org.tallystick.storage.journal.AppNumbers;
@@ -146,7 +147,7 @@ final class KeptSegments {
     private static byte[] read(Disk disk, Disk.Part part) throws IOException {
         byte[] record = new byte[part.length()];
         try {
-            disk.read(part.file(), part.position(), ByteBuffer.wrap(record));
+            BadSectors.read(disk::read, part.file(), part.position(), ByteBuffer.wrap(record));
         } catch (IOException e) {
             MalformedException.require(disk.exists(part.file()), disk.describe(part.file()) + " is missing");
             throw e;

@@ -49,7 +49,10 @@ public interface Disk extends Closeable {
         }
     }
 
-    /** Reads until the buffer is full or the file ends. Throws if there is no such file. */
+    /**
+     * Reads until the buffer is full or the file ends. Throws if there is no such file. A failure to open the file is a {@link
+     * java.nio.file.FileSystemException}, so that {@link BadSectors} does not take it for rot.
+     */
     void read(String file, long position, ByteBuffer into) throws IOException;
 
     /** Lets the disk fetch these parts side by side, for reads that will follow one by one. It neither waits nor fails. */

@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
@@ -304,7 +305,9 @@ public final class FileDisk implements Disk {
                 }
             });
         } catch (UncheckedIOException e) {
-            throw new IOException("cannot open " + describe(file), e);
+            var failure = new FileSystemException(describe(file), null, "cannot open it (" + e.getCause() + ")");
+            failure.initCause(e);
+            throw failure;
         }
     }
 
@@ -342,7 +345,7 @@ public final class FileDisk implements Disk {
 
     private void requireOpen() throws IOException {
         if (isClosed) {
-            throw new IOException("the data folder is closed");
+            throw new FileSystemException(folder.toString(), null, "the data folder is closed");
         }
     }
 

@@ -67,14 +67,14 @@ public final class ImmutableFile {
         long trailerStart = disk.size(name) - TRAILER_BYTES;
         MalformedException.require(trailerStart >= 0, "the file is too short");
         var trailer = ByteBuffer.allocate(TRAILER_BYTES);
-        disk.read(name, trailerStart, trailer);
+        BadSectors.read(disk::read, name, trailerStart, trailer);
         int start = trailer.getInt(0);
         int length = trailer.getInt(Integer.BYTES);
         long padding = trailerStart - start - length;
         MalformedException.require(
                 start >= 0 && length >= 0 && padding >= 0 && padding < Disk.SECTOR_BYTES, "the file's end is damaged");
         byte[] footer = new byte[length];
-        disk.read(name, start, ByteBuffer.wrap(footer));
+        BadSectors.read(disk::read, name, start, ByteBuffer.wrap(footer));
         var checksum = new CRC32C();
         checksum.update(footer);
         MalformedException.require(

@@ -66,6 +66,10 @@ final class MappedFiles implements Disk.Reader {
                         ? MemorySegment.NULL
                         : channel.map(FileChannel.MapMode.READ_ONLY, 0, size, arena);
                 roomBytes -= map.byteSize();
+            } catch (IOException refused) {
+                // No address space, say, which must not pass for rot. If the file itself is at fault, the ordinary read
+                // says so.
+                map = MemorySegment.NULL;
             }
             maps.put(file, map);
         }

@@ -8,6 +8,7 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
@@ -34,6 +35,9 @@ public final class RocksStore implements KeyValueStore {
 
     /** Left when damage shows in use, so that the next start rebuilds the index and does not run into it again. */
     private static final String DAMAGED_MARKER = "damaged";
+
+    /** RocksDB tells a failed read from other errors of the file system only in words. */
+    private static final Pattern FAILED_READ = Pattern.compile("While p?read");
 
     private final Path folder;
     private final LRUCache cache = new LRUCache(CACHE_BYTES);
@@ -186,13 +190,24 @@ public final class RocksStore implements KeyValueStore {
             }
             return action.apply(database);
         } catch (RocksDBException e) {
-            if (e.getStatus() != null && e.getStatus().getCode() == Status.Code.Corruption) {
+            if (isDamage(e.getStatus())) {
                 Files.write(folder.resolve(DAMAGED_MARKER), new byte[0]);
+                throw new DamagedIndexException("the index in " + folder + ": " + e.getMessage(), e);
             }
             throw new IOException("the index in " + folder + ": " + e.getMessage(), e);
         } finally {
             use.readLock().unlock();
         }
+    }
+
+    /** Wrong bytes, or a read that failed in a file that is open. A full disk or a lack of descriptors is no reason to rebuild. */
+    static boolean isDamage(@Nullable Status status) {
+        return status != null
+                && (status.getCode() == Status.Code.Corruption
+                        || (status.getCode() == Status.Code.IOError
+                                && FAILED_READ
+                                        .matcher(String.valueOf(status.getState()))
+                                        .find()));
     }
 
     private static void deleteFiles(Path folder, String prefix) throws IOException {

@@ -13,6 +13,13 @@ public final class StorageException extends RuntimeException {
     }
 
     public static StorageException cannotUse(String folder, Exception cause) {
+        if (cause instanceof DamagedIndexException) {
+            return new StorageException("""
+                    The index in the data folder %s is damaged (%s).
+                    The node stops. Nothing is lost, and the other members carry on.
+                    Start the node again, and it rebuilds the index from its history files. Check the disk.\
+                    """.formatted(folder, cause.getMessage()), cause);
+        }
         return new StorageException("""
                 Cannot write or read the data folder %s (%s).
                 The node stops. Nothing that it acknowledged or voted for is lost, and the other members carry on.

@@ -9,6 +9,7 @@ import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.roster.Seat;
+import org.tallystick.storage.device.BadSectors;
 import org.tallystick.storage.device.Disk;
 import org.tallystick.storage.device.StorageException;
 
@@ -39,9 +40,7 @@ public record FolderStamp(Digest exchange, int group, int member, long salt) {
     }
 
     private static byte[] bytesOn(Disk disk) throws IOException {
-        byte[] bytes = new byte[2 * COPY_BYTES];
-        disk.read(FILE, 0, ByteBuffer.wrap(bytes));
-        return bytes;
+        return BadSectors.readAround(disk, FILE, 0, 2 * COPY_BYTES);
     }
 
     /** Whoever's it is. */

@@ -10,6 +10,7 @@ import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.log.Limits;
+import org.tallystick.storage.device.BadSectors;
 import org.tallystick.storage.device.Disk;
 import org.tallystick.storage.device.StorageException;
 
@@ -46,7 +47,7 @@ public final class JournalScanner {
                 || !exists(header.position(), header.frameBytes())) {
             return null;
         }
-        byte[] body = Segments.read(disk, header.position() + FrameHeader.BYTES, header.bodyBytes());
+        byte[] body = readAround(header.position() + FrameHeader.BYTES, header.bodyBytes());
         return Checksums.of(body, 0, body.length) == header.bodyChecksum() ? new Intact(header, body) : null;
     }
 
@@ -66,6 +67,13 @@ public final class JournalScanner {
             return Optional.of("the frame at " + Segments.describe(disk, last.position())
                     + " is gone, although the state file names it");
         }
+        // One bad stretch can hide several frames whole, so what cannot be read is never taken for a torn end.
+        // The next segment is entered only once the one after it exists.
+        int lastSegment = Segments.segmentOf(last.end());
+        if (isFrameUnreadable(last.end())
+                || (sizes.containsKey(lastSegment + 2) && isFrameUnreadable(Segments.position(lastSegment + 1, 0)))) {
+            return Optional.of("the disk cannot read the frame that may follow " + Segments.describe(disk, last.end()));
+        }
         // A frame is written only once the one before is synced. So even a header proves that all before it were whole.
         for (var segment : sizes.tailMap(Segments.segmentOf(last.end())).entrySet()) {
             long from = Math.max(last.end(), Segments.position(segment.getKey(), 0));
@@ -78,10 +86,26 @@ public final class JournalScanner {
         return Optional.empty();
     }
 
+    private boolean isFrameUnreadable(long position) throws IOException {
+        FrameHeader header = headerAt(position);
+        try {
+            if (exists(position, FrameHeader.BYTES)) {
+                var _ = Segments.read(disk, position, FrameHeader.BYTES + (header == null ? 0 : header.bodyBytes()));
+            }
+            return false;
+        } catch (MalformedException unreadable) {
+            return true;
+        }
+    }
+
+    private byte[] readAround(long position, int length) throws IOException {
+        return BadSectors.readAround(disk, Segments.fileOf(position), Segments.offsetOf(position), length);
+    }
+
     private boolean hasHeaderAbove(long sequence, long from, long to) throws IOException {
         for (long start = from; start < to; start += SEARCH_BYTES) {
             int length = (int) Math.min(SEARCH_BYTES, to - start);
-            byte[] bytes = Segments.read(disk, start, length);
+            byte[] bytes = readAround(start, length);
             for (int at = 0; at + FrameHeader.BYTES <= length; at += Disk.SECTOR_BYTES) {
                 FrameHeader header = FrameHeader.decodeSalted(bytes, at, salt, start + at);
                 if (header != null && header.sequence() > sequence) {
@@ -99,7 +123,7 @@ public final class JournalScanner {
 
     private @Nullable FrameHeader headerAt(long position) throws IOException {
         return exists(position, FrameHeader.BYTES)
-                ? FrameHeader.decodeSalted(Segments.read(disk, position, FrameHeader.BYTES), 0, salt, position)
+                ? FrameHeader.decodeSalted(readAround(position, FrameHeader.BYTES), 0, salt, position)
                 : null;
     }
 

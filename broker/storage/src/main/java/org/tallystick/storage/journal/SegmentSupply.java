@@ -1,9 +1,9 @@
 package org.tallystick.storage.journal;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.storage.device.BadSectors;
 import org.tallystick.storage.device.Disk;
 import org.tallystick.storage.device.SpareFiles;
 
@@ -85,8 +85,7 @@ final class SegmentSupply {
         if (spare == null) {
             return null;
         }
-        byte[] first = new byte[FrameHeader.BYTES];
-        disk.read(spare, 0, ByteBuffer.wrap(first));
+        byte[] first = BadSectors.readAround(disk, spare, 0, FrameHeader.BYTES);
         FrameHeader header = FrameHeader.decodeSalted(first, 0, salt);
         if (header != null && Segments.segmentOf(header.position()) < inUse) {
             return spare;

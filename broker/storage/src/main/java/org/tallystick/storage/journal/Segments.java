@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.storage.device.BadSectors;
 import org.tallystick.storage.device.Disk;
 import org.tallystick.storage.device.NumberedFiles;
 
@@ -57,10 +58,10 @@ public final class Segments {
         return sizes;
     }
 
-    /** Bytes past the file's end read as zeros, which no checksum accepts. */
+    /** Bytes past the file's end read as zeros, which no checksum accepts. A bad sector throws {@code MalformedException}. */
     public static byte[] read(Disk disk, long position, int length) throws IOException {
         byte[] bytes = new byte[length];
-        disk.read(fileOf(position), offsetOf(position), ByteBuffer.wrap(bytes));
+        BadSectors.read(disk::read, fileOf(position), offsetOf(position), ByteBuffer.wrap(bytes));
         return bytes;
     }
 }
