@@ -505,6 +505,12 @@ public final class Replica {
         return known == null ? 0 : known.view();
     }
 
+    /** See {@link Partition#heightOwed}. It is 0 where this replica does not vote. */
+    public long heightOwed(int id) {
+        Partition partition = partitions.get(id);
+        return partition == null ? 0 : partition.heightOwed();
+    }
+
     /** The view of each partition, by partition ID. {@link LeaderSchedule} gives its leader. */
     public Map<Integer, Long> views() {
         var views = new TreeMap<Integer, Long>();

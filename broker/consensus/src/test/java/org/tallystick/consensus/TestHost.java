@@ -54,9 +54,6 @@ abstract class TestHost implements Effects {
     }
 
     @Override
-    public void governanceCommitted(long height) {}
-
-    @Override
     public void standingChanged(Standing standing) {}
 
     @Override

@@ -1,6 +1,7 @@
 package org.tallystick.serving;
 
 import java.util.ArrayDeque;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
@@ -21,10 +22,17 @@ final class DiskReads {
 
     private static final long MAX_RETRIES = NodeDurations.GIVE_UP_MICROS / (NodeDurations.TURN_MICROS << MAX_DOUBLINGS);
 
-    /** @param work runs on a reader, and returns what to do with its result on the shard's thread */
+    private static final long RETRIES_FOR_WANTED =
+            MAX_DOUBLINGS + NodeDurations.CERTIFICATE_MICROS / (NodeDurations.TURN_MICROS << MAX_DOUBLINGS);
+
+    /**
+     * @param wantedHeight is waited for too, but only for a while, because it may never be certified
+     * @param work runs on a reader, and returns what to do with its result on the shard's thread
+     */
     private record Read(
             int partition,
             long height,
+            long wantedHeight,
             Function<LogReader, Runnable> work,
             Consumer<QueryError> onFailure,
             int retries) {}
@@ -69,18 +77,43 @@ final class DiskReads {
                 Function<LogReader, T> work,
                 Consumer<T> onResult,
                 Consumer<QueryError> onFailure) {
+            if (takePlace(onFailure)) {
+                enqueue(new Read(partition, height, height, bind(work, onResult), onFailure, 0));
+            }
+        }
+
+        /** The same, but it also waits a while for what the replica {@linkplain OwedHeights owes}. The work is given that height. */
+        <T> void addAfterOwed(
+                int partition,
+                long height,
+                BiFunction<LogReader, Long, T> work,
+                Consumer<T> onResult,
+                Consumer<QueryError> onFailure) {
+            if (takePlace(onFailure)) {
+                shard.owedHeights.ask(partition, owed -> {
+                    long wanted = owed == Long.MAX_VALUE ? height : owed;
+                    enqueue(new Read(
+                            partition, height, wanted, bind(log -> work.apply(log, owed), onResult), onFailure, 0));
+                });
+            }
+        }
+
+        private boolean takePlace(Consumer<QueryError> onFailure) {
             // A connection's first few reads are always taken, so that others cannot shut it out by filling the shard.
             if (ownUnfinished >= MAX_WAITING_PER_CONNECTION
                     || (unfinished >= MAX_WAITING && ownUnfinished >= 2 * MAX_RUNNING_PER_CONNECTION)) {
                 onFailure.accept(QueryError.BUSY);
-                return;
+                return false;
             }
             count(1);
-            Function<LogReader, Runnable> bound = reader -> {
+            return true;
+        }
+
+        private static <T> Function<LogReader, Runnable> bind(Function<LogReader, T> work, Consumer<T> onResult) {
+            return reader -> {
                 T result = work.apply(reader);
                 return () -> onResult.accept(result);
             };
-            enqueue(new Read(partition, height, bound, onFailure, 0));
         }
 
         void close() {
@@ -142,7 +175,8 @@ final class DiskReads {
         var log = new LogReader(shard.history, shard.inspector::roster);
         Runnable outcome = () -> read.onFailure().accept(QueryError.UNAVAILABLE);
         try {
-            if (log.height(read.partition()) >= read.height()) {
+            long stored = log.height(read.partition());
+            if (stored >= read.height() && (stored >= read.wantedHeight() || read.retries() >= RETRIES_FOR_WANTED)) {
                 shard.servingCounters.diskReads.increment();
                 outcome = read.work().apply(log);
             } else if (read.retries() < MAX_RETRIES) {
@@ -176,7 +210,13 @@ final class DiskReads {
     private void retryLater(Queue queue, Read read) {
         queue.count(1);
         long delayMicros = NodeDurations.TURN_MICROS << Math.min(read.retries(), MAX_DOUBLINGS);
-        var again = new Read(read.partition(), read.height(), read.work(), read.onFailure(), read.retries() + 1);
+        var again = new Read(
+                read.partition(),
+                read.height(),
+                read.wantedHeight(),
+                read.work(),
+                read.onFailure(),
+                read.retries() + 1);
         shard.thread.schedule(delayMicros, () -> queue.enqueue(again));
     }
 }

@@ -38,6 +38,9 @@ public final class NodeDurations {
     /** What is stuck or keeps failing is tried again this often: one more slice while no credits come back, or a link that ends at once. */
     public static final long PROBE_MICROS = 1_000_000;
 
+    /** How long an answer waits for the certificate of a batch that the node has attested. A client gives a quorum twice as long. */
+    static final long CERTIFICATE_MICROS = 1_000_000;
+
     /**
      * A client needs less than this to change member. So a stopping node waits no longer for one, and a batch counts as live
      * traffic for between once and twice this, and then as history.

@@ -5,6 +5,7 @@ import java.util.TreeMap;
 import java.util.function.BiFunction;
 import org.tallystick.consensus.ReplicaStatus;
 import org.tallystick.ledger.evidence.ProvenOffence;
+import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.wire.NodeStatus;
@@ -31,13 +32,15 @@ final class QueryHandler {
     void answer(ToNode.SequenceQuery query) {
         long id = query.id();
         int partition = query.partition();
-        answerFromLog(
-                id, partition, isOwn(query.publisher()), (log, _) -> switch (log.latestOf(partition, query.publisher())
-                        .orElse(null)) {
-                    case ToClient.Logged logged -> new ToClient.Latest(id, partition, logged.proof(), null);
-                    case ToClient.SliceTrimmed trimmed -> new ToClient.Latest(id, partition, null, trimmed.proof());
-                    case null, default -> new ToClient.Latest(id, partition, null, null);
-                });
+        answerFromLog(id, partition, isOwn(query.publisher()), true, (log, reach) -> {
+            ToClient found = log.latestOf(partition, query.publisher()).orElse(null);
+            return new ToClient.Latest(
+                    id,
+                    partition,
+                    found instanceof ToClient.Logged logged ? logged.proof() : null,
+                    found instanceof ToClient.SliceTrimmed trimmed ? trimmed.proof() : null,
+                    reach.possiblyStale());
+        });
     }
 
     void answer(ToNode.FinalSequenceQuery query) {
@@ -47,6 +50,7 @@ final class QueryHandler {
                 id,
                 partition,
                 isOwn(query.publisher()),
+                false,
                 (log, _) -> new ToClient.FinalSequence(id, partition, log.finalSequence(partition, query.publisher())));
     }
 
@@ -77,11 +81,14 @@ final class QueryHandler {
         answerFromLog(
                 query.id(),
                 partition,
-                (log, height) -> new ToClient.HeadProof(
+                false,
+                true,
+                (log, reach) -> new ToClient.HeadProof(
                         query.id(),
                         partition,
-                        log.headerAtOrAbove(partition, height),
-                        shard.recovery.keptOf(partition)));
+                        log.headerAtOrAbove(partition, reach.height()),
+                        shard.recovery.keptOf(partition),
+                        reach.possiblyStale()));
     }
 
     void answer(ToNode.CheckpointQuery query) {
@@ -188,17 +195,22 @@ final class QueryHandler {
                 views);
     }
 
-    private void answerFromLog(long id, int partition, BiFunction<LogReader, Long, ToClient> read) {
-        answerFromLog(id, partition, false, read);
+    private void answerFromLog(long id, int partition, BiFunction<LogReader, SessionReads.Reach, ToClient> read) {
+        // A topic's creation may have been acknowledged elsewhere just now, and its proof is asked for next.
+        answerFromLog(id, partition, false, partition == Catalog.GOVERNANCE_PARTITION, read);
     }
 
     private void answerFromLog(
-            long id, int partition, boolean isAboutItself, BiFunction<LogReader, Long, ToClient> read) {
+            long id,
+            int partition,
+            boolean isAboutItself,
+            boolean isForAQuorum,
+            BiFunction<LogReader, SessionReads.Reach, ToClient> read) {
         if (!isAboutItself && session.errorForReading(partition) == QueryError.FORBIDDEN) {
             fail(id, partition, QueryError.FORBIDDEN);
             return;
         }
-        session.reads.lookUp(partition, read, session::send, error -> fail(id, partition, error));
+        session.reads.lookUp(partition, isForAQuorum, read, session::send, error -> fail(id, partition, error));
     }
 
     private void fail(long id, int partition, QueryError error) {

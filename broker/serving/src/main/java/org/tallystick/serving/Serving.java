@@ -71,9 +71,6 @@ public final class Serving {
         heights.raise(Catalog.GOVERNANCE_PARTITION, 0);
         recovered.governance().forEach(batch -> hostedTopics(batch).forEach(topic -> heights.add(topic, groupId)));
         for (RecoveredPartition partition : recovered.partitions()) {
-            if (partition.partition() == Catalog.GOVERNANCE_PARTITION && partition.committed() != null) {
-                governanceCommitted(partition.committed().height());
-            }
             ChainHead certified = partition.certified();
             if (certified != null) {
                 heights.raise(partition.partition(), certified.height());
@@ -142,11 +139,6 @@ public final class Serving {
     /** Runs the task on each shard that delivers this batch, which was certified in this turn, once one subscriber has been sent it. */
     public void afterDelivering(Batch batch, Runnable task) {
         notice(shard -> shard.subscriptionIndex.afterDelivering(batch, task));
-    }
-
-    /** See {@link Effects#governanceCommitted}. */
-    public void governanceCommitted(long height) {
-        notice(shard -> shard.committedGovernanceHeight = height);
     }
 
     /** See {@link Effects#passed}. */

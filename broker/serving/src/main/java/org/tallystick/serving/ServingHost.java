@@ -2,6 +2,7 @@ package org.tallystick.serving;
 
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import org.tallystick.consensus.Replica;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.inspect.AuthenticSlice;
@@ -39,6 +40,9 @@ public interface ServingHost {
 
     /** Runs a short task on the replica's thread. A connection has only a few unfinished. Drops none. */
     void withReplica(Consumer<Replica> task);
+
+    /** The same, for a task that is given {@link Replica#heightOwed}. A shard has one unfinished. */
+    void withHeightsOwed(Consumer<IntToLongFunction> task);
 
     /** The node's own counters, for status reports. Called on the replica's thread. Names follow {@link Names}. */
     Map<String, Long> counters();

@@ -27,32 +27,65 @@ final class SessionReads {
     }
 
     /**
-     * Asks the log a question, once it holds all that has been announced. The work is given that height.
+     * How far an answer reaches.
+     *
+     * @param height the stored log holds this much, which is at least all that had been announced
+     * @param possiblyStale true unless that is known to include all that this node has attested
+     */
+    record Reach(long height, boolean possiblyStale) {}
+
+    /**
+     * Asks the log a question, once it holds all that has been announced.
      *
      * <p>A standing marks the answers that follow it. One found while the node was cut off must not go out behind
      * "catching up" or "current" (P7), so a change of standing starts the question again.
+     *
+     * @param isForAQuorum whether a client may conclude from a quorum of such answers that the log holds nothing newer
      */
     <T> void lookUp(
-            int partition, BiFunction<LogReader, Long, T> work, Consumer<T> onResult, Consumer<QueryError> onFailure) {
+            int partition,
+            boolean isForAQuorum,
+            BiFunction<LogReader, Reach, T> work,
+            Consumer<T> onResult,
+            Consumer<QueryError> onFailure) {
         QueryError error = session.errorFor(partition);
         if (error != null) {
             onFailure.accept(error);
             return;
         }
-        long height = shard.heightOwed(partition);
+        long announced = shard.heights.of(partition);
         int standingChanges = shard.standingChanges;
-        prompt.add(
+        Consumer<T> unlessOutdated = result -> {
+            if (standingChanges == shard.standingChanges) {
+                onResult.accept(result);
+            } else {
+                lookUp(partition, isForAQuorum, work, onResult, onFailure);
+            }
+        };
+        if (!isForAQuorum) {
+            prompt.add(
+                    partition,
+                    announced,
+                    log -> work.apply(log, new Reach(announced, true)),
+                    unlessOutdated,
+                    onFailure);
+            return;
+        }
+        prompt.addAfterOwed(
                 partition,
-                height,
-                log -> work.apply(log, height),
-                result -> {
-                    if (standingChanges == shard.standingChanges) {
-                        onResult.accept(result);
-                    } else {
-                        lookUp(partition, work, onResult, onFailure);
-                    }
+                announced,
+                (log, owed) -> {
+                    long stored = log.height(partition);
+                    return work.apply(log, new Reach(Math.max(announced, Math.min(owed, stored)), stored < owed));
                 },
+                unlessOutdated,
                 onFailure);
+    }
+
+    /** For an answer that claims nothing about what the log lacks. */
+    <T> void lookUp(
+            int partition, BiFunction<LogReader, Reach, T> work, Consumer<T> onResult, Consumer<QueryError> onFailure) {
+        lookUp(partition, false, work, onResult, onFailure);
     }
 
     /** Reads on from a height below the announced one. The work is given the limit that it must keep to. */

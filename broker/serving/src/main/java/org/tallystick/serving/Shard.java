@@ -8,7 +8,6 @@ import java.util.function.Consumer;
 import org.tallystick.consensus.durable.History;
 import org.tallystick.consensus.inspect.Inspector;
 import org.tallystick.consensus.message.RecoveryBases;
-import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.roster.AppId;
@@ -36,6 +35,7 @@ public final class Shard {
     final SubscriptionIndex subscriptionIndex;
     final UnreadBytes unread;
     final GovernanceCache governance = new GovernanceCache();
+    final OwedHeights owedHeights = new OwedHeights(this);
     final Acknowledgements acknowledgements;
     final WriteCoalescer writeCoalescer;
     final RecentHeights recentHeights;
@@ -47,7 +47,6 @@ public final class Shard {
     volatile RecoveryBases recovery = RecoveryBases.NONE;
 
     Standing standing = Standing.CATCHING_UP;
-    long committedGovernanceHeight;
     /** Counts the changes of standing, so that a read can tell whether one came while it ran. */
     int standingChanges;
 
@@ -171,15 +170,6 @@ public final class Shard {
         }
         heights = latest;
         standing = present;
-    }
-
-    /**
-     * The height that an answer must cover. A topic may have been acknowledged elsewhere before its certificate is here.
-     * Any quorum holds an honest member that attested it, and that member waits, so no quorum denies such a topic.
-     */
-    long heightOwed(int partition) {
-        return Math.max(
-                heights.of(partition), partition == Catalog.GOVERNANCE_PARTITION ? committedGovernanceHeight : 0);
     }
 
     /** P7: a node that is catching up says nothing about the log. */

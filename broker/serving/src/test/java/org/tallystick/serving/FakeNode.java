@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.tallystick.consensus.Replica;
@@ -85,6 +86,7 @@ final class FakeNode implements ServingHost, ShardThread {
     final ArrayDeque<Runnable> timers = new ArrayDeque<>();
     final List<AuthenticSlice> submitted = new ArrayList<>();
     final List<Integer> damageReports = new ArrayList<>();
+    final Map<Integer, Long> heightsOwed = new TreeMap<>();
     final Inspector inspector;
     final App customs;
     final App bank;
@@ -391,6 +393,11 @@ final class FakeNode implements ServingHost, ShardThread {
     @Override
     public void withReplica(Consumer<Replica> task) {
         // This node's replica never gets round to it.
+    }
+
+    @Override
+    public void withHeightsOwed(Consumer<IntToLongFunction> task) {
+        task.accept(partition -> heightsOwed.getOrDefault(partition, 0L));
     }
 
     @Override

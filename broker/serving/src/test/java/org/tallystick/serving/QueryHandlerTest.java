@@ -183,4 +183,33 @@ class QueryHandlerTest {
 
         assertThat(client.received()).endsWith(new ToClient.EvidenceAccepted(7));
     }
+
+    @Test
+    void anAnswerWaitsForTheCertificateOfWhatTheNodeHasAttested() {
+        node.heightsOwed.put(1, 1L);
+        client.ask(new ToNode.SequenceQuery(1, node.customs.publisher(), 1));
+        client.ask(new ToNode.HeadProofQuery(2, 1));
+        node.runFor(5_000);
+        assertThat(client.received(ToClient.Answer.class)).isEmpty();
+
+        node.certify(node.slice(node.customs, 1, 0, "a"));
+        node.syncAndRun();
+
+        assertThat(client.received(ToClient.Latest.class).getFirst().proof()).isNotNull();
+        assertThat(client.received(ToClient.HeadProof.class).getFirst().proof()).isNotNull();
+        assertThat(client.received(ToClient.Answer.class)).noneMatch(ToClient.Answer::possiblyStale);
+    }
+
+    @Test
+    void itIsMarkedIfThatCertificateDoesNotComeOrTheNodeHasForgottenWhatItAttested() {
+        node.heightsOwed.put(1, 1L);
+        node.heightsOwed.put(2, Long.MAX_VALUE);
+        client.ask(new ToNode.SequenceQuery(1, node.customs.publisher(), 1));
+        client.ask(new ToNode.HeadProofQuery(2, 2));
+        node.runFor(30_000);
+
+        assertThat(client.received(ToClient.Answer.class))
+                .containsExactly(
+                        new ToClient.HeadProof(2, 2, null, null, true), new ToClient.Latest(1, 1, null, null, true));
+    }
 }

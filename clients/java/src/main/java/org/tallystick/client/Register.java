@@ -82,7 +82,7 @@ public final class Register implements AutoCloseable {
         return (int) ((hash >>> 32) % found.partitionCount());
     }
 
-    /** The value that was last written, as a quorum of members can prove it. Under attack it may be an earlier one. */
+    /** The value that was last written, as a quorum of members can prove it. */
     public CompletableFuture<Optional<byte[]>> read() {
         return client.topic(topic)
                 .thenCompose(found -> client.lastOf(new TopicPartition(topic, partitionIn(found)), instance()))
@@ -92,7 +92,7 @@ public final class Register implements AutoCloseable {
                 .thenApply(last -> last.map(this::valueOf));
     }
 
-    /** Like {@link #read}, but never stale, at the price of a write. A process that goes on from the value calls this before its own writes. */
+    /** Like {@link #read}, but no earlier process can write after it, at the price of a write. A process that goes on from the value calls this before its own writes. */
     public CompletableFuture<Optional<byte[]>> takeOver() {
         return foundOrCreated()
                 .thenCompose(found -> publisher()
@@ -184,7 +184,7 @@ public final class Register implements AutoCloseable {
      */
     public record Version(long writes, long offset, long timeMillis, byte @Nullable [] value) {}
 
-    /** As a quorum can prove it, so under attack it may be an earlier one. It creates the topic if there is none. */
+    /** As a quorum can prove it. It creates the topic if there is none. */
     public CompletableFuture<Version> latest() {
         return countWrites()
                 .thenCompose(writes -> partition()

@@ -10,7 +10,6 @@ import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.rules.Holdings;
-import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.Phase;
@@ -303,9 +302,6 @@ final class Ordering {
             partition.hold(slot.batch, Holdings.NOBODY);
         }
         if (shouldAttest) {
-            if (partition.id == Catalog.GOVERNANCE_PARTITION && slot.leaf.height() > partition.committedHeight()) {
-                effects.governanceCommitted(slot.leaf.height());
-            }
             partition.attest(slot);
         }
         if (isCertified) {

@@ -132,6 +132,8 @@ public final class Partition {
     private long committedHeight;
     private Digest committedHash;
     private long inheritedHeight;
+    /** No attestation that it has forgotten lies above this. */
+    private long forgottenUpToHeight;
 
     private @Nullable ViewVotes viewVotes;
     private boolean isRestricted;
@@ -364,6 +366,7 @@ public final class Partition {
     /** Its view is above all that were entered before its loss, so no ask that it has forgotten lies above the limit (P7). */
     void rejoin() {
         raiseAskedView(askLimit());
+        forgottenUpToHeight = lockHeight;
         hasForgotten = false;
         markChanged();
     }
@@ -433,6 +436,9 @@ public final class Partition {
         chain.backOnly(path);
         stage = Stage.STARTED;
         inheritedHeight = last.height();
+        // What a view builds on extends all that was committed before, and a lock that it leaves out may never be
+        // certified.
+        forgottenUpToHeight = Math.min(forgottenUpToHeight, last.height());
         if (chain.holdsUncertified()) {
             Set<Digest> proven = provenBatches();
             chain.chargeBackedBeyond(proven, leader);
@@ -508,6 +514,19 @@ public final class Partition {
 
     long committedHeight() {
         return committedHeight;
+    }
+
+    /**
+     * No batch that was acknowledged with this replica's help lies above this height, though its certificate may not be here yet.
+     * {@link Long#MAX_VALUE} if the replica cannot tell, because it may have forgotten what it attested. A recovery's base stands
+     * for the attestations from before it.
+     */
+    public long heightOwed() {
+        if (!shared.eligibility.isDiskVouchedFor() || hasForgotten || lacksRecoveryBase) {
+            return Long.MAX_VALUE;
+        }
+        long attested = Math.max(committedHeight, forgottenUpToHeight);
+        return Math.max(Math.max(certifiedHeight(), attested), recovery().of(id).height());
     }
 
     /** When it last prepared anything, since this start. */

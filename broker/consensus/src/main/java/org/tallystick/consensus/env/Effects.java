@@ -50,9 +50,6 @@ public interface Effects {
      */
     void certified(List<Batch> batches, Supplier<CertifiedRange> range);
 
-    /** The replica is about to attest the governance log up to this height, so another member may soon acknowledge it. */
-    void governanceCommitted(long height);
-
     /** A local client's slice can never be logged, as the log has passed it. Show the client what the log holds. */
     void passed(SliceHeader slice);
 

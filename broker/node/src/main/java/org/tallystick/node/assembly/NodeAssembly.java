@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import org.tallystick.consensus.Replica;
@@ -263,11 +264,6 @@ public final class NodeAssembly {
         }
 
         @Override
-        public void governanceCommitted(long height) {
-            serving.governanceCommitted(height);
-        }
-
-        @Override
         public void passed(SliceHeader slice) {
             serving.passed(slice);
             tracer.forget(slice);
@@ -346,6 +342,11 @@ public final class NodeAssembly {
         @Override
         public void withReplica(Consumer<Replica> task) {
             queries.add(task);
+        }
+
+        @Override
+        public void withHeightsOwed(Consumer<IntToLongFunction> task) {
+            queries.add(replica -> task.accept(replica::heightOwed));
         }
 
         @Override

@@ -117,7 +117,7 @@ public final class Auditor {
                 ToClient answer = await(log, member, id -> new ToNode.HeadProofQuery(id, log.partition()));
                 if (answer instanceof ToClient.HeadProof head) {
                     height = Math.max(height, heightIn(log, head.proof()));
-                    answers++;
+                    answers += head.possiblyStale() ? 0 : 1;
                 } else if (answer instanceof ToClient.Failed failed) {
                     refusal = failed.problem().toString();
                 }

@@ -1,14 +1,17 @@
 package org.tallystick.client.engine;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.tallystick.client.engine.metadata.TopicDirectory;
 import org.tallystick.client.engine.metadata.TopicDirectory.Place;
 import org.tallystick.client.engine.publish.PublisherEngine;
 import org.tallystick.client.engine.route.QuorumQuery;
 import org.tallystick.client.engine.route.Routes;
+import org.tallystick.client.engine.time.ClientTimings;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.Inquiry;
 import org.tallystick.client.engine.verify.ProvenCheckpoint;
@@ -53,19 +56,21 @@ public final class LogQueries {
     }
 
     private CompletableFuture<LogSpan> span(Place place) {
-        var checkpoint = new ProvenCheckpoint(trusted, place.partition(), null);
-        var end = new ProvenHead(trusted, place.partition());
-        return askAll(place, checkpoint).thenCombine(askAll(place, end), (some, heads) -> {
-            if (some == 0 || heads == 0) {
-                throw tooFew(place);
-            }
-            // The two are asked side by side, so the checkpoint may be the newer.
-            var newest = checkpoint.head().height() > end.head().height() ? checkpoint.head() : end.head();
-            return new LogSpan(
-                    Position.after(place.name(), checkpoint.trimPoint()),
-                    Position.after(place.name(), newest),
-                    heads < trusted.members.quorum());
-        });
+        var checkpoints = askAll(place, () -> new ProvenCheckpoint(trusted, place.partition(), null));
+        return checkpoints.thenCombine(
+                askAll(place, () -> new ProvenHead(trusted, place.partition())), (some, heads) -> {
+                    if (some.answers() == 0) {
+                        throw tooFew(place);
+                    }
+                    ProvenCheckpoint checkpoint = some.inquiry();
+                    ProvenHead end = heads.inquiry();
+                    // The two are asked side by side, so the checkpoint may be the newer.
+                    var newest = checkpoint.head().height() > end.head().height() ? checkpoint.head() : end.head();
+                    return new LogSpan(
+                            Position.after(place.name(), checkpoint.trimPoint()),
+                            Position.after(place.name(), newest),
+                            heads.answers() < trusted.members.quorum());
+                });
     }
 
     /** Empty if the log has not reached the offset, or has trimmed it. */
@@ -163,17 +168,18 @@ public final class LogQueries {
     }
 
     private CompletableFuture<Optional<Receipt>> lastOf(TopicPartition name, PublisherId publisher) {
-        return in(name, place -> {
-            var latest = new ProvenLastSlice(trusted, publisher, place.partition());
-            return askAll(place, latest).thenCompose(answers -> {
-                if (answers < trusted.members.quorum()) {
-                    throw tooFew(place);
-                }
-                return latest.lastOffset() < 0
-                        ? CompletableFuture.completedFuture(Optional.empty())
-                        : unlessTrimmed(place, latest.lastOffset());
-            });
-        });
+        return in(
+                name,
+                place -> askAll(place, () -> new ProvenLastSlice(trusted, publisher, place.partition()))
+                        .thenCompose(latest -> {
+                            if (latest.answers() < trusted.members.quorum()) {
+                                throw tooFew(place);
+                            }
+                            long offset = latest.inquiry().lastOffset();
+                            return offset < 0
+                                    ? CompletableFuture.completedFuture(Optional.empty())
+                                    : unlessTrimmed(place, offset);
+                        }));
     }
 
     /** For an offset that the log is known to have reached. Empty if it has been trimmed. */
@@ -190,7 +196,7 @@ public final class LogQueries {
     }
 
     /**
-     * Like {@link #lastOf}, but certain. Liars can keep a certificate from every member that answers, so this publishes the last
+     * Like {@link #lastOf}, but for a process that goes on to write. An earlier one's messages may still be on their way, so this publishes the last
      * message again under the next number. The log takes that only if nothing lies between, and then fences earlier processes.
      *
      * @param ifNone what to publish if there is no last message
@@ -264,11 +270,35 @@ public final class LogQueries {
         return found.thenCompose(question);
     }
 
-    /** Completes with the number of members that answered. */
-    private CompletableFuture<Integer> askAll(Place place, Inquiry inquiry) {
-        var answers = new CompletableFuture<Integer>();
-        QuorumQuery.run(routes.main(place.group()), inquiry, answers::complete);
-        return answers;
+    /** @param answers the number of members that answered and know of nothing newer */
+    private record Asked<I extends Inquiry>(I inquiry, int answers) {}
+
+    /** If enough members answer but some await a certificate, it asks again for as long as a change of leader may take. */
+    private <I extends Inquiry> CompletableFuture<Asked<I>> askAll(Place place, Supplier<I> inquiries) {
+        var result = new CompletableFuture<Asked<I>>();
+        askAll(place, inquiries, scheduler.now() + ClientTimings.MAX_PATIENCE_MICROS, result);
+        return result;
+    }
+
+    /** Each round has an inquiry of its own, or a liar's word on a recovery would count once for each round. */
+    private <I extends Inquiry> void askAll(
+            Place place, Supplier<I> inquiries, long untilMicros, CompletableFuture<Asked<I>> result) {
+        int quorum = trusted.members.quorum();
+        I inquiry = inquiries.get();
+        var heard = new BitSet();
+        QuorumQuery.AnswerCheck check = (member, answer) -> {
+            heard.set(member, inquiry.accept(answer));
+            return heard.get(member);
+        };
+        QuorumQuery.run(routes.main(place.group()), inquiry::question, check, quorum, answers -> {
+            if (answers < quorum && heard.cardinality() >= quorum && scheduler.now() < untilMicros) {
+                scheduler
+                        .alarm(() -> askAll(place, inquiries, untilMicros, result))
+                        .setIn(scheduler.jittered(ClientTimings.QUIET_MICROS));
+            } else {
+                result.complete(new Asked<>(inquiry, answers));
+            }
+        });
     }
 
     private static ClientException tooFew(Place place) {

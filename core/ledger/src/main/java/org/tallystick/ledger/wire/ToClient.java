@@ -29,6 +29,14 @@ public sealed interface ToClient extends Encodable {
     /** Ends the question whose ID it repeats. */
     sealed interface Answer extends ToClient {
         long id();
+
+        /**
+         * True if the node may have attested a batch that the answer does not cover. What it proves holds, but it does not count
+         * towards a quorum which says that there is nothing newer.
+         */
+        default boolean possiblyStale() {
+            return false;
+        }
     }
 
     /**
@@ -103,14 +111,19 @@ public sealed interface ToClient extends Encodable {
             long id,
             int partition,
             @Nullable SliceProof proof,
-            @Nullable SequenceProof expired) implements Answer {
+            @Nullable SequenceProof expired,
+            boolean possiblyStale) implements Answer {
+        public Latest(long id, int partition, @Nullable SliceProof proof, @Nullable SequenceProof expired) {
+            this(id, partition, proof, expired, false);
+        }
+
         public Latest(long id, int partition, @Nullable SliceProof proof) {
             this(id, partition, proof, null);
         }
 
         @Override
         public void write(ByteWriter out) {
-            out.u8(4).i64(id).u32(partition).optional(proof).optional(expired);
+            out.u8(4).i64(id).u32(partition).optional(proof).optional(expired).bool(possiblyStale);
         }
     }
 
@@ -157,7 +170,12 @@ public sealed interface ToClient extends Encodable {
             long id,
             int partition,
             @Nullable CertifiedHeader proof,
-            @Nullable KeptHead kept) implements Answer {
+            @Nullable KeptHead kept,
+            boolean possiblyStale) implements Answer {
+        public HeadProof(long id, int partition, @Nullable CertifiedHeader proof, @Nullable KeptHead kept) {
+            this(id, partition, proof, kept, false);
+        }
+
         /** From a node that knows of no recovery. */
         public HeadProof(long id, int partition, @Nullable CertifiedHeader proof) {
             this(id, partition, proof, null);
@@ -165,7 +183,7 @@ public sealed interface ToClient extends Encodable {
 
         @Override
         public void write(ByteWriter out) {
-            out.u8(9).i64(id).u32(partition).optional(proof).optional(kept);
+            out.u8(9).i64(id).u32(partition).optional(proof).optional(kept).bool(possiblyStale);
         }
     }
 
@@ -277,13 +295,16 @@ public sealed interface ToClient extends Encodable {
             case 1 -> new StandingIs(in.oneOf(Standing.values()), in.u32());
             case 2 -> new Logged(SliceProof.read(in), in.list(Limits.MAX_SLICE_RECORDS, Digest::read));
             case 3 -> new Refused(PublisherId.read(in), in.u32(), in.u64(), in.oneOf(Refusal.values()));
-            case 4 -> new Latest(in.i64(), in.u32(), in.optional(SliceProof::read), in.optional(SequenceProof::read));
+            case 4 ->
+                new Latest(
+                        in.i64(), in.u32(), in.optional(SliceProof::read), in.optional(SequenceProof::read), in.bool());
             case 5 -> new Subscribed(in.i64());
             case 6 -> new Deliver(CertifiedRange.read(in));
             case 7 -> new Located(in.i64(), in.u32(), in.u64());
             case 8 -> new Heads(in.i64(), in.list(ToNode.MAX_ITEMS, PartitionHeight::read));
             case 9 ->
-                new HeadProof(in.i64(), in.u32(), in.optional(CertifiedHeader::read), in.optional(KeptHead::read));
+                new HeadProof(
+                        in.i64(), in.u32(), in.optional(CertifiedHeader::read), in.optional(KeptHead::read), in.bool());
             case 10 -> new Failed(in.i64(), in.u32(), in.oneOf(QueryError.values()));
             case 11 -> new Pong(in.i64());
             case 12 -> new Status(in.i64(), NodeStatus.read(in));

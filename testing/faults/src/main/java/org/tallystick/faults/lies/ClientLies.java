@@ -181,7 +181,7 @@ final class ClientLies extends LieFamily {
             when latest.proof() != null ->
                 new ToClient.LatestCheckpoint(
                         latest.id(), latest.partition(), omits ? null : trims.forge(latest.proof()), latest.path());
-            case ToClient.Latest(long id, int partition, var proof, var expired) ->
+            case ToClient.Latest(long id, int partition, var proof, var expired, boolean _) ->
                 new ToClient.Latest(
                         id,
                         partition,

@@ -12,7 +12,10 @@ import org.tallystick.ledger.wire.Standing;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
-/** Puts one question to every member, for when one member's "there is nothing more" cannot be believed. */
+/**
+ * Puts one question to every member, for when one member's "there is nothing more" cannot be believed. An answer that is marked as
+ * possibly stale is checked, and what it proves is taken, but it is not counted.
+ */
 public final class QuorumQuery {
     public interface AnswerCheck {
         /** Checks an answer and takes what it proves. Returns false if it is not an answer to the question. */
@@ -61,7 +64,7 @@ public final class QuorumQuery {
                     boolean counts = !query.isDone
                             && (link.standing() != Standing.CATCHING_UP || answer instanceof ToClient.Status);
                     if (counts && answer != null && check.accept(member, answer)) {
-                        query.answers++;
+                        query.answers += answer instanceof ToClient.Answer said && said.possiblyStale() ? 0 : 1;
                         // The rest get only so long once one member has answered.
                         query.timeout.setIn(SLOW_RETRY_MICROS);
                     }

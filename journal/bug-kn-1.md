@@ -1,0 +1,22 @@
+# KN-1: a quorum of members denied a message that had been acknowledged
+
+Also found as LIB-4, CHK-1b and CHK-8.
+
+**How it showed.** Just after an acknowledgement, `Register.read`, `nextSequence`, `receiptAt`, `span` and `Start.end()` gave the state before it, with no mark. It took a home that died
+with the only certificate, a power cut, or merely slow nodes. In a halted group it lasted as long as the halt.
+
+**Cause.** A node answered from its certified height. Only in the governance log did it wait for what it had attested. So five honest members could all be one batch behind.
+
+**Fix.** For a SequenceQuery or HeadProofQuery, serving asks the replica for `Partition.heightOwed`: the highest of what it has attested, the last recovery's base and, after amnesia, the lock that it rejoined with.
+The answer waits up to a second for that height. If it does not come, or the replica may have forgotten its attestations, the answer goes out marked `possiblyStale`. `QuorumQuery` takes the proofs of a marked answer
+but does not count it. `LogQueries` asks again for up to 4 s, and then marks the span or fails with `UNAVAILABLE`. A member that is cut off but has the certificate of all that it attested still counts, since the argument needs only its memory.
+
+Asking the replica replaces the effect `governanceCommitted`, whose copy of the height was lost when a shard missed turns, and was never lowered by a recovery.
+
+**Siblings.** `nextSequence`, the denial of a topic and `Auditor.provenHeight` count only unmarked answers too. `Start.end()` is LIB-10.
+
+**Left.** The lock that a replica rejoined with is not journalled as owed. To use that takes two liars, a lost disk, and a restart of that node before the view that it rejoined in has certified its base.
+
+**Tests.** `AcknowledgedIsReadTest`, `ReadAfterWriteTest` (with a halted group that has lost three disks), and two in `QueryHandlerTest`.
+
+**Cost.** Latest and HeadProof have one more byte. Each takes a turn of the replica, and in a busy partition up to one round of votes. A member with amnesia no longer counts towards a quorum read. Where a batch cannot be certified, a read takes about 5 s to say so.
