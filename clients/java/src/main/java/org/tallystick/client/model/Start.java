@@ -38,12 +38,12 @@ public sealed interface Start permits Start.Offset, Start.Time, Start.Landmark, 
         return new Time(Math.max(0, Math.min(timeMillis, 1L << 61)));
     }
 
-    /** After the newest checkpoint that any member can prove, or at the beginning if there is none. */
+    /** After the newest checkpoint that a quorum can prove, or at the beginning if there is none. It waits for a quorum. */
     static Start latestCheckpoint() {
         return Landmark.LATEST_CHECKPOINT;
     }
 
-    /** After the newest message that any member can prove. */
+    /** After every message that has been acknowledged. Only a quorum can tell where that is, so it waits for one. */
     static Start end() {
         return Landmark.END;
     }

@@ -51,6 +51,22 @@ public final class QuorumQuery {
             AnswerCheck check,
             IntPredicate isEnough,
             IntConsumer whenDone) {
+        ask(route, question, check, isEnough, false, whenDone);
+    }
+
+    /** Waits for a quorum until every member has answered or its link has failed, so a liar that answers at once hurries nobody. */
+    public static void runPatiently(
+            Route route, LongFunction<ToNode> question, AnswerCheck check, IntConsumer whenDone) {
+        ask(route, question, check, answers -> answers >= route.members.quorum(), true, whenDone);
+    }
+
+    private static void ask(
+            Route route,
+            LongFunction<ToNode> question,
+            AnswerCheck check,
+            IntPredicate isEnough,
+            boolean isPatient,
+            IntConsumer whenDone) {
         var query = new QuorumQuery(route.scheduler, whenDone);
         if (route.isOffline()) {
             query.finish();
@@ -65,8 +81,10 @@ public final class QuorumQuery {
                             && (link.standing() != Standing.CATCHING_UP || answer instanceof ToClient.Status);
                     if (counts && answer != null && check.accept(member, answer)) {
                         query.answers += answer instanceof ToClient.Answer said && said.possiblyStale() ? 0 : 1;
-                        // The rest get only so long once one member has answered.
-                        query.timeout.setIn(SLOW_RETRY_MICROS);
+                        if (!isPatient) {
+                            // The rest get only so long once one member has answered.
+                            query.timeout.setIn(SLOW_RETRY_MICROS);
+                        }
                     }
                 } finally {
                     if (isEnough.test(query.answers) || --query.outstanding == 0) {

@@ -171,7 +171,7 @@ public final class SubscriberEngine {
         return fixed;
     }
 
-    /** A start that is too early only gives the application some older messages, so any answers will do if few come. */
+    /** It asks until a quorum has answered. On fewer members' word, a liar could pass the whole history off as news. */
     private void findLandmark(Assignment assignment, CompletableFuture<Void> fixed) {
         var end = new ProvenHead(trusted, assignment.cursor.partition);
         var checkpoint = new ProvenCheckpoint(trusted, assignment.cursor.partition, null);
@@ -183,10 +183,10 @@ public final class SubscriberEngine {
             }
             return inquiry.accept(answer);
         };
-        QuorumQuery.run(assignment.fetcher.route, inquiry::question, check, trusted.members.quorum(), answers -> {
+        QuorumQuery.runPatiently(assignment.fetcher.route, inquiry::question, check, answers -> {
             if (assignment.isRetired || assignment.isForbidden) {
                 fixed.complete(null);
-            } else if (answers > 0) {
+            } else if (answers >= trusted.members.quorum()) {
                 assignment.resumeAt = assignment.cursor.startAtLandmark(end, checkpoint);
                 activate(assignment, fixed, RecoveryCheck::start);
             } else {
