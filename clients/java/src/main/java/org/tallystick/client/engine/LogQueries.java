@@ -117,6 +117,11 @@ public final class LogQueries {
         return in(
                 name,
                 place -> span(place).thenCompose(span -> {
+                    if (span.possiblyStale() && span.end().batch().timeMillis() < timeMillis) {
+                        // The answer lies at or beyond an end that is not confirmed, and an offset has no mark to say
+                        // so.
+                        throw tooFew(place);
+                    }
                     var search = new TimeSearch(place, timeMillis, span);
                     if (search.low == search.high || span.end().batch().timeMillis() < timeMillis) {
                         return CompletableFuture.completedFuture(search.high);
