@@ -94,16 +94,24 @@ public final class Register implements AutoCloseable {
 
     /** Like {@link #read}, but never stale, at the price of a write. A process that goes on from the value calls this before its own writes. */
     public CompletableFuture<Optional<byte[]>> takeOver() {
-        return foundOrCreated()
-                .thenCompose(found -> publisher()
-                        .takeOver(
-                                new TopicPartition(topic, partitionIn(found)), new Content(key, null, List.of(), null)))
-                .thenApply(last -> last.map(this::valueOf))
-                .whenComplete((value, error) -> {
-                    if (error != null) {
-                        close();
-                    }
-                });
+        return foundOrCreated().thenCompose(found -> takeOver(publisher())).whenComplete((value, error) -> {
+            if (error != null) {
+                close();
+            }
+        });
+    }
+
+    /** From then on the log takes this publisher's writes only for as long as no other process has written. */
+    CompletableFuture<Optional<byte[]>> takeOver(Publisher writer) {
+        return partition()
+                .thenCompose(partition -> writer.takeOver(partition, new Content(key, null, List.of(), null)))
+                .thenApply(last -> last.map(this::valueOf));
+    }
+
+    CompletableFuture<Receipt> send(Publisher writer, byte[] value) {
+        return partition()
+                .thenCompose(partition -> writer.send(
+                        OutgoingMessage.of(topic, value).withKey(key).withPartition(partition.partition())));
     }
 
     private CompletableFuture<Topic> foundOrCreated() {
@@ -125,9 +133,10 @@ public final class Register implements AutoCloseable {
 
     /** Completes once this value, or a later one, is certified. Values that pile up behind a write are skipped. */
     public CompletableFuture<Void> write(byte[] value) {
+        byte[] copy = value.clone();
         var written = new CompletableFuture<Void>();
         synchronized (this) {
-            next = value;
+            next = copy;
             awaitingNext.add(written);
             if (isWriting) {
                 return written;
@@ -149,21 +158,18 @@ public final class Register implements AutoCloseable {
             isWriting = value != null;
         }
         if (value != null) {
-            foundOrCreated()
-                    .thenCompose(found -> publisher()
-                            .send(OutgoingMessage.of(topic, value).withKey(key).withPartition(partitionIn(found))))
-                    .whenComplete((receipt, error) -> {
-                        if (error == null) {
-                            waiting.forEach(written -> written.complete(null));
-                        } else {
-                            // It may have been fenced. Values that piled up meanwhile fail too, because writing one
-                            // would take the register back before the caller has heard of the other process.
-                            close();
-                            takePiledUp().forEach(written -> written.completeExceptionally(error));
-                            waiting.forEach(written -> written.completeExceptionally(error));
-                        }
-                        writeNext();
-                    });
+            foundOrCreated().thenCompose(found -> send(publisher(), value)).whenComplete((receipt, error) -> {
+                if (error == null) {
+                    waiting.forEach(written -> written.complete(null));
+                } else {
+                    // It may have been fenced. Values that piled up meanwhile fail too, because writing one
+                    // would take the register back before the caller has heard of the other process.
+                    close();
+                    takePiledUp().forEach(written -> written.completeExceptionally(error));
+                    waiting.forEach(written -> written.completeExceptionally(error));
+                }
+                writeNext();
+            });
         }
     }
 
@@ -186,11 +192,14 @@ public final class Register implements AutoCloseable {
 
     /** As a quorum can prove it, so under attack it may be an earlier one. It creates the topic if there is none. */
     public CompletableFuture<Version> latest() {
+        // The count and the value must come from one proof, or `replace` could overwrite a value that was never shown.
+        // Counting first only tells the publisher which session it has to follow.
         return countWrites()
-                .thenCompose(writes -> partition()
-                        .thenCompose(partition -> client.lastOf(partition, instance()))
-                        .thenApply(
-                                last -> last.map(this::versionOf).orElseGet(() -> new Version(writes, -1, 0, null))));
+                .thenCompose(writes -> partition())
+                .thenCompose(partition -> client.lastWriteOf(partition, instance()))
+                .thenApply(last -> last.message()
+                        .map(this::versionOf)
+                        .orElseGet(() -> new Version(last.nextSequence(), -1, 0, null)));
     }
 
     /** The cheapest way to see whether there is a later version. */
@@ -203,9 +212,10 @@ public final class Register implements AutoCloseable {
      * After a failure, {@link #close} the register before the next try.
      */
     public CompletableFuture<Version> replace(Version expected, byte[] value) {
+        byte[] copy = value.clone();
         return partition()
                 .thenCompose(partition -> publisher()
-                        .send(OutgoingMessage.of(topic, value)
+                        .send(OutgoingMessage.of(topic, copy)
                                 .withKey(key)
                                 .withPartition(partition.partition())
                                 .withSequence(expected.writes())))
@@ -227,7 +237,7 @@ public final class Register implements AutoCloseable {
         return new Version(receipt.sequence() + 1, receipt.offset(), receipt.timeMillis(), valueOf(receipt));
     }
 
-    private synchronized Publisher publisher() {
+    synchronized Publisher publisher() {
         if (publisher == null) {
             publisher = client.newPublisher(
                     PublisherOptions.DEFAULT.withInstance(instance()).withCompression(Compression.LZ4));

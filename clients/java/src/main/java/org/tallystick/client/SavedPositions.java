@@ -1,7 +1,9 @@
 package org.tallystick.client;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -12,6 +14,7 @@ import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.Position;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.governance.Topic;
 
 /**
@@ -26,8 +29,18 @@ public final class SavedPositions implements AutoCloseable {
     private final Register register;
     private final Register table;
 
-    /** What has been saved, or is about to be. Null until the first save, which must not lose the other partitions. */
-    private @Nullable CompletableFuture<Bookmarks> latest;
+    private final Map<TopicPartition, Bookmark> unsaved = new HashMap<>();
+    private final List<CompletableFuture<Void>> awaitingNext = new ArrayList<>();
+    /** Null before the first save, and after one that failed. The next save then takes the register over. */
+    private @Nullable Held held;
+
+    private boolean isSaving;
+
+    /**
+     * All partitions' bookmarks, and the publisher that wrote them. Only that one may write on from them: it is fenced if another
+     * process has saved since, whereas a new publisher would take the register back and erase what the other has saved.
+     */
+    private record Held(Publisher publisher, Bookmarks bookmarks) {}
 
     SavedPositions(TallyClient client, String group) {
         this.group = group;
@@ -49,8 +62,12 @@ public final class SavedPositions implements AutoCloseable {
         return register.takeOver().thenApply(SavedPositions::bookmarksIn);
     }
 
-    private CompletableFuture<Bookmarks> takeOver() {
-        return committed().thenCombine(takeOverOwn(), Bookmarks::unlessFollowedBy);
+    private CompletableFuture<Held> takeOver() {
+        Publisher publisher = register.publisher();
+        return committed()
+                .thenCombine(
+                        register.takeOver(publisher),
+                        (committed, own) -> new Held(publisher, committed.unlessFollowedBy(bookmarksIn(own))));
     }
 
     private CompletableFuture<Bookmarks> committed() {
@@ -73,37 +90,97 @@ public final class SavedPositions implements AutoCloseable {
                 .toArray(CompletableFuture<?>[]::new)));
     }
 
-    /** Completes once they are certified. Other partitions keep theirs. */
+    /**
+     * Completes once they, or later ones, are certified. Other partitions keep theirs. If a save fails, so do those that have piled
+     * up behind it. The next one takes the register back from any other process, and keeps what that has saved.
+     */
     public CompletableFuture<Void> save(Collection<Position> positions) {
         var bookmarks = new HashMap<TopicPartition, Bookmark>();
         positions.forEach(at -> bookmarks.put(at.topicPartition(), new Bookmark(at.nextOffset(), at.batch(), "")));
         return save(bookmarks);
     }
 
+    /** @throws IllegalArgumentException if one of them could not be loaded or resumed from. Then none is saved */
     public CompletableFuture<Void> save(Map<TopicPartition, Bookmark> bookmarks) {
         Map<TopicPartition, Bookmark> newer = Map.copyOf(bookmarks);
-        var next = new CompletableFuture<Bookmarks>();
-        CompletableFuture<Bookmarks> before;
+        requireReadable(newer);
+        var saved = new CompletableFuture<Void>();
         synchronized (this) {
-            before = latest;
-            latest = next;
+            unsaved.putAll(newer);
+            awaitingNext.add(saved);
+            if (isSaving) {
+                return saved;
+            }
+            isSaving = true;
         }
-        return (before == null ? takeOver() : before.exceptionallyCompose(error -> takeOver()))
-                .thenCompose(known -> {
-                    Bookmarks all = known.with(newer).asNextNativeSave();
-                    CompletableFuture<Void> written = register.write(all.encode());
-                    next.complete(all);
-                    return written;
-                })
-                .whenComplete((done, error) -> {
-                    if (error != null) {
-                        next.completeExceptionally(error);
+        saveNext();
+        return saved;
+    }
+
+    private static void requireReadable(Map<TopicPartition, Bookmark> bookmarks) {
+        try {
+            Bookmarks.decode(new Bookmarks(bookmarks, 0).encode())
+                    .byPartition()
+                    .forEach((partition, bookmark) -> bookmark.startIn(partition));
+        } catch (MalformedException e) {
+            throw new IllegalArgumentException("These bookmarks could not be loaded again: " + e.getMessage() + ".", e);
+        }
+    }
+
+    /** One write for all the saves that have piled up, however many they are. */
+    private void saveNext() {
+        Map<TopicPartition, Bookmark> newer;
+        List<CompletableFuture<Void>> waiting;
+        Optional<Held> before;
+        synchronized (this) {
+            newer = Map.copyOf(unsaved);
+            waiting = takePiledUp();
+            before = Optional.ofNullable(held);
+            isSaving = !waiting.isEmpty();
+        }
+        if (waiting.isEmpty()) {
+            return;
+        }
+        CompletableFuture.completedFuture(before)
+                .thenCompose(
+                        known -> known.map(CompletableFuture::completedFuture).orElseGet(this::takeOver))
+                .thenCompose(known -> write(known, newer))
+                .whenComplete((written, error) -> {
+                    synchronized (this) {
+                        held = written;
                     }
+                    if (error == null) {
+                        waiting.forEach(saved -> saved.complete(null));
+                    } else {
+                        // Saving what has piled up would take the register back before the caller has heard of the
+                        // other process.
+                        register.close();
+                        List<CompletableFuture<Void>> piledUp = takePiledUp();
+                        waiting.forEach(saved -> saved.completeExceptionally(error));
+                        piledUp.forEach(saved -> saved.completeExceptionally(error));
+                    }
+                    saveNext();
                 });
     }
 
+    private CompletableFuture<Held> write(Held known, Map<TopicPartition, Bookmark> newer) {
+        Bookmarks all = known.bookmarks.with(newer).asNextNativeSave();
+        return register.send(known.publisher, all.encode()).thenApply(receipt -> new Held(known.publisher, all));
+    }
+
+    private synchronized List<CompletableFuture<Void>> takePiledUp() {
+        var piledUp = List.copyOf(awaitingNext);
+        awaitingNext.clear();
+        unsaved.clear();
+        return piledUp;
+    }
+
+    /** Does not wait for saves. */
     @Override
     public void close() {
+        synchronized (this) {
+            held = null;
+        }
         register.close();
     }
 }

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.tallystick.client.audit.Auditor;
+import org.tallystick.client.engine.LogQueries;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.ControlState;
@@ -141,6 +142,10 @@ public final class TallyClient implements AutoCloseable {
 
     CompletableFuture<Optional<Receipt>> lastOf(TopicPartition partition, long instance) {
         return call(() -> driver.engine.queries().lastOf(partition, instance));
+    }
+
+    CompletableFuture<LogQueries.LastWrite> lastWriteOf(TopicPartition partition, long instance) {
+        return call(() -> driver.engine.queries().lastWriteOf(partition, instance));
     }
 
     CompletableFuture<Optional<Receipt>> receiptOfLogged(TopicPartition partition, long offset) {

@@ -163,15 +163,31 @@ public final class LogQueries {
     }
 
     private CompletableFuture<Optional<Receipt>> lastOf(TopicPartition name, PublisherId publisher) {
+        return lastWriteOf(name, publisher).thenApply(LastWrite::message);
+    }
+
+    /**
+     * How far a publisher has come, by one proof.
+     *
+     * @param message the one before {@code nextSequence}. Empty only if there is none, or it is proven to be trimmed
+     */
+    public record LastWrite(long nextSequence, Optional<Receipt> message) {}
+
+    public CompletableFuture<LastWrite> lastWriteOf(TopicPartition name, long instance) {
+        return lastWriteOf(name, new PublisherId(app, instance));
+    }
+
+    private CompletableFuture<LastWrite> lastWriteOf(TopicPartition name, PublisherId publisher) {
         return in(name, place -> {
             var latest = new ProvenLastSlice(trusted, publisher, place.partition());
             return askAll(place, latest).thenCompose(answers -> {
                 if (answers < trusted.members.quorum()) {
                     throw tooFew(place);
                 }
+                long next = latest.nextSequence();
                 return latest.lastOffset() < 0
-                        ? CompletableFuture.completedFuture(Optional.empty())
-                        : unlessTrimmed(place, latest.lastOffset());
+                        ? CompletableFuture.completedFuture(new LastWrite(next, Optional.empty()))
+                        : unlessTrimmed(place, latest.lastOffset()).thenApply(message -> new LastWrite(next, message));
             });
         });
     }

@@ -1,5 +1,6 @@
 package org.tallystick.client.model;
 
+import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -28,6 +29,16 @@ public record Bookmarks(Map<TopicPartition, Bookmark> byPartition, long nativeSa
      * @param note the application's own text
      */
     public record Bookmark(long nextOffset, @Nullable ChainHead batch, String note) {
+        /** All of a reader's bookmarks are one value, so one that could not be read back would take the others with it. */
+        public Bookmark {
+            if (nextOffset >>> 61 != 0) {
+                throw new IllegalArgumentException(nextOffset + " is not an offset");
+            }
+            if (note.getBytes(StandardCharsets.UTF_8).length > MAX_NOTE_BYTES) {
+                throw new IllegalArgumentException("A bookmark's note may have " + MAX_NOTE_BYTES + " bytes");
+            }
+        }
+
         public Start startIn(TopicPartition partition) {
             return batch == null ? Start.offset(nextOffset) : new Position(partition, nextOffset, batch);
         }

@@ -1,0 +1,123 @@
+package org.tallystick.acceptance.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallystick.client.SavedPositions;
+import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.Bookmarks.Bookmark;
+import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.config.ClientProfile;
+import org.tallystick.node.local.LocalExchange;
+
+/** Four honest members, and no fault at all. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@Timeout(120)
+@Tag("quick")
+class SavedPositionsTest {
+    private static final TopicPartition FIRST = new TopicPartition("releases", 0);
+    private static final TopicPartition SECOND = new TopicPartition("releases", 1);
+
+    private LocalExchange exchange;
+    private ClientProfile profile;
+
+    @BeforeAll
+    void start(@TempDir Path folder) {
+        exchange = LocalExchange.start(folder.resolve("exchange"), 4);
+        profile = exchange.folder().issue(0, "billing");
+    }
+
+    @AfterAll
+    void stop() {
+        exchange.close();
+    }
+
+    private static CompletableFuture<Void> save(SavedPositions saved, TopicPartition partition, long offset) {
+        return saved.save(Map.of(partition, new Bookmark(offset, null, "")));
+    }
+
+    private static boolean succeeds(CompletableFuture<?> future) {
+        return future.handle((done, error) -> error == null).join();
+    }
+
+    /** The processes take turns: the second has ended before the first saves again. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aSaveAfterAFencedOneKeepsWhatTheOtherProcessSaved(boolean startsAfresh) {
+        String name = "fenced-" + startsAfresh;
+        try (TallyClient first = TallyClient.connect(profile, ClientOptions.DEFAULT)) {
+            SavedPositions saved = first.savedPositions(name);
+            save(saved, FIRST, 1).join();
+            try (TallyClient second = TallyClient.connect(profile, ClientOptions.DEFAULT)) {
+                save(second.savedPositions(name), SECOND, 500).join();
+            }
+
+            assertThat(succeeds(save(saved, FIRST, 2))).as("it is fenced").isFalse();
+            succeeds(save(startsAfresh ? first.savedPositions(name) : saved, FIRST, 3));
+
+            assertThat(first.savedPositions(name).load().join().byPartition())
+                    .containsEntry(SECOND, new Bookmark(500, null, ""));
+        }
+    }
+
+    @Test
+    void soDoesASaveAfterClosing() {
+        try (TallyClient client = TallyClient.connect(profile, ClientOptions.DEFAULT)) {
+            SavedPositions saved = client.savedPositions("closed");
+            save(saved, FIRST, 1).join();
+            saved.close();
+            save(client.savedPositions("closed"), SECOND, 500).join();
+
+            save(saved, FIRST, 2).join();
+
+            assertThat(saved.load().join().byPartition()).containsEntry(SECOND, new Bookmark(500, null, ""));
+        }
+    }
+
+    /** A handler may not block, so it saves after each message without waiting. It begins with a backlog. */
+    @ParameterizedTest
+    @ValueSource(ints = {100, 5_000})
+    void savesThatPileUpBehindTheFirstAreAllConfirmed(int count) {
+        String name = "piled-" + count;
+        try (TallyClient client = TallyClient.connect(profile, ClientOptions.DEFAULT)) {
+            SavedPositions saved = client.savedPositions(name);
+            client.disconnect();
+            var saves = new ArrayList<CompletableFuture<Void>>();
+            for (int offset = 1; offset <= count; offset++) {
+                saves.add(save(saved, FIRST, offset));
+            }
+            client.reconnect();
+            saves.add(save(saved, FIRST, count + 1));
+
+            CompletableFuture.allOf(saves.toArray(CompletableFuture<?>[]::new))
+                    .completeOnTimeout(null, 30, TimeUnit.SECONDS)
+                    .exceptionally(error -> null)
+                    .join();
+
+            assertThat(saves.stream().filter(save -> !save.isDone()).count())
+                    .as("saves that neither succeed nor fail")
+                    .isZero();
+            assertThat(saves.stream()
+                            .filter(CompletableFuture::isCompletedExceptionally)
+                            .map(save -> String.valueOf(save.exceptionNow()))
+                            .distinct())
+                    .isEmpty();
+            assertThat(client.savedPositions(name).load().join().byPartition())
+                    .containsEntry(FIRST, new Bookmark(count + 1, null, ""));
+        }
+    }
+}
