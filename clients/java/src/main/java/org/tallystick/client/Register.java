@@ -83,7 +83,7 @@ public final class Register implements AutoCloseable {
         return (int) ((hash >>> 32) % found.partitionCount());
     }
 
-    /** The value that was last written, as a quorum of members can prove it. Under attack it may be an earlier one. */
+    /** The value that was last written, as a quorum of members can prove it. */
     public CompletableFuture<Optional<byte[]>> read() {
         return client.topic(topic)
                 .thenCompose(found -> client.lastOf(new TopicPartition(topic, partitionIn(found)), instance()))
@@ -93,7 +93,7 @@ public final class Register implements AutoCloseable {
                 .thenApply(last -> last.map(this::valueOf));
     }
 
-    /** Like {@link #read}, but never stale, at the price of a write. A process that goes on from the value calls this before its own writes. */
+    /** Like {@link #read}, but no earlier process can write after it, at the price of a write. A process that goes on from the value calls this before its own writes. */
     public CompletableFuture<Optional<byte[]>> takeOver() {
         return foundOrCreated().thenCompose(found -> takeOver(publisher())).whenComplete((value, error) -> {
             if (error != null) {
@@ -191,7 +191,7 @@ public final class Register implements AutoCloseable {
      */
     public record Version(long writes, long offset, long timeMillis, byte @Nullable [] value) {}
 
-    /** As a quorum can prove it, so under attack it may be an earlier one. It creates the topic if there is none. */
+    /** As a quorum can prove it. It creates the topic if there is none. */
     public CompletableFuture<Version> latest() {
         // The count and the value must come from one proof, or `replace` could overwrite a value that was never shown.
         // Counting first only tells the publisher which session it has to follow.
