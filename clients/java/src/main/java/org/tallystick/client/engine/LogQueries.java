@@ -173,6 +173,21 @@ public final class LogQueries {
     }
 
     private CompletableFuture<Optional<Receipt>> lastOf(TopicPartition name, PublisherId publisher) {
+        return lastWriteOf(name, publisher).thenApply(LastWrite::message);
+    }
+
+    /**
+     * How far a publisher has come, by one proof.
+     *
+     * @param message the one before {@code nextSequence}. Empty only if there is none, or it is proven to be trimmed
+     */
+    public record LastWrite(long nextSequence, Optional<Receipt> message) {}
+
+    public CompletableFuture<LastWrite> lastWriteOf(TopicPartition name, long instance) {
+        return lastWriteOf(name, new PublisherId(app, instance));
+    }
+
+    private CompletableFuture<LastWrite> lastWriteOf(TopicPartition name, PublisherId publisher) {
         return in(
                 name,
                 place -> askAll(place, () -> new ProvenLastSlice(trusted, publisher, place.partition()))
@@ -181,9 +196,10 @@ public final class LogQueries {
                                 throw tooFew(place);
                             }
                             long offset = latest.inquiry().lastOffset();
+                            long next = latest.inquiry().nextSequence();
                             return offset < 0
-                                    ? CompletableFuture.completedFuture(Optional.empty())
-                                    : unlessTrimmed(place, offset);
+                                    ? CompletableFuture.completedFuture(new LastWrite(next, Optional.empty()))
+                                    : unlessTrimmed(place, offset).thenApply(message -> new LastWrite(next, message));
                         }));
     }
 
