@@ -12,7 +12,10 @@ import org.tallystick.ledger.wire.Standing;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
-/** Puts one question to every member, for when one member's "there is nothing more" cannot be believed. */
+/**
+ * Puts one question to every member, for when one member's "there is nothing more" cannot be believed. An answer that is marked as
+ * possibly stale is checked, and what it proves is taken, but it is not counted.
+ */
 public final class QuorumQuery {
     public interface AnswerCheck {
         /** Checks an answer and takes what it proves. Returns false if it is not an answer to the question. */
@@ -48,6 +51,22 @@ public final class QuorumQuery {
             AnswerCheck check,
             IntPredicate isEnough,
             IntConsumer whenDone) {
+        ask(route, question, check, isEnough, false, whenDone);
+    }
+
+    /** Waits for a quorum until every member has answered or its link has failed, so a liar that answers at once hurries nobody. */
+    public static void runPatiently(
+            Route route, LongFunction<ToNode> question, AnswerCheck check, IntConsumer whenDone) {
+        ask(route, question, check, answers -> answers >= route.members.quorum(), true, whenDone);
+    }
+
+    private static void ask(
+            Route route,
+            LongFunction<ToNode> question,
+            AnswerCheck check,
+            IntPredicate isEnough,
+            boolean isPatient,
+            IntConsumer whenDone) {
         var query = new QuorumQuery(route.scheduler, whenDone);
         if (route.isOffline()) {
             query.finish();
@@ -61,9 +80,11 @@ public final class QuorumQuery {
                     boolean counts = !query.isDone
                             && (link.standing() != Standing.CATCHING_UP || answer instanceof ToClient.Status);
                     if (counts && answer != null && check.accept(member, answer)) {
-                        query.answers++;
-                        // The rest get only so long once one member has answered.
-                        query.timeout.setIn(SLOW_RETRY_MICROS);
+                        query.answers += answer instanceof ToClient.Answer said && said.possiblyStale() ? 0 : 1;
+                        if (!isPatient) {
+                            // The rest get only so long once one member has answered.
+                            query.timeout.setIn(SLOW_RETRY_MICROS);
+                        }
                     }
                 } finally {
                     if (isEnough.test(query.answers) || --query.outstanding == 0) {
