@@ -501,6 +501,11 @@ public final class Replica {
         return lag.batchesBehind();
     }
 
+    /** In how many partitions it is seconds behind an honest peer, so that no quorum could count on it there. */
+    public int partitionsFarBehind() {
+        return lag.partitionsFarBehind();
+    }
+
     /** The size of the ranges that it has taken from peers in catching up, since this start. */
     public long bytesFetched() {
         return catchUp.bytesFetched();

@@ -39,6 +39,10 @@ public final class CatchUp {
     private static final class Source {
         long queryId;
         List<Partition> asked = List.of();
+        long askedAt;
+        /** No more than its replies have room for, so that the other partitions are left to other peers. */
+        int mostPartitions = HistoryQuery.MAX_PARTITIONS;
+
         long busyUntil = Clock.NEVER;
         /** When its heartbeat last led to a look at its claims. A liar can have 50,000, and send heartbeats without a pause. */
         long promptedAt = Clock.NEVER;
@@ -58,6 +62,7 @@ public final class CatchUp {
     private final DiskState disk;
     private final List<Source> sources;
     private final CatchUpThrottle throttle;
+    private final ReadAhead readAhead;
     private long lastQueryId;
     private int firstToAsk;
     private long bytesFetched;
@@ -68,6 +73,7 @@ public final class CatchUp {
         this.peers = peers;
         this.disk = disk;
         throttle = new CatchUpThrottle(env, peers);
+        readAhead = new ReadAhead(env, throttle, () -> ++lastQueryId);
         sources = IntStream.range(0, env.seat().size())
                 .mapToObj(_ -> new Source())
                 .toList();
@@ -95,10 +101,19 @@ public final class CatchUp {
 
     public void step() {
         throttle.setBehind(peers.standing() == Standing.CATCHING_UP);
+        readAhead.expire();
+        takeStripes();
         fetch();
     }
 
     public void onReply(Peer peer, HistoryReply reply) {
+        if (readAhead.onReply(peer, reply)) {
+            takeStripes();
+            askForStripes();
+            return;
+        }
+        Source source = sources.get(peer.member);
+        boolean isAwaited = reply.id() == source.queryId && !source.asked.isEmpty();
         boolean helped = false;
         boolean lacksRoom = false;
         long replyBytes = 0;
@@ -113,6 +128,9 @@ public final class CatchUp {
                     lacksRoom = true;
                 } else if (core.onRange(partition, range, starts.get(partition.id))) {
                     helped = true;
+                    if (isAwaited) {
+                        readAhead.onSupplied(peer, partition, range, env.since(source.askedAt));
+                    }
                 }
                 bytesFetched += partition.certifiedHeight() > heightBefore ? range.sizeBytes() : 0;
                 // To the back of the line, so that a long partition does not starve the others.
@@ -122,8 +140,11 @@ public final class CatchUp {
                 }
             }
         }
-        Source source = sources.get(peer.member);
-        if (reply.id() == source.queryId && !source.asked.isEmpty()) {
+        takeStripes();
+        if (isAwaited) {
+            source.mostPartitions = replyBytes > HistoryServer.REPLY_BYTES / 2
+                    ? Math.min(2 * reply.ranges().size(), HistoryQuery.MAX_PARTITIONS)
+                    : HistoryQuery.MAX_PARTITIONS;
             source.asked.stream()
                     .map(turns::of)
                     .forEach(turn -> turn.reservedUntil = Math.min(turn.reservedUntil, env.now()));
@@ -133,6 +154,25 @@ public final class CatchUp {
             source.busyUntil = env.now() + (lacksRoom ? REPLY_TIMEOUT_MICROS : helped ? 0 : Lag.GRACE_MICROS);
             if (helped) {
                 fetch();
+            }
+        }
+    }
+
+    private void takeStripes() {
+        if (disk.isBehind()) {
+            return;
+        }
+        readAhead.drain((partition, range) -> {
+            if (disk.space().mayStore(range.batches()) && core.onRange(partition, range, null)) {
+                bytesFetched += range.sizeBytes();
+            }
+        });
+    }
+
+    private void askForStripes() {
+        for (Peer peer : peers.others()) {
+            if (peers.isAlive(peer.member) && !disk.isBehind() && disk.space() != DiskSpace.EXHAUSTED) {
+                readAhead.ask(peer);
             }
         }
     }
@@ -156,6 +196,7 @@ public final class CatchUp {
                 fetchFrom(peer);
             }
         }
+        askForStripes();
     }
 
     private boolean isFree(int member) {
@@ -175,7 +216,7 @@ public final class CatchUp {
                     && !isInInbox(partition, entry.getValue())
                     && tryReserve(partition, peer)) {
                 asked.add(partition);
-                if (asked.size() == HistoryQuery.MAX_PARTITIONS) {
+                if (asked.size() == sources.get(peer.member).mostPartitions) {
                     break;
                 }
             }
@@ -185,6 +226,7 @@ public final class CatchUp {
             source.queryId = ++lastQueryId;
             throttle.charge(HistoryServer.REPLY_BYTES);
             source.asked = asked;
+            source.askedAt = env.now();
             source.busyUntil = env.now() + REPLY_TIMEOUT_MICROS;
             List<Height> after = asked.stream()
                     .map(partition -> new Height(partition.id, partition.certifiedHeight()))

@@ -22,7 +22,7 @@ import org.tallystick.ledger.roster.Roster;
 /** Answers peers that are catching up. It reads the disk, so it runs away from the replica's thread. */
 public final class HistoryServer {
     static final int REPLY_BYTES = 2 * Limits.MIB;
-    private static final int RANGE_BYTES = Limits.MIB;
+    static final int RANGE_BYTES = Limits.MIB;
 
     private final History history;
     private final Anchors anchors;

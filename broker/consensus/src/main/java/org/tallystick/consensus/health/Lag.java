@@ -18,6 +18,9 @@ public final class Lag {
 
     private static final long LAST_LAP_MICROS = Timings.SILENCE_MICROS;
 
+    /** A replica that needs longer to reach what its peers had casts no vote that counts there. */
+    private static final long FAR_BEHIND_MICROS = 3 * Timings.SILENCE_MICROS;
+
     private final Environment env;
     private final HeightTable certified;
     private final Peers peers;
@@ -75,6 +78,22 @@ public final class Lag {
         return behind;
     }
 
+    /** In how many partitions more than f peers are seconds ahead. It may be current all the same: see {@link #raiseTarget}. */
+    public int partitionsFarBehind() {
+        var aheadByPartition = new HashMap<Integer, Integer>();
+        for (Peer peer : peers.others()) {
+            peer.claims.forEach((partition, claim) -> {
+                if (claim.latest > certified.get(partition)
+                        && Math.max(claim.lastLapMicros, env.since(claim.since)) > FAR_BEHIND_MICROS) {
+                    aheadByPartition.merge(partition, 1, Integer::sum);
+                }
+            });
+        }
+        return (int) aheadByPartition.values().stream()
+                .filter(ahead -> ahead > env.seat().maxFaulty())
+                .count();
+    }
+
     public void step() {
         for (Peer peer : peers.others()) {
             if (peer.head != null && peer.head.removeIf(this::has) && peer.head.isEmpty()) {
@@ -116,6 +135,7 @@ public final class Lag {
     /** Starts timing the peer's latest height once the earlier one is reached. Returns false if nothing is left. */
     private boolean renew(Peer.Claim claim, long certifiedHeight) {
         if (claim.height <= certifiedHeight) {
+            claim.lastLapMicros = claim.height == 0 ? 0 : env.since(claim.since);
             claim.height = claim.latest;
             claim.since = env.now();
         }

@@ -15,9 +15,15 @@ public final class Peer {
         long height;
         long since;
         long latest;
+        /** How long it took this replica to reach the height before. */
+        long lastLapMicros;
 
         public long height() {
             return height;
+        }
+
+        public long latest() {
+            return latest;
         }
 
         public long since() {
@@ -146,6 +152,10 @@ public final class Peer {
     public boolean isAheadIn(int partition, long certifiedHeight) {
         Claim claim = claims.get(partition);
         return claim != null && claim.latest > certifiedHeight;
+    }
+
+    public long roundTripMicros() {
+        return roundTripMicros;
     }
 
     public long heardAt() {

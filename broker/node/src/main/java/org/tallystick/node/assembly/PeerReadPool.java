@@ -14,8 +14,8 @@ import org.tallystick.node.work.Worker;
  * two hardly waits. A slow disk makes the rests longer too.
  */
 final class PeerReadPool {
-    /** An honest peer has one open for catching up and one for repairs, and may have given up on as many. */
-    private static final int MAX_QUERIES_PER_PEER = 4;
+    /** An honest peer has one open for catching up and one for repairs, and may have given up on as many. It may also read three stripes ahead. */
+    private static final int MAX_QUERIES_PER_PEER = 7;
 
     private final HistoryServer server;
     private final Platform platform;

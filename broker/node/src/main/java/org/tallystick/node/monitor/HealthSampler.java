@@ -37,7 +37,8 @@ public final class HealthSampler {
             List<MemberConduct> conduct,
             LeaderGauges leaders,
             int awaitedRecovery,
-            int unloggedRecovery) {}
+            int unloggedRecovery,
+            int partitionsFarBehind) {}
 
     private final int members;
     private final int quorum;
@@ -76,6 +77,7 @@ public final class HealthSampler {
                 starting,
                 Collections.nCopies(members, new MemberConduct(false, 0)),
                 new LeaderGauges(0, 0, 0, 0),
+                0,
                 0,
                 0);
         showTime("leaders.period", LeaderGauges::periodMicros);
@@ -165,6 +167,10 @@ public final class HealthSampler {
         if (status.abstaining() > 0) {
             return Optional.of("It does not vote yet in " + status.abstaining() + " of its partitions.");
         }
+        int farBehind = last.partitionsFarBehind;
+        if (farBehind > 0) {
+            return Optional.of("It is seconds behind the others in " + farBehind + " of its partitions.");
+        }
         if (meters.find("disk.refusing").gauges().stream().anyMatch(refusing -> refusing.value() != 0)) {
             return Optional.of("Its disk is nearly full.");
         }
@@ -181,6 +187,7 @@ public final class HealthSampler {
                 conduct,
                 replica.leaderGauges(),
                 replica.awaitedRecovery(),
-                replica.unloggedRecovery());
+                replica.unloggedRecovery(),
+                replica.partitionsFarBehind());
     }
 }
