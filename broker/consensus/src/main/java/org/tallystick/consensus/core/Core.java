@@ -149,7 +149,14 @@ public final class Core {
             amnesia.onSurvey(member, survey);
         }
         if (follower != null) {
-            follower.raiseSharedHeight();
+            follower.onHeartbeat(member, heartbeat.boot(), heartbeat.opinion().heard() - boot);
+        }
+    }
+
+    /** Call it before the heartbeat with this number goes to any peer. */
+    public void onSendingHeartbeat(long number) {
+        if (follower != null) {
+            follower.onSendingHeartbeat(number);
         }
     }
 

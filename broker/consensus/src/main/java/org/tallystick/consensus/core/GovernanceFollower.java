@@ -12,7 +12,7 @@ import org.tallystick.ledger.proof.CertifiedRange;
 
 /**
  * Keeps the governance log in a group that does not order it. The replica speaks in a partition only once a quorum of its group
- * has that partition's creation on disk. So a node that loses its disk can learn from its own group of every partition that it
+ * has had that partition's creation on disk at one moment. So a node that loses its disk can learn from its own group of every partition that it
  * may have voted in (P7).
  */
 final class GovernanceFollower {
@@ -25,6 +25,7 @@ final class GovernanceFollower {
     /** The height that each of the next two flushes will put on the disk. The log may grow during every one of them. */
     private final Map<Long, Long> heightByFlush = new HashMap<>();
 
+    private final SharedHeight sharedHeight;
     private long syncedHeight;
 
     GovernanceFollower(
@@ -40,6 +41,7 @@ final class GovernanceFollower {
         this.peers = peers;
         this.recoveries = recoveries;
         this.effects = effects;
+        sharedHeight = new SharedHeight(shared.seat());
     }
 
     /** Takes what is new in a verified range. */
@@ -74,17 +76,16 @@ final class GovernanceFollower {
     void onSynced(long height) {
         syncedHeight = height;
         shared.listener().onGovernanceSynced(height);
-        raiseSharedHeight();
     }
 
-    void raiseSharedHeight() {
+    void onSendingHeartbeat(long number) {
+        sharedHeight.onSendingHeartbeat(number, member -> Math.min(syncedHeight, peers.governanceHeight(member)));
+    }
+
+    /** @param heardNumber that of this start's last heartbeat which the member has had */
+    void onHeartbeat(int member, long itsBoot, long heardNumber) {
         long before = shared.eligibility().sharedGovernanceHeight();
-        if (syncedHeight <= before) {
-            return;
-        }
-        long[] heights = others().mapToLong(peers::governanceHeight).sorted().toArray();
-        long height =
-                Math.min(syncedHeight, heights[heights.length - (shared.seat().quorum() - 1)]);
+        long height = sharedHeight.onHeartbeat(member, itsBoot, heardNumber);
         if (height > before) {
             shared.eligibility().onGovernanceShared(height);
             partitions.all().reversed().stream()
@@ -97,11 +98,12 @@ final class GovernanceFollower {
      * Whatever this node once voted in, q - 1 others had stored its placement. They share an honest member with any q others
      * that have spoken since this start and remember their votes. So do the others that reported for a recovery with it, which
      * is why it must know every recovery that those q state. It would otherwise take up a new partition in views that are closed.
+     * Only its synced height counts, because that is what it will announce once it says that it remembers its votes.
      */
     void confirmNoneLacking() {
         long notAhead = others().filter(peers::remembersItsVotes)
                 .filter(member -> !recoveries.isAhead(member))
-                .filter(member -> peers.governanceHeight(member) <= partitions.governanceHeight())
+                .filter(member -> peers.governanceHeight(member) <= syncedHeight)
                 .count();
         if (notAhead >= shared.seat().quorum()) {
             shared.eligibility().setMayLackGovernance(false);

@@ -52,6 +52,7 @@ public final class Heartbeats {
         saidFit = isFit;
         saidAccused = accused;
         number++;
+        core.onSendingHeartbeat(number);
         List<Height> changed = PackedHeights.of(certified.takeUnannounced());
         for (Peer peer : peers.others()) {
             var survey = peer.wantsSurvey ? core.amnesia().surveyFor(peer.member, peer.boot) : null;
@@ -59,7 +60,12 @@ public final class Heartbeats {
             boolean wantsSurvey = !peer.isSurveyed || !peers.isAlive(peer.member);
             peer.wantsSurvey = false;
             var opinion = new Heartbeat.Opinion(
-                    accused, peers.isLeaving, strain.micros(), env.now(), env.now() + peer.clockOffsetMicros);
+                    accused,
+                    peers.isLeaving,
+                    strain.micros(),
+                    env.now(),
+                    env.now() + peer.clockOffsetMicros,
+                    peer.boot + peer.heartbeatNumber);
             env.effects()
                     .send(peer.member, new Heartbeat(env.boot(), number, isFit, wantsSurvey, survey, opinion, heights));
         }

@@ -62,20 +62,33 @@ public record Heartbeat(
      * @param strainMicros how much the sender's own disk and processor delay a slice at present
      * @param clockMicros the sender's monotonic time
      * @param echoMicros the receiver's last such time, plus how long the sender has had it, which shows the round trip
+     * @param heard the boot of the receiver's last heartbeat that the sender has had, plus that heartbeat's number. It shows
+     *     without any clock that this one was sent later
      */
-    public record Opinion(long accused, boolean isStopping, long strainMicros, long clockMicros, long echoMicros)
+    public record Opinion(
+            long accused, boolean isStopping, long strainMicros, long clockMicros, long echoMicros, long heard)
             implements Encodable {
         public Opinion {
             requireU64(strainMicros);
         }
 
+        /** From a node that has had no heartbeat of the receiver's. */
+        public Opinion(long accused, boolean isStopping, long strainMicros, long clockMicros, long echoMicros) {
+            this(accused, isStopping, strainMicros, clockMicros, echoMicros, 0);
+        }
+
         static Opinion read(ByteReader in) {
-            return new Opinion(in.i64(), in.bool(), in.u64(), in.i64(), in.i64());
+            return new Opinion(in.i64(), in.bool(), in.u64(), in.i64(), in.i64(), in.i64());
         }
 
         @Override
         public void write(ByteWriter out) {
-            out.i64(accused).bool(isStopping).i64(strainMicros).i64(clockMicros).i64(echoMicros);
+            out.i64(accused)
+                    .bool(isStopping)
+                    .i64(strainMicros)
+                    .i64(clockMicros)
+                    .i64(echoMicros)
+                    .i64(heard);
         }
     }
 
