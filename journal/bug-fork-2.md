@@ -10,7 +10,7 @@ By the fix of [CON-1](bug-con-1.md) a peer that has rejoined has the checkpoint 
 
 **Sibling.** A `LockChain` of ATTESTs certifies its batches, and nobody asked whether it was conclusive. The inspector now refuses one with f or fewer keys in use, as outdated.
 
-**Tests.** `ForgottenRekeyTest`, for both. The planted bugs `retired-keys-honoured-when-current` and `retired-keys-certify-a-lock` are the old code.
+**Tests.** `ForgottenRekeyTest`, for both. The fix of CON-1 alone ends the fork in that test, but honest members still take the forged lock, so a further case looks for that. The planted bugs `retired-keys-honoured-when-current` and `retired-keys-certify-a-lock` are the old code.
 
 **Cost.** During a change of keys, a view that rests on the retired key starts at a node only while q − 1 of its peers say that they may vote. Without those no batch could be certified anyway,
 unless some only say so because they are catching up or about to stop. Locks without a retired key are not affected.

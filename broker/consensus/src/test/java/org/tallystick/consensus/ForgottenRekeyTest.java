@@ -54,6 +54,7 @@ class ForgottenRekeyTest {
     private final Map<Integer, List<JournalRecord>> beforeTheChange = new HashMap<>();
     private final List<Envelope> envelopes = new ArrayList<>();
     private final Submission acknowledged = message("honest", 0);
+    private final List<QuorumProof> forged = new ArrayList<>();
     private boolean isForged;
 
     @Test
@@ -67,6 +68,19 @@ class ForgottenRekeyTest {
         forgeALockWith(leaked);
 
         assertThatTheLogHasNotForked();
+    }
+
+    /** Such a lock would outrank the true chain for good, and no leader could cover it. */
+    @Test
+    void norDoesAnyHonestMemberTakeTheLockThatItForges() {
+        SigningKey leaked = rotateAndPublishWithoutTheAbsent();
+        comeBack(List.of());
+
+        forgeALockWith(leaked);
+
+        assertThat(forged).hasSize(1);
+        assertThat(exchange.nodes(0, HONEST))
+                .noneMatch(node -> node.journal().contains(new JournalRecord.Adopted(forged.getFirst())));
     }
 
     @Test
@@ -169,6 +183,7 @@ class ForgottenRekeyTest {
             var lock = new LockChain(
                     new QuorumProof(Phase.PREPARE, bundle.leaf(0), bundle.pathOf(0), List.copyOf(votes.values())),
                     batches);
+            forged.add(lock.proof());
             HONEST.forEach(member -> leader.deliver(member, lock));
             leader.deliver(6, lock);
             exchange.node(0, 6).deliver(LYING_LEADER, lock);
