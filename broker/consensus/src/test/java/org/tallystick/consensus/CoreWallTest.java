@@ -21,13 +21,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.tallystick.consensus.core.Chain;
 import org.tallystick.consensus.core.Core;
 import org.tallystick.consensus.core.GroupCommit;
 import org.tallystick.consensus.core.Partition;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Effects;
 import org.tallystick.consensus.env.Environment;
+import org.tallystick.consensus.rules.Chain;
 import org.tallystick.ledger.governance.Catalog;
 
 /** An auditor who has read the safety core need not read the heuristics. These rules keep that true. */
@@ -112,7 +112,17 @@ class CoreWallTest {
     @Test
     void onlyAPartitionsTransitionsVoteOrMoveItsChain() {
         assertThat(callersOf(GroupCommit.class, "vote", "say")).containsOnly("Partition");
-        assertThat(callersOf(Chain.class, "hold", "back", "backOnly", "backNoMoreThan", "certify", "skipTo"))
+        assertThat(callersOf(
+                        Chain.class,
+                        "hold",
+                        "back",
+                        "backOnly",
+                        "backNoMoreThan",
+                        "certify",
+                        "skipTo",
+                        "releaseUnbackedBeyond",
+                        "chargeBackedBeyond",
+                        "setRetention"))
                 .containsOnly("Partition", "Chain");
         assertThat(callersOf(Effects.class, "flush")).containsOnly("Core");
     }

@@ -1,5 +1,6 @@
 package org.tallystick.consensus.core;
 
+import org.tallystick.consensus.rules.Chain;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Enactment;
 import org.tallystick.ledger.log.Batch;

@@ -9,6 +9,7 @@ import org.tallystick.consensus.env.Effects;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Statement;
+import org.tallystick.consensus.rules.Chain;
 import org.tallystick.consensus.rules.Holdings;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;

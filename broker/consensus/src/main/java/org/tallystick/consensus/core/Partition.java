@@ -17,6 +17,7 @@ import org.tallystick.consensus.message.LockChain;
 import org.tallystick.consensus.message.NewView;
 import org.tallystick.consensus.message.RecoveryBases;
 import org.tallystick.consensus.message.Statement;
+import org.tallystick.consensus.rules.Chain;
 import org.tallystick.consensus.rules.Holdings;
 import org.tallystick.consensus.rules.Sequences;
 import org.tallystick.ledger.crypto.Digest;

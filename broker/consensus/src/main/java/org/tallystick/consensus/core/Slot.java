@@ -5,6 +5,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.message.Proposal;
+import org.tallystick.consensus.rules.Chain;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.Phase;

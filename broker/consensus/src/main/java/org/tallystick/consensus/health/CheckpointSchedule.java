@@ -1,13 +1,13 @@
 package org.tallystick.consensus.health;
 
 import java.util.List;
-import org.tallystick.consensus.core.Chain;
 import org.tallystick.consensus.core.Checkpoints;
 import org.tallystick.consensus.core.Partition;
 import org.tallystick.consensus.core.Partitions;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Environment;
 import org.tallystick.consensus.env.Timings;
+import org.tallystick.consensus.rules.Chain;
 
 /** Finds the partitions whose checkpoint is due, so that their leader proposes it and their timer runs for it. */
 public final class CheckpointSchedule {

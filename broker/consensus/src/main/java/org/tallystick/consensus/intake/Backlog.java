@@ -1,8 +1,8 @@
 package org.tallystick.consensus.intake;
 
 import java.util.LinkedHashMap;
-import org.tallystick.consensus.core.Chain;
 import org.tallystick.consensus.env.Clock;
+import org.tallystick.consensus.rules.Chain;
 import org.tallystick.ledger.log.PublisherId;
 
 /** One partition's slices that wait to be certified, and its places on the lists of work that they cause. */

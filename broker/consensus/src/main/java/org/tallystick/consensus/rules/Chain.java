@@ -1,4 +1,4 @@
-package org.tallystick.consensus.core;
+package org.tallystick.consensus.rules;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -7,8 +7,6 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.LogSummary;
 import org.tallystick.consensus.durable.SequenceState;
-import org.tallystick.consensus.rules.Holdings;
-import org.tallystick.consensus.rules.Sequences;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Batch;
@@ -42,7 +40,7 @@ public final class Chain {
     private long certifiedHeight;
     private long checkpointDueAtMillis;
 
-    Chain(Holdings holdings, Retention retention, ChainHead certified, LogSummary summary, Sequences sequences) {
+    public Chain(Holdings holdings, Retention retention, ChainHead certified, LogSummary summary, Sequences sequences) {
         this.holdings = holdings;
         this.retention = retention;
         this.summary = summary.copy();
@@ -53,7 +51,7 @@ public final class Chain {
     }
 
     /** The topic's latest, which tells when to expect a checkpoint. Each checkpoint is made under that of its own height. */
-    void setRetention(Retention latest) {
+    public void setRetention(Retention latest) {
         retention = latest;
         updateCheckpointDue();
     }
@@ -72,7 +70,7 @@ public final class Chain {
         return certified;
     }
 
-    long certifiedHeight() {
+    public long certifiedHeight() {
         return certifiedHeight;
     }
 
@@ -90,7 +88,7 @@ public final class Chain {
         return rewinds;
     }
 
-    long tipHeight() {
+    public long tipHeight() {
         return certifiedHeight + backed.size();
     }
 
@@ -144,11 +142,11 @@ public final class Chain {
         return certified.partition() == Catalog.GOVERNANCE_PARTITION && !backed.isEmpty();
     }
 
-    long lastCheckpointMillis() {
+    public long lastCheckpointMillis() {
         return summary.lastCheckpointMillis();
     }
 
-    long checkpointedUnder() {
+    public long checkpointedUnder() {
         return summary.checkpointedUnder();
     }
 
@@ -163,7 +161,7 @@ public final class Chain {
 
     /** Null if none is due by that time. One is due at once if it removes rows, or if the last was judged under a governance height below {@code dueSince}. */
     @Nullable
-    Checkpoint checkpointAt(long timeMillis, long governanceHeight, Retention inForce, long dueSince) {
+    public Checkpoint checkpointAt(long timeMillis, long governanceHeight, Retention inForce, long dueSince) {
         LogSummary atTip = summaryAtTip();
         RowRemoval removal = sequences.removalAt(atTip.lastRemoval(), timeMillis, governanceHeight);
         boolean isDue = atTip.checkpointedUnder() < dueSince
@@ -174,7 +172,7 @@ public final class Chain {
     }
 
     /** For reading only. */
-    LogSummary summaryAtTip() {
+    public LogSummary summaryAtTip() {
         LogSummary atTip = backed.isEmpty() ? summary : summary.copy();
         for (Link link : backed) {
             atTip.add(link.batch());
@@ -183,7 +181,7 @@ public final class Chain {
     }
 
     /** Holds a batch without backing it. Returns false if it was held already. */
-    boolean hold(Batch batch, int onTheWordOf) {
+    public boolean hold(Batch batch, int onTheWordOf) {
         boolean isNew = !backs(batch) && unbacked().add(batch, onTheWordOf);
         if (isNew) {
             holdings.charge(onTheWordOf, batch);
@@ -191,7 +189,7 @@ public final class Chain {
         return isNew;
     }
 
-    boolean holds(Leaf leaf) {
+    public boolean holds(Leaf leaf) {
         return heldAt(leaf.height(), leaf.batchHash()) != null;
     }
 
@@ -200,14 +198,14 @@ public final class Chain {
     }
 
     /** Adds the hashes of that batch and of its ancestors, as far as they are held and not certified. */
-    void addHeldLine(long height, Digest hash, Set<Digest> line) {
+    public void addHeldLine(long height, Digest hash, Set<Digest> line) {
         for (Batch batch = heldAt(height, hash); batch != null; batch = heldParentOf(batch)) {
             line.add(batch.hash());
         }
     }
 
     /** Stops backing the batches that are not in {@code line}. They stay held. Returns true if there were any. */
-    boolean backNoMoreThan(Set<Digest> line) {
+    public boolean backNoMoreThan(Set<Digest> line) {
         List<Batch> kept = backed.stream()
                 .map(Link::batch)
                 .takeWhile(batch -> line.contains(batch.hash()))
@@ -220,7 +218,7 @@ public final class Chain {
     }
 
     /** Charges {@code leader} for the backed batches that are not in {@code line}. */
-    void chargeBackedBeyond(Set<Digest> line, int leader) {
+    public void chargeBackedBeyond(Set<Digest> line, int leader) {
         for (int i = 0; i < backed.size(); i++) {
             Link link = backed.get(i);
             if (!line.contains(link.batch().hash())) {
@@ -232,7 +230,7 @@ public final class Chain {
     }
 
     /** Lets go of every batch that is neither backed nor in {@code line}, and returns them. */
-    List<Batch> releaseUnbackedBeyond(Set<Digest> line) {
+    public List<Batch> releaseUnbackedBeyond(Set<Digest> line) {
         if (unbacked == null) {
             return List.of();
         }
@@ -253,7 +251,7 @@ public final class Chain {
      * is missing, or if there are more than one certificate may cover.
      */
     @Nullable
-    List<Batch> pathTo(Leaf leaf) {
+    public List<Batch> pathTo(Leaf leaf) {
         if (leaf.height() <= certifiedHeight) {
             return List.of();
         }
@@ -263,7 +261,7 @@ public final class Chain {
 
     /** Like {@link #pathTo}, for a path that ends with these linked batches, which need not be held. */
     @Nullable
-    List<Batch> pathThrough(List<Batch> end) {
+    public List<Batch> pathThrough(List<Batch> end) {
         if (end.size() == 1 && isFirstBacked(end.getFirst())) {
             return end;
         }
@@ -295,7 +293,7 @@ public final class Chain {
     }
 
     /** True if a held batch and these linked ones are known to be on different branches. */
-    boolean areRivals(long height, Digest hash, List<Batch> end) {
+    public boolean areRivals(long height, Digest hash, List<Batch> end) {
         Batch last = end.getLast();
         if (height < end.getFirst().height() - 1) {
             return contradict(Objects.requireNonNullElse(pathThrough(end), end), height, hash);
@@ -310,7 +308,7 @@ public final class Chain {
     }
 
     /** Holds and backs the batch that follows the tip. Returns false if it was held already. */
-    boolean back(Batch next, int onTheWordOf) {
+    public boolean back(Batch next, int onTheWordOf) {
         UnbackedBatches.Entry entry = unbacked == null ? null : unbacked.take(next.hash());
         if (entry == null) {
             holdings.charge(onTheWordOf, next);
@@ -322,7 +320,7 @@ public final class Chain {
     }
 
     /** The path's batches are all held. Those that were backed stay held. */
-    void backOnly(List<Batch> path) {
+    public void backOnly(List<Batch> path) {
         for (Link link : backed) {
             unbacked().add(link.batch(), link.chargedTo());
         }
@@ -337,7 +335,7 @@ public final class Chain {
     }
 
     /** Jumps to a trim point above the certified head, as the batches in between are gone everywhere. */
-    void skipTo(LogStart start) {
+    public void skipTo(LogStart start) {
         backOnly(List.of());
         certified = start.snapshot().head();
         holdings.release(summary);
@@ -347,7 +345,7 @@ public final class Chain {
     }
 
     /** Moves the certified head along a path. Backed batches that the path contradicts are given up. */
-    void certify(List<Batch> path) {
+    public void certify(List<Batch> path) {
         for (int i = 0; i < path.size(); i++) {
             Batch batch = path.get(i);
             if (!isFirstBacked(batch)) {
