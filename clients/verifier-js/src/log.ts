@@ -8,6 +8,7 @@ export const MOST_RECORD_BYTES = 1_114_112;
 const MOST_RECORDS = 4096;
 const MOST_SLICES = 4096;
 const MOST_RECOVERIES = 1000;
+const MOST_ENDED_ROWS = 31;
 const MOST_BATCH_BYTES = 2_097_152;
 
 /** A `SliceHeader` with its `Authorship`. */
@@ -168,6 +169,13 @@ function readSnapshot(reader: Reader) {
   return { height, historyRoot };
 }
 
+function readEndedRows(reader: Reader): void {
+  reader.u8(); // the member
+  reader.u64(); // the governance height
+  reader.hash(); // and its chain hash
+  reader.take(16); // two sets of credentials
+}
+
 export function readCheckpoint(reader: Reader): Checkpoint {
   const start = reader.position;
   const here = readSnapshot(reader);
@@ -183,6 +191,7 @@ export function readCheckpoint(reader: Reader): Checkpoint {
   reader.u64(); // the time that was noted last
   const removed = reader.bytes();
   must(removed.length <= 32_768 && removed.at(-1) !== 0, "a checkpoint's set of rows is too long, or ends in a zero");
+  reader.list(0, MOST_ENDED_ROWS, readEndedRows);
   return { ...here, placements, placementsRoot, hash: H(Domain.checkpoint, reader.since(start)) };
 }
 

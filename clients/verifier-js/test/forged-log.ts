@@ -128,6 +128,8 @@ export class ForgedLog {
       u64(flaws.u64("expiry of removed rows", 1n)),
       u64(flaws.u64("noted time", 2n)),
       sized(flaws.either("removed rows", rows(1), rows(0), new Uint8Array([5, 0]), rows(32_768), rows(32_769))),
+      u32(1),
+      new Uint8Array(57), // one member's ended rows
     );
     const checkpoint = concat(
       snapshot("here"),

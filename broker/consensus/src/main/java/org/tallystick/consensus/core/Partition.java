@@ -147,12 +147,13 @@ public final class Partition {
         this.createdAt = topic == null ? 0 : topic.latest().createdAtHeight();
         this.placedAt = placedAt;
         ChainHead genesis = ChainHead.genesis(shared.seat.roster().exchange(), id);
+        LogSummary summary = Objects.requireNonNullElse(stored.summary(), LogSummary.empty(genesis));
         chain = new Chain(
                 shared.holdings,
                 retentionAt(Long.MAX_VALUE),
                 Objects.requireNonNullElse(stored.certified(), genesis),
-                Objects.requireNonNullElse(stored.summary(), LogSummary.empty(genesis)),
-                new Sequences(catalog, topic, stored.sequences().entries()));
+                summary,
+                new Sequences(catalog, topic, stored.sequences().entries(), summary.lastRemoval()));
         view = stored.view();
         askedView = stored.askedView();
         leader = leaderOf(view);

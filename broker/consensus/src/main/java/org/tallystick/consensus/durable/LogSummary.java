@@ -41,7 +41,7 @@ public final class LogSummary implements Encodable {
     private long lastCheckpointMillis;
     private long checkpointedUnder;
 
-    /** The times of the last checkpoint's removal, without its rows. */
+    /** The last checkpoint's removal, without its rows. */
     private RowRemoval lastRemoval = RowRemoval.NONE;
 
     private LogSummary(Accumulator history, TrimPoints trimPoints, RetainedBytes retained, long totalBytes) {

@@ -345,8 +345,11 @@ public final class Requests {
 
     private boolean isAllowed(Partition partition, PublisherQueue.Request request) {
         return partitions
-                .rights()
-                .allowsNow(partition.restrictedTopic(), request.submission().slice());
+                        .rights()
+                        .allowsNow(
+                                partition.restrictedTopic(),
+                                request.submission().slice())
+                && !partition.chain.sequences().isBarred(request.header());
     }
 
     public void onCertified(Partition partition, List<Batch> batches) {
@@ -443,6 +446,7 @@ public final class Requests {
     private boolean isNext(Partition partition, PublisherQueue.Request request) {
         PublisherId publisher = request.header().publisher();
         return partition.chain.certifiedSequence(publisher).isFollowedBy(request.header())
+                && !partition.chain.sequences().isBarred(request.header())
                 && isValidForEveryLeader(partition, publisher)
                 && !isOverQuota(partition, request);
     }

@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.SequenceState;
@@ -14,6 +15,7 @@ import org.tallystick.ledger.governance.PublisherRules;
 import org.tallystick.ledger.governance.TopicHistory;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Checkpoint;
+import org.tallystick.ledger.log.EndedRows;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.RowKey;
 import org.tallystick.ledger.log.RowRemoval;
@@ -44,9 +46,15 @@ public final class Sequences {
     /** The governance height up to which {@link #firstEndingHeight} is known. */
     private long endingsSeenUpTo;
 
-    public Sequences(Catalog catalog, @Nullable TopicHistory topic, List<SequenceEntry> certified) {
+    // Those of the last checkpoint that is certified, and of the last that is backed.
+    private RowRemoval removal;
+    private RowRemoval removalAtTip;
+
+    public Sequences(Catalog catalog, @Nullable TopicHistory topic, List<SequenceEntry> certified, RowRemoval last) {
         this.catalog = catalog;
         this.topic = topic;
+        removal = last;
+        removalAtTip = last;
         rows = new SequenceTable(List.of());
         reset(certified);
     }
@@ -117,6 +125,11 @@ public final class Sequences {
         return !new RowBudget(rows, NEXT, budget, topic == null).admit(slice.publisher());
     }
 
+    /** True if the slice would begin a row that may have been here before, and was removed for a decision that is lost (P4). */
+    public boolean isBarred(SliceHeader slice) {
+        return slice.firstSequence() == 0 && removalAtTip.bars(slice.publisher().rowKey(), catalog);
+    }
+
     /** For trying out the slices of a batch that would follow the tip. */
     public final class Trial {
         private final long timeMillis;
@@ -131,7 +144,7 @@ public final class Sequences {
         /** Counts the slice, unless its ID is not valid at the batch's time, or is new and has no room. */
         public boolean admit(SliceHeader slice) {
             // A chain's time never falls, so an ID that has expired here stays refused after its row has gone (P4).
-            if (!slice.publisher().isValidAt(timeMillis)) {
+            if (!slice.publisher().isValidAt(timeMillis) || isBarred(slice)) {
                 return false;
             } else if (slice.firstSequence() != 0) {
                 return true;
@@ -165,6 +178,7 @@ public final class Sequences {
     /** Moves the tip past this batch. */
     public void back(Batch batch) {
         move(batch, SESSION_AT_TIP, NEXT_AT_TIP);
+        removalAtTip = removalAfter(batch, removalAtTip);
     }
 
     /** The batch is the oldest that is backed. */
@@ -172,6 +186,12 @@ public final class Sequences {
         if (move(batch, SESSION, NEXT)) {
             onRowsRemoved();
         }
+        removal = removalAfter(batch, removal);
+    }
+
+    private static RowRemoval removalAfter(Batch batch, RowRemoval before) {
+        Checkpoint checkpoint = batch.checkpoint();
+        return checkpoint == null ? before : checkpoint.removal();
     }
 
     /** Returns true if the batch removes rows. */
@@ -195,6 +215,7 @@ public final class Sequences {
 
     /** Moves the tip back to the certified log. */
     public void giveUpBacked() {
+        removalAtTip = removal;
         rows.forEachRow(row -> set(row, SESSION_AT_TIP, NEXT_AT_TIP, rows.get(row, SESSION), rows.get(row, NEXT)));
         onRowsRemoved();
     }
@@ -227,8 +248,29 @@ public final class Sequences {
         RowRemoval next = last.next(timeMillis);
         return firstExpiryMillis > next.removedUpToMillis() && !hasEndedRows(governanceHeight)
                 ? next
-                : next.with(placesAtTip(
-                        key -> key.expiresAtMillis() <= next.removedUpToMillis() || endedAt(key) <= governanceHeight));
+                : next.with(placesAtTip(key ->
+                                key.expiresAtMillis() <= next.removedUpToMillis() || endedAt(key) <= governanceHeight))
+                        .remembering(endedAfter(next, governanceHeight));
+    }
+
+    /** The governance log needs no such memory: what loses one of its decisions also loses the checkpoints that followed. */
+    private List<EndedRows> endedAfter(RowRemoval next, long governanceHeight) {
+        if (topic == null || !hasEndedRows(governanceHeight)) {
+            return next.ended();
+        }
+        var byMember = new TreeMap<Integer, EndedRows>();
+        next.ended().forEach(earlier -> byMember.put(earlier.member(), earlier));
+        rows.forEachRow(row -> {
+            RowKey key = rows.key(row);
+            long height = endedAt(key);
+            if (rows.get(row, NEXT_AT_TIP) != 0 && height <= governanceHeight) {
+                byMember.merge(
+                        key.member(),
+                        new EndedRows(key.member(), height, catalog.revisionAt(height), EndedRows.credentialOf(key), 0),
+                        (earlier, later) -> earlier.followedBy(later, catalog));
+            }
+        });
+        return List.copyOf(byMember.values());
     }
 
     /** Whether a checkpoint with this time is due after the tip, because a row has expired. */

@@ -1,7 +1,10 @@
 package org.tallystick.ledger.governance;
 
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -12,10 +15,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Checkpoint;
+import org.tallystick.ledger.log.EndedRows;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.roster.AppId;
@@ -25,7 +30,7 @@ import org.tallystick.ledger.roster.Roster;
  * What the governance log adds up to: topics, groups, rights, limits and decisions. Nodes and clients replay the same
  * certified batches and so agree. A command that is malformed or not allowed stays in the log and has no effect.
  */
-public final class Catalog {
+public final class Catalog implements EndedRows.Decisions {
     /** The governance log is an ordinary partition, hosted by group 0. Its records are bare commands. */
     public static final int GOVERNANCE_PARTITION = BatchHeader.GOVERNANCE_PARTITION;
 
@@ -43,6 +48,9 @@ public final class Catalog {
     private final PublisherRules publisherRules = new PublisherRules();
     private final Decisions decisions = new Decisions(this);
     private final Set<String> changedAtHead = new LinkedHashSet<>();
+    /** The chain hash at each height that {@link #revisedAtHeight} has had. */
+    private final Map<Long, Digest> revisions = new HashMap<>();
+
     private Roster roster;
     private ChainHead head;
     private long revisedAtHeight;
@@ -82,6 +90,9 @@ public final class Catalog {
                     ignored.accept(app, objection);
                 }
             }
+        }
+        if (revisedAtHeight == head.height()) {
+            revisions.put(revisedAtHeight, head.hash());
         }
         return List.of();
     }
@@ -222,6 +233,16 @@ public final class Catalog {
     /** The last height that changed an existing topic or the roster, rejected a change of the roster, or revoked a credential or a publisher ID. */
     public long revisedAtHeight() {
         return revisedAtHeight;
+    }
+
+    /** The chain hash of a batch that has ended an ID or deleted a topic. */
+    public Digest revisionAt(long height) {
+        return Objects.requireNonNull(revisions.get(height));
+    }
+
+    @Override
+    public boolean hasRevision(long height, Digest chainHash) {
+        return chainHash.equals(revisions.get(height));
     }
 
     /** The topics that the last batch changed or deleted. */

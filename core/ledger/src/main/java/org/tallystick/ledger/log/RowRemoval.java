@@ -1,10 +1,12 @@
 package org.tallystick.ledger.log;
 
 import java.util.BitSet;
+import java.util.List;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.roster.Group;
 
 /**
  * The rows of sequence numbers that a checkpoint removes. A row goes only once every later batch must refuse its ID, or an old
@@ -18,21 +20,42 @@ import org.tallystick.ledger.codec.MalformedException;
  * @param removedUpToMillis no row that expires later has been removed for its age, by this checkpoint or an earlier one
  * @param notedAtMillis the time that was noted last
  * @param rows the places of the rows that go, in the table of the checkpoint's {@code here}
+ * @param ended by rising member, what is remembered of the rows that have gone before their time, here or earlier
  */
-public record RowRemoval(long removedUpToMillis, long notedAtMillis, BitSet rows) implements Encodable {
+public record RowRemoval(long removedUpToMillis, long notedAtMillis, BitSet rows, List<EndedRows> ended)
+        implements Encodable {
     public static final long GRACE_MILLIS = 60_000;
 
     public static final RowRemoval NONE = new RowRemoval(0, 0, new BitSet());
 
+    /** For a partition in which no ID has been ended. */
+    public RowRemoval(long removedUpToMillis, long notedAtMillis, BitSet rows) {
+        this(removedUpToMillis, notedAtMillis, rows, List.of());
+    }
+
     /** The times for the next checkpoint, with no rows yet. */
     public RowRemoval next(long timeMillis) {
         return timeMillis >= notedAtMillis + GRACE_MILLIS
-                ? new RowRemoval(notedAtMillis, timeMillis, new BitSet())
+                ? new RowRemoval(notedAtMillis, timeMillis, new BitSet(), ended)
                 : with(new BitSet());
     }
 
     public RowRemoval with(BitSet otherRows) {
-        return new RowRemoval(removedUpToMillis, notedAtMillis, otherRows);
+        return new RowRemoval(removedUpToMillis, notedAtMillis, otherRows, ended);
+    }
+
+    public RowRemoval remembering(List<EndedRows> otherEnded) {
+        return new RowRemoval(removedUpToMillis, notedAtMillis, rows, otherEnded);
+    }
+
+    /** True if the ID's row may have been removed for a decision that this governance log does not have. */
+    public boolean bars(RowKey key, EndedRows.Decisions log) {
+        for (int i = 0; i < ended.size(); i++) {
+            if (ended.get(i).bars(key, log)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** When the next checkpoint is due for the sake of a row with this expiry. */
@@ -45,11 +68,12 @@ public record RowRemoval(long removedUpToMillis, long notedAtMillis, BitSet rows
         long notedAtMillis = in.u64();
         byte[] rows = in.bytes(Limits.MAX_ROWS_PER_PARTITION / Byte.SIZE);
         MalformedException.require(rows.length == 0 || rows[rows.length - 1] != 0, "a set of rows ends in a zero");
-        return new RowRemoval(removedUpToMillis, notedAtMillis, BitSet.valueOf(rows));
+        return new RowRemoval(
+                removedUpToMillis, notedAtMillis, BitSet.valueOf(rows), in.list(Group.MAX_SIZE, EndedRows::read));
     }
 
     @Override
     public void write(ByteWriter out) {
-        out.i64(removedUpToMillis).i64(notedAtMillis).bytes(rows.toByteArray());
+        out.i64(removedUpToMillis).i64(notedAtMillis).bytes(rows.toByteArray()).list(ended);
     }
 }

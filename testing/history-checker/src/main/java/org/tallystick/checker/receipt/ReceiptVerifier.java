@@ -140,6 +140,7 @@ public final class ReceiptVerifier {
         in.u32(); // the last recovery
         in.raw(16); // the times up to which rows are removed
         in.raw(in.u32()); // and which others are
+        require(in.u32() == 0, "the checkpoint remembers ended rows, as none of the governance log does");
         byte[] checkpointHash = WireOutput.hash(8, in.since(checkpointStart));
         ReceiptHeader header = readCertifiedHeader(in, Map.of());
         require(

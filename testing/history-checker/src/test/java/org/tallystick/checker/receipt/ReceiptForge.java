@@ -152,6 +152,7 @@ final class ReceiptForge {
                 .raw(new byte[16])
                 .u32(1)
                 .u8(5)
+                .u32(0)
                 .bytes();
         byte[] header = new WireOutput()
                 .u16(0)

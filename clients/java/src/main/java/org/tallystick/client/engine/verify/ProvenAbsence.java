@@ -56,7 +56,7 @@ public final class ProvenAbsence implements Inquiry {
 
     /**
      * P4: ending an ID or deleting a topic removes rows early, and the checkpoint would then show a logged message as absent. So
-     * it counts only beside a governance log that reaches the checkpoint and has done neither.
+     * it counts only beside a governance log that reaches the checkpoint and has done neither, and not if a recovery has lost such a decision.
      */
     boolean holdsFor(PublisherId asker, int askersPartition, Catalog catalog) {
         return isShown()
@@ -64,6 +64,7 @@ public final class ProvenAbsence implements Inquiry {
                 && askersPartition == partition
                 && catalog.head().height() >= governanceHeight()
                 && catalog.publisherRules().endedAt(publisher.rowKey()) == PublisherRules.NEVER
+                && !proof().checkpoint().checkpoint().removal().bars(publisher.rowKey(), catalog)
                 && catalog.topicOf(partition).filter(Topic::isDeleted).isEmpty();
     }
 
