@@ -1,5 +1,6 @@
 package org.tallystick.ledger.roster;
 
+import java.nio.charset.StandardCharsets;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
@@ -11,6 +12,11 @@ public record Address(String host, int port) implements Encodable {
 
     public Address {
         MalformedException.require(!host.isEmpty() && port > 0 && port <= 0xffff, "an address must be host:port");
+        // Members sign the bytes, so no two hosts may have the same. Half of a surrogate pair would be written as '?'.
+        byte[] utf8 = host.getBytes(StandardCharsets.UTF_8);
+        MalformedException.require(
+                utf8.length <= MAX_HOST_BYTES && host.equals(new String(utf8, StandardCharsets.UTF_8)),
+                "a host must be valid Unicode of at most 255 bytes");
     }
 
     public static Address parse(String text) {
