@@ -234,25 +234,25 @@ public final class AdminEngine {
 
     CompletableFuture<Roster> addGroup(Charter charter) {
         var result = new CompletableFuture<Roster>();
-        if (!charter.isSignedByAllOf(trusted.roster())) {
-            scheduler.fail(
-                    result,
-                    new ClientException(
-                            Failure.NOT_AUTHENTIC, "Not every member has signed the charter, so nothing was sent."));
-            return result;
-        }
         governance.await(
                 catalog -> charter.number() < catalog.roster().groups().size(),
                 Assurance.QUORUM,
                 routes.requestDeadline(),
                 (catalog, isConfirmed) -> {
-                    if (charter.number() == catalog.roster().groups().size()) {
+                    // Only the log's roster can tell, because this app's own may be from before a change of keys.
+                    Roster roster = catalog.roster();
+                    boolean isNext = charter.number() == roster.groups().size();
+                    if (!(isNext ? charter.isSignedByAllOf(roster) : charter.wasSignedByAllOf(roster))) {
+                        result.completeExceptionally(new ClientException(
+                                Failure.NOT_AUTHENTIC,
+                                "Not every member has signed the charter, so nothing was sent."));
+                    } else if (isNext) {
                         logCommand(
                                 new AddGroup(charter),
                                 result,
                                 (after, height) -> conclude(charter, after.roster(), result));
                     } else {
-                        conclude(charter, catalog.roster(), result);
+                        conclude(charter, roster, result);
                     }
                 },
                 result::completeExceptionally);
