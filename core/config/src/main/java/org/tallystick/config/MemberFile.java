@@ -4,8 +4,10 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.roster.Amendment;
 import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.NodeEntry;
@@ -73,17 +75,38 @@ public record MemberFile(Member member, List<NodeEntry> nodes) {
         if (!roster.members().get(place).equals(member)) {
             throw misstated("it has another authority key");
         }
-        if (roster.groups().size() != nodes.size()) {
-            throw misstated("it has " + roster.groups().size() + " nodes, not " + nodes.size());
+        List<NodeEntry> all = nodesOf(place, roster);
+        if (all.size() != nodes.size()) {
+            throw misstated("it has " + all.size() + " nodes, not " + nodes.size());
         }
         for (int group = 0; group < nodes.size(); group++) {
-            NodeEntry listed = roster.group(group).node(place);
+            NodeEntry listed = all.get(group);
             if (!listed.equals(nodes.get(group))) {
                 throw misstated("its node in group " + group + " has other "
                         + (listed.keys().equals(nodes.get(group).keys()) ? "addresses" : "keys"));
             }
         }
         return place;
+    }
+
+    /** A roster's file has only the founding groups. But the change that admitted a newcomer lists its nodes in the added ones too. */
+    private List<NodeEntry> nodesOf(int place, Roster roster) {
+        var byGroup = new TreeMap<Integer, NodeEntry>();
+        boolean isFounder = roster.seatHistory().holderIn(0, place).name().equals(member.name());
+        for (Amendment amendment : roster.seatHistory().amendments()) {
+            if (amendment.change().holder().name().equals(member.name())) {
+                amendment.change().nodes().stream()
+                        .filter(node -> !isFounder || node.group() < nodes.size())
+                        .forEach(node -> byGroup.put(node.group(), node.entry()));
+            }
+        }
+        for (int group = 0; group < roster.groups().size(); group++) {
+            byGroup.put(group, roster.group(group).node(place));
+        }
+        if (byGroup.lastKey() >= byGroup.size()) {
+            throw misstated("it has a node in group " + byGroup.lastKey() + ", but not in every earlier one");
+        }
+        return List.copyOf(byGroup.values());
     }
 
     private ConfigException misstated(String how) {
