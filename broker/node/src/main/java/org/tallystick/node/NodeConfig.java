@@ -77,6 +77,14 @@ public record NodeConfig(
         return JsonFile.read(file, "node configuration", NodeConfig::parse);
     }
 
+    /**
+     * Call it once the store has the data folder. A node that was set up with a later roster never learns of those changes, and an
+     * auditor with the founding roster needs their proofs.
+     */
+    public void keepRosterInDataFolder() {
+        RosterStore.keepIfLater(seat().roster(), dataFolder());
+    }
+
     private static NodeConfig parse(JsonSection in) {
         Roster roster = RosterStore.latestOf(RosterFile.readSigned(in.path("roster")), in.path("data"));
         // Without it, anyone could make up a roster around this node's public keys, and sign for every member.

@@ -68,6 +68,7 @@ final class RealPlatform implements Platform {
         StoreOptions options = interceptors.storeSizes().with(KeepPolicy.onDisk(config.diskMibPerSecond()));
         store = parts.add(
                 DataFolder.open(config.dataFolder(), seat, options, interceptors::disk, LOG::info), Store::close);
+        config.keepRosterInDataFolder();
 
         self = LocalIdentity.ofNode(
                 rosters, seat.groupId(), seat.member(), config.keys().signing());

@@ -48,6 +48,13 @@ final class RosterStore {
         return kept.exchange().equals(configured.exchange()) ? configured.mergedWith(kept) : configured;
     }
 
+    static void keepIfLater(Roster roster, Path dataFolder) {
+        Path file = dataFolder.resolve(FILE);
+        if (roster.epoch() > (Files.exists(file) ? RosterFile.read(file).epoch() : 0)) {
+            RosterFile.write(file, roster);
+        }
+    }
+
     LatestRoster latest() {
         return latest;
     }
