@@ -53,7 +53,9 @@ final class RecoverCommand {
                 + ", or a later one, is enacted on it. Meanwhile you can start it to serve readers.");
     }
 
-    @Command(description = "Only if `sign` asks for it: write the batches that this node holds and too few others do.")
+    @Command(
+            description =
+                    "If `sign` asks for it: write the batches that too few others hold, or another group's copy of the governance log.")
     void supply(
             @Parameters(paramLabel = "CONFIG", description = CONFIG) Path config,
             @Parameters(paramLabel = "FOLDER", description = FOLDER) Path folder)

@@ -19,6 +19,7 @@ import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.RecoveryPlan;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.roster.GroupTree;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.node.recovery.RecoveryReview;
 import picocli.CommandLine.Command;
@@ -46,7 +47,7 @@ final class RecoverSignCommand implements Callable<Integer> {
     @Option(
             names = "--charters",
             paramLabel = "DIR",
-            description = "The charters, for a group that was added after the founding.")
+            description = "The charters, if any group was added after the founding.")
     private @Nullable Path charters;
 
     @Option(
@@ -55,6 +56,11 @@ final class RecoverSignCommand implements Callable<Integer> {
             split = ",",
             description = "Sign although this member's report or batches cannot be had. What it alone holds is lost.")
     private List<String> without = new ArrayList<>();
+
+    @Option(
+            names = "--without-other-groups",
+            description = "Sign for group 0 although the other groups' copies of the governance log cannot be had.")
+    private boolean doesWithoutOtherGroups;
 
     @Option(names = "--check", description = "Only show the plan, to compare its fingerprint with the other members.")
     private boolean checksOnly;
@@ -68,6 +74,7 @@ final class RecoverSignCommand implements Callable<Integer> {
         review.receiptsLeftOut().forEach(RecoverSignCommand::leaveOut);
         show(review, roster);
         requireComplete(review, roster, signer);
+        requireGovernanceCopies(review, roster);
         if (checksOnly) {
             System.out.println(
                     "Nothing was signed. Compare the plan's fingerprint with the other members, and your report's with your operator.");
@@ -166,6 +173,29 @@ final class RecoverSignCommand implements Callable<Integer> {
                             + ". Ask each for its `tally recover report`, or for `tally recover supply` if it has reported. A report"
                             + " that is not valid mostly comes of an old roster, yours or theirs, or of another number: see docs/guides/recovery.md. Only if"
                             + " theirs cannot be had, add --without " + names.replace(" ", "") + ".");
+        }
+    }
+
+    /** Other groups can take no decision that follows one which group 0 has lost. Of f + 1 members' copies one is honest. */
+    private void requireGovernanceCopies(RecoveryReview review, Roster roster) {
+        int needed = roster.group(0).maxFaulty() + 1;
+        if (review.plan().group() != GroupTree.ROOT
+                || review.governanceCopies().size() >= needed
+                || doesWithoutOtherGroups) {
+            return;
+        }
+        if (roster.groups().size() > 1 || (charters != null && Files.exists(CharterFile.pathIn(charters, 1)))) {
+            throw new CommandException(
+                    "Nothing was signed, because the plan may lose decisions that other groups have acted on,"
+                            + " and those could then take no more. Each member stops one of its nodes in another group, runs `tally recover supply`"
+                            + " there with this folder, and starts it again. The folder has "
+                            + review.governanceCopies().size()
+                            + " valid copies of the governance log from members that have reported, and needs " + needed
+                            + ". Only if they cannot be had, add --without-other-groups.");
+        }
+        if (charters == null) {
+            System.out.println(
+                    "This plan is for an exchange of one group. If any has been added, pass --charters DIR.");
         }
     }
 

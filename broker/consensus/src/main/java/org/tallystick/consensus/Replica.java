@@ -165,7 +165,7 @@ public final class Replica {
         peers = new Peers(env, timeout, usual, lateness, shortage);
         var heights = new HeightTable();
         heartbeats = new Heartbeats(env, core, heights, peers, strain);
-        lag = new Lag(env, heights, peers, shortage);
+        lag = new Lag(env, heights, peers, shortage, core.partitions().catalog());
 
         var backlogs = new PerPartition<>(Backlog::new);
         diskShares = new DiskShares(core.holdings(), seat.size());

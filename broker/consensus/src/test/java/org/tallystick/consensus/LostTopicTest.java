@@ -230,7 +230,7 @@ class LostTopicTest {
         assertThat(publishTo(proofOf("kept")).provenance().placement()).isEqualTo(before.placement());
     }
 
-    /** The recovery keeps no batch that names more of the governance log than is kept, but a liar still has its PREPAREs. */
+    /** No report has the batch, which names more of the governance log than is kept, but a liar still has its PREPAREs. */
     @Test
     void aLockThatRestsOnLostDecisionsCannotWedgeAPartition() throws InvalidProofException {
         int partition = create("kept").placement().firstPartition();

@@ -1,6 +1,7 @@
 package org.tallystick.consensus.catchup;
 
 import java.util.List;
+import org.tallystick.consensus.core.Chain;
 import org.tallystick.consensus.core.Core;
 import org.tallystick.consensus.env.Environment;
 import org.tallystick.consensus.health.DiskState;
@@ -11,6 +12,7 @@ import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.HistoryQuery.Purpose;
 import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.proof.CertifiedRange;
 
 /**
@@ -28,6 +30,7 @@ public final class GovernanceFetcher {
     private final Peers peers;
     private final DiskState disk;
     private long steps;
+    private boolean hasNotedARival;
 
     public GovernanceFetcher(Environment env, Core core, Peers peers, DiskState disk) {
         this.env = env;
@@ -62,8 +65,21 @@ public final class GovernanceFetcher {
     public void onReply(HistoryReply reply) {
         for (CertifiedRange range : reply.ranges()) {
             if (range.partition() == Catalog.GOVERNANCE_PARTITION && !disk.isBehind()) {
+                noteIfRival(range);
                 core.onGovernanceRange(range);
             }
+        }
+    }
+
+    private void noteIfRival(CertifiedRange range) {
+        ChainHead head = core.partitions().catalog().head();
+        if (!hasNotedARival && Chain.contradict(range.batches(), head.height(), head.hash())) {
+            hasNotedARival = true;
+            env.effects()
+                    .note("A certified batch of the governance log contradicts this node's copy at height "
+                            + head.height()
+                            + ", so a recovery of group 0 has lost one of the two. If this node's is the lost one, it takes no more decisions."
+                            + " Keep its data folder, and see docs/guides/recovery.md.");
         }
     }
 }

@@ -49,7 +49,7 @@ final class BatchRules {
         }
         // Each slice comes from its publisher (P6), and carries that publisher's next sequence number (P4).
         return slot.isAdmitted
-                && !checkpoints.hasUnstatedRecovery(partition)
+                && !checkpoints.isResuming(partition)
                 && !(partition.checksSignatures && slot.hasTags)
                 && header.timeMillis() >= clock - toleranceMillis
                 && header.timeMillis()

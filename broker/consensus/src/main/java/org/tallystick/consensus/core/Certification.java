@@ -52,7 +52,8 @@ final class Certification {
      * chain which the replica backs is shorter than it or contradicts it, and so may be dropped.
      */
     boolean adopt(Partition partition, CertifiedRange range, @Nullable LogStart start) {
-        if (adopt(partition, range)) {
+        int epoch = range.last().header().epoch();
+        if (adopt(partition, range.certificate(), range.batches(), epoch, Holdings.NOBODY)) {
             return true;
         }
         if (start == null
@@ -61,24 +62,14 @@ final class Certification {
             return false;
         }
         if (!isBarredByRecovery(partition, range.certificate()) && partition.agreesWithItsCommit(range.batches())) {
-            // The jump is judged once, before it is made. Until the range is certified the head is above the lock, and
-            // would pass
-            // for one that a recovery gave up.
+            // It is not judged again: between the jump and the certificate, the head would pass for a lost one.
             partition.skipTo(start);
             listener.onProof(partition, range.certificate(), range.batches());
-            certifyFetched(partition, range.batches(), range.certificate(), Holdings.NOBODY);
+            range.batches().forEach(batch -> partition.hold(batch, Holdings.NOBODY));
+            certifyFetched(partition, range.batches(), range.certificate());
             listener.onSkipped(partition);
         }
         return true;
-    }
-
-    private boolean adopt(Partition partition, CertifiedRange range) {
-        return adopt(
-                partition,
-                range.certificate(),
-                range.batches(),
-                range.last().header().epoch(),
-                Holdings.NOBODY);
     }
 
     /**
@@ -103,12 +94,10 @@ final class Certification {
             listener.onFork(partition, Math.min(leaf.height(), partition.committedHeight()), proof, path);
             return false;
         }
-        if (certifies) {
-            certifyFetched(partition, path, proof, onTheWordOf);
-            return true;
-        }
         path.forEach(batch -> partition.hold(batch, onTheWordOf));
-        if (leaf.height() >= partition.certifiedHeight()
+        if (certifies) {
+            certifyFetched(partition, path, proof);
+        } else if (leaf.height() >= partition.certifiedHeight()
                 && leaf.outranks(partition.lock().leaf())) {
             groupCommit.record(new JournalRecord.Adopted(proof.bare()));
             partition.raiseLock(Lock.of(proof));
@@ -117,12 +106,10 @@ final class Certification {
         return true;
     }
 
-    private void certifyFetched(Partition partition, List<Batch> path, QuorumProof certificate, int onTheWordOf) {
-        path.forEach(batch -> partition.hold(batch, onTheWordOf));
+    private void certifyFetched(Partition partition, List<Batch> path, QuorumProof certificate) {
         groupCommit.record(new JournalRecord.Adopted(certificate.bare()));
         noteLiveBatches(partition, path);
         certify(partition, path, certificate.leaf(), () -> certificate);
-        partition.markChanged();
     }
 
     /**

@@ -50,15 +50,20 @@ public final class Checkpoints {
     public boolean isCalledFor(Partition partition, long clockMillis, long governanceHeight) {
         return (!hasRekeyCheckpoint(partition) && epochs.rekeyHeight() <= governanceHeight)
                 || placementsOf(partition).lastGrowthUpTo(governanceHeight) > partition.chain.checkpointedUnder()
-                || hasUnstatedRecovery(partition)
+                || isResuming(partition)
                 || hasUnstatedTime(partition, clockMillis);
     }
 
     /**
-     * True for the governance log from a recovery until a certified checkpoint states it. The log takes no slice meanwhile,
-     * because a new topic would get the partition IDs of any that the recovery has lost.
+     * True for the governance log, which then takes no slice, until it has stated the last recovery and has every height that a base
+     * names. A new topic would get a lost one's partition IDs, and a new roster would put such a base in the wrong epoch (P8, P10).
      */
-    public boolean hasUnstatedRecovery(Partition partition) {
+    public boolean isResuming(Partition partition) {
+        long missing = eligibility.recovery().enacted().governanceHeight() - partitions.governanceHeight();
+        return hasUnstatedRecovery(partition) || (partition.id == Catalog.GOVERNANCE_PARTITION && missing > 0);
+    }
+
+    private boolean hasUnstatedRecovery(Partition partition) {
         return partition.id == Catalog.GOVERNANCE_PARTITION
                 && partitions.catalog().recovery() < lastRecovery();
     }
@@ -69,7 +74,7 @@ public final class Checkpoints {
      */
     public @Nullable Checkpoint next(Partition partition, long timeMillis, long clockMillis, long governanceHeight) {
         Placements placements = placementsOf(partition);
-        long dueSince = hasUnstatedRecovery(partition) || hasUnstatedTime(partition, clockMillis)
+        long dueSince = isResuming(partition) || hasUnstatedTime(partition, clockMillis)
                 ? Long.MAX_VALUE
                 : Math.max(epochs.beginningAt(governanceHeight), placements.lastGrowthUpTo(governanceHeight));
         Retention retention = partition.retentionAt(governanceHeight);

@@ -48,7 +48,7 @@ public final class CheckpointSchedule {
                 && checkpoints.timeFor(partition, env.wallMillis())
                         >= chain.tip().timeMillis()
                 && !chain.backsCheckpoint()
-                && (checkpoints.hasUnstatedRecovery(partition)
+                && (checkpoints.isResuming(partition)
                         || env.since(timeout.timesOf(partition).leaderSince)
                                 >= timeout.timesOf(partition).backOff(QUIET_MICROS));
     }

@@ -22,8 +22,10 @@ public final class Lag {
     private final HeightTable certified;
     private final Peers peers;
     private final Shortage shortage;
+    private final Catalog catalog;
 
-    public Lag(Environment env, HeightTable certified, Peers peers, Shortage shortage) {
+    public Lag(Environment env, HeightTable certified, Peers peers, Shortage shortage, Catalog catalog) {
+        this.catalog = catalog;
         this.env = env;
         this.certified = certified;
         this.peers = peers;
@@ -80,7 +82,10 @@ public final class Lag {
             if (peer.head != null && peer.head.removeIf(this::has) && peer.head.isEmpty()) {
                 raiseTarget(peer);
             }
-            peer.claims.entrySet().removeIf(entry -> !renew(entry.getValue(), certified.get(entry.getKey())));
+            peer.claims
+                    .entrySet()
+                    .removeIf(entry ->
+                            !renew(entry.getValue(), certified.get(entry.getKey())) || catalog.isLost(entry.getKey()));
         }
         if (shortage.mayStayAway() && isOutrun()) {
             shortage.stayAway();
@@ -122,7 +127,8 @@ public final class Lag {
         return claim.height > certifiedHeight;
     }
 
+    /** A peer that is yet to be rebuilt may still host a topic that a recovery of group 0 has lost. */
     private boolean has(Height height) {
-        return certified.get(height.partition()) >= height.height();
+        return certified.get(height.partition()) >= height.height() || catalog.isLost(height.partition());
     }
 }

@@ -106,7 +106,7 @@ public final class Proposer {
     private boolean hasRecordsToPropose(Partition partition) {
         return backlogs.of(partition).drainedAt != partition.chain.rewinds()
                 && !backlogs.of(partition).queues.isEmpty()
-                && !core.checkpoints().hasUnstatedRecovery(partition)
+                && !core.checkpoints().isResuming(partition)
                 && disk.space().takesSlicesFor(partition.id);
     }
 

@@ -26,8 +26,10 @@ import org.tallystick.ledger.roster.LeaderSchedule;
  * @param bases by rising partition
  * @param earlier the recoveries that the bases descend from, latest first, each without earlier ones of its own. What those gave
  *     up can lie below a base, where the base alone does not tell it from an ancestor
+ * @param governanceHeight in group 0, the highest that any base names, if the governance log's own base is lower. Otherwise 0
  */
-public record RecoveryBases(int number, List<Base> bases, List<RecoveryBases> earlier) implements Encodable {
+public record RecoveryBases(int number, List<Base> bases, List<RecoveryBases> earlier, long governanceHeight)
+        implements Encodable {
     /** For the last recovery, and again for all earlier ones together, so that a survey fits a frame. */
     public static final int MAX_BASES = Catalog.MAX_PARTITIONS_PER_GROUP + 1;
 
@@ -77,6 +79,10 @@ public record RecoveryBases(int number, List<Base> bases, List<RecoveryBases> ea
                     bases.get(i - 1).partition() < bases.get(i).partition(),
                     "a recovery's partitions are out of order");
         }
+    }
+
+    public RecoveryBases(int number, List<Base> bases, List<RecoveryBases> earlier) {
+        this(number, bases, earlier, 0);
     }
 
     public RecoveryBases(int number, List<Base> bases) {
@@ -157,7 +163,8 @@ public record RecoveryBases(int number, List<Base> bases, List<RecoveryBases> ea
                 in.list(MAX_BASES, Base::read),
                 in.list(
                         LeaderSchedule.MAX_RECOVERY,
-                        rest -> new RecoveryBases(rest.u32(), rest.list(MAX_BASES, Base::read))));
+                        rest -> new RecoveryBases(rest.u32(), rest.list(MAX_BASES, Base::read))),
+                in.u64());
     }
 
     @Override
@@ -166,5 +173,6 @@ public record RecoveryBases(int number, List<Base> bases, List<RecoveryBases> ea
         out.list(earlier.stream()
                 .<Encodable>map(other -> rest -> rest.u32(other.number).list(other.bases))
                 .toList());
+        out.i64(governanceHeight);
     }
 }

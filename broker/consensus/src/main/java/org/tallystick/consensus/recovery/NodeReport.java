@@ -18,6 +18,7 @@ import org.tallystick.ledger.crypto.Signature;
 import org.tallystick.ledger.crypto.SignaturePurpose;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.PlacementProof;
 import org.tallystick.ledger.governance.RecoveryPlan;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
@@ -40,8 +41,16 @@ import org.tallystick.ledger.roster.Roster;
  * @param counter above every counter that the node signed before, whether or not its disk remembers them
  * @param claims by rising partition, leaving out the empty ones
  * @param enacted the last recovery that the node knows. This alone is its bare word
+ * @param lastPlaced in group 0, the last placement that its governance log states, or null if there is none
  */
-public record NodeReport(int group, int member, int number, long counter, List<Claim> claims, RecoveryBases enacted)
+public record NodeReport(
+        int group,
+        int member,
+        int number,
+        long counter,
+        List<Claim> claims,
+        RecoveryBases enacted,
+        @Nullable PlacementProof lastPlaced)
         implements Encodable {
     /**
      * @param head the last certified batch, or null if there is none
@@ -164,6 +173,10 @@ public record NodeReport(int group, int member, int number, long counter, List<C
         }
     }
 
+    public NodeReport(int group, int member, int number, long counter, List<Claim> claims, RecoveryBases enacted) {
+        this(group, member, number, counter, claims, enacted, null);
+    }
+
     public WithSignature signedBy(SigningKey nodeKey, Digest exchange) {
         return new WithSignature(this, nodeKey.sign(SignaturePurpose.REPORT.message(exchange, digest())));
     }
@@ -180,11 +193,18 @@ public record NodeReport(int group, int member, int number, long counter, List<C
                 in.u32(),
                 in.u64(),
                 in.list(Catalog.MAX_PARTITIONS_PER_GROUP + 1, Claim::read),
-                RecoveryBases.read(in));
+                RecoveryBases.read(in),
+                in.optional(PlacementProof::read));
     }
 
     @Override
     public void write(ByteWriter out) {
-        out.u16(group).u8(member).u32(number).i64(counter).list(claims).put(enacted);
+        out.u16(group)
+                .u8(member)
+                .u32(number)
+                .i64(counter)
+                .list(claims)
+                .put(enacted)
+                .optional(lastPlaced);
     }
 }

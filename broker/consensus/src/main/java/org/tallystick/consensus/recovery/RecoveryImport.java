@@ -36,6 +36,7 @@ public final class RecoveryImport {
     private final List<JournalRecord> lastRecords;
     private final Verifier verifier;
     private final Set<Integer> locked = new HashSet<>();
+    private final List<JournalRecord> baseLocks = new ArrayList<>();
     private List<JournalRecord> waiting = new ArrayList<>();
     private long waitingBytes;
 
@@ -97,6 +98,8 @@ public final class RecoveryImport {
         waiting.add(new JournalRecord.Adopted(proof.bare()));
         if (proof.phase() == Phase.ATTEST) {
             heads.put(proof.leaf().partition(), batches.getLast().head());
+        } else {
+            baseLocks.add(new JournalRecord.Adopted(proof.bare()));
         }
         if (waitingBytes >= SYNC_BYTES) {
             sync();
@@ -112,6 +115,9 @@ public final class RecoveryImport {
     /** Returns true if the node may vote as soon as it holds the bases, and false if the recovery excuses nothing that it forgot. */
     public boolean finish() {
         waiting.addAll(lastRecords);
+        // The store keeps a higher lock until it knows that the recovery gave that up, so it is offered the bases
+        // again.
+        waiting.addAll(baseLocks);
         sync();
         return lastRecords.contains(new JournalRecord.Amnesia(false));
     }

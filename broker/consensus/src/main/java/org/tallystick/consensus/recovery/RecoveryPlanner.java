@@ -18,16 +18,20 @@ import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.SignaturePurpose;
 import org.tallystick.ledger.crypto.VerifyingKey;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.PlacementProof;
 import org.tallystick.ledger.governance.RecoveryPlan;
+import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.ProofCache;
 import org.tallystick.ledger.proof.Verifier;
+import org.tallystick.ledger.roster.Amendment;
 import org.tallystick.ledger.roster.GroupTree;
 import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.trust.EpochProof;
 
 /**
  * Works out a recovery from the reports. The same reports and batches give the same plan, so each authority makes its own and
@@ -62,18 +66,37 @@ public final class RecoveryPlanner {
         @Nullable
         CertifiedHeader supplied;
 
+        /** True once a range that it supplied has ended in its head. Those of its nodes in other groups may lead further. */
+        boolean isHeadSupplied;
+
+        /** The lowest governance height that any of its proven batches names. */
+        long leastNamed = Long.MAX_VALUE;
+
         Holding(int member, NodeReport.Claim stated, NodeReport.Proven claim) {
             this.member = member;
             this.stated = stated;
             this.claim = claim;
+            if (claim.head() != null) {
+                onShown(claim.head().header());
+            }
+            if (claim.lock() != null) {
+                onShown(claim.lock().batches().getFirst().header());
+            }
         }
 
-        /** The highest that any batch names which it offers. */
-        long governanceHeight() {
-            LockChain lock = claim.lock();
-            return Math.max(
-                    supplied == null ? 0 : supplied.header().governanceHeight(),
-                    lock == null ? 0 : lock.batches().getLast().header().governanceHeight());
+        void onShown(BatchHeader header) {
+            leastNamed = Math.min(leastNamed, header.governanceHeight());
+        }
+    }
+
+    /** A lock or a certificate, and the governance height that its batch names. */
+    private record Candidate(Leaf leaf, long governanceHeight) {
+        static Candidate of(CertifiedHeader proof) {
+            return new Candidate(proof.certificate().leaf(), proof.header().governanceHeight());
+        }
+
+        Candidate orHigher(Candidate other) {
+            return other.leaf.outranks(leaf) ? other : this;
         }
     }
 
@@ -85,6 +108,7 @@ public final class RecoveryPlanner {
     private final Map<Integer, List<Holding>> holdings = new TreeMap<>();
     private final Map<Integer, RecoveryBases> enacted = new TreeMap<>();
     private final Map<Integer, Leaf> receipts = new TreeMap<>();
+    private final List<PlacementProof> placements = new ArrayList<>();
 
     public RecoveryPlanner(Roster roster, int group, int number) {
         this.roster = roster;
@@ -113,14 +137,32 @@ public final class RecoveryPlanner {
         for (NodeReport.Claim claim : report.claims()) {
             verified.add(new Holding(member, claim, claim.verify(verifier, group)));
         }
+        addPlacement(report.lastPlaced());
         reporters.put(member, new RecoveryPlan.Reporter(member, report.counter(), digest));
         enacted.put(member, report.enacted());
         verified.forEach(holding -> holdings.computeIfAbsent(holding.stated.partition(), _ -> new ArrayList<>())
                 .add(holding));
     }
 
+    private void addPlacement(@Nullable PlacementProof proof) throws InvalidProofException {
+        try {
+            if (proof != null && group == GroupTree.ROOT) {
+                proof.verify(verifier);
+                placements.add(proof);
+            }
+        } catch (InvalidProofException e) {
+            if (!e.isOutdated()) {
+                throw e;
+            }
+        }
+    }
+
     public int reporters() {
         return reporters.size();
+    }
+
+    public boolean hasReportOf(int member) {
+        return reporters.containsKey(member);
     }
 
     /** The height above which certified batches must be supplied. */
@@ -169,6 +211,13 @@ public final class RecoveryPlanner {
                 if (!next.after(head).isEmpty()) {
                     holding.supplied = CertifiedHeader.of(
                             next.range(), next.range().batches().size() - 1);
+                    holding.onShown(next.range().first().header());
+                    CertifiedHeader own = holding.claim.head();
+                    holding.isHeadSupplied |= own != null
+                            && next.range()
+                                    .last()
+                                    .hash()
+                                    .equals(own.certificate().leaf().batchHash());
                 }
             }
         }
@@ -184,24 +233,28 @@ public final class RecoveryPlanner {
         receipts.merge(leaf.partition(), leaf, RecoveryPlanner::higher);
     }
 
-    /** @throws InvalidProofException if the number has been used, so that its views are not new, or an earlier recovery is disputed */
+    /**
+     * @throws InvalidProofException if the number has been used, so that its views are not new, if an earlier recovery is disputed,
+     *     or if the plan would lose a change of the roster
+     */
     public Outcome plan() throws InvalidProofException {
         var bases = new ArrayList<RecoveryBases.Base>();
         var losses = new ArrayList<RecoveryPlan.Loss>();
         var unsupplied = new TreeSet<Integer>();
         var partitions = new TreeSet<>(holdings.keySet());
         partitions.addAll(receipts.keySet());
-        long governanceHeight = group == GroupTree.ROOT ? 0 : Long.MAX_VALUE;
+        int log = Catalog.GOVERNANCE_PARTITION;
+        Leaf governance = baseOf(log, holdings.getOrDefault(log, List.of())).leaf;
+        long namedHeight = 0;
         for (int partition : partitions) {
             List<Holding> all = holdings.getOrDefault(partition, List.of());
-            boolean isGovernance = partition == Catalog.GOVERNANCE_PARTITION;
-            Leaf base = baseOf(partition, all, isGovernance ? Long.MAX_VALUE : governanceHeight);
-            if (isGovernance) {
-                governanceHeight = base.height();
-            }
+            Candidate best =
+                    isOfALostTopic(partition, all, governance.height()) ? emptyBase(partition) : baseOf(partition, all);
+            Leaf base = best.leaf;
+            namedHeight = Math.max(namedHeight, best.governanceHeight);
             Leaf proven = higher(base, receipts.getOrDefault(partition, base));
             for (Holding holding : all) {
-                Leaf claimed = highestIn(holding, all, base);
+                Leaf claimed = highestIn(holding, all, best).leaf;
                 if (claimed.outranks(base)) {
                     unsupplied.add(holding.member);
                     proven = higher(proven, claimed);
@@ -218,7 +271,8 @@ public final class RecoveryPlanner {
                 losses.add(new RecoveryPlan.Loss(partition, base.height(), proven.height()));
             }
         }
-        var kept = new RecoveryBases(number, bases, earlierThan(bases));
+        long lostHeight = group == GroupTree.ROOT ? lostGovernance(governance, namedHeight, losses) : 0;
+        var kept = new RecoveryBases(number, bases, earlierThan(bases), lostHeight);
         var plan = new RecoveryPlan(
                 group,
                 number,
@@ -227,6 +281,42 @@ public final class RecoveryPlanner {
                 losses.size(),
                 losses.subList(0, Math.min(losses.size(), RecoveryPlan.MAX_LISTED_LOSSES)));
         return new Outcome(plan, kept, losses, unsupplied, strayedFrom(kept), unprovenBeyond(kept));
+    }
+
+    /**
+     * A quorum votes for a batch only once it has the governance height which that names. So a base that names more than is kept
+     * proves a loss, which this adds. Returns that height, or else 0.
+     */
+    private long lostGovernance(Leaf base, long namedHeight, List<RecoveryPlan.Loss> losses)
+            throws InvalidProofException {
+        int log = Catalog.GOVERNANCE_PARTITION;
+        requireLastChangeKept(base);
+        if (namedHeight <= base.height()) {
+            return 0;
+        }
+        long listed = !losses.isEmpty() && losses.getFirst().partition() == log
+                ? losses.removeFirst().provenHeight()
+                : 0;
+        losses.addFirst(new RecoveryPlan.Loss(log, base.height(), Math.max(listed, namedHeight)));
+        return namedHeight;
+    }
+
+    /** The roster would give the lost enactment's height one epoch and the log another, so no batch there could be valid (P8). */
+    private void requireLastChangeKept(Leaf base) throws InvalidProofException {
+        if (roster.epoch() == 0) {
+            return;
+        }
+        Amendment last = roster.seatHistory().amendments().getLast();
+        boolean isRival = last.proof() instanceof EpochProof proof
+                && base.height() == last.height()
+                && !base.batchHash().equals(proof.batch().hash());
+        check(
+                base.height() >= last.height() && !isRival,
+                "of a LOSS in the governance log: it would be kept to height " + base.height()
+                        + ", without the change at height "
+                        + last.height() + " that began epoch " + roster.epoch()
+                        + " of the roster. It could then decide nothing. Have any node that holds that change supply it,"
+                        + " or see \"A lost change of the roster\" in docs/guides/recovery.md");
     }
 
     /** The recoveries in whose views these bases lie, and so on back, as far as any report knows them and there is room. */
@@ -304,49 +394,62 @@ public final class RecoveryPlanner {
     }
 
     /**
-     * The highest lock or certificate whose batches an honest node holds or will be given.
-     *
-     * @param governanceHeight what is kept of the governance log. A batch that was judged under more rests on decisions
-     *     that are lost, and may be of a topic that no longer exists
+     * Nobody could read a lost topic's batches, so to keep them would only hide their loss. A topic is kept if a batch of it was
+     * judged under what is kept of the governance log, or if that places it or a later one, which an honest holder's report proves.
      */
-    private Leaf baseOf(int partition, List<Holding> all, long governanceHeight) {
-        CertifiedHeader floorProof = floorOf(all);
-        Leaf floor = floorProof != null
-                ? floorProof.certificate().leaf()
-                : new Leaf(
+    private boolean isOfALostTopic(int partition, List<Holding> all, long keptHeight) {
+        return group == GroupTree.ROOT
+                && partition != Catalog.GOVERNANCE_PARTITION
+                && floorOf(all) == null
+                && all.stream().allMatch(holding -> holding.leastNamed > keptHeight)
+                && placements.stream()
+                        .noneMatch(proof -> proof.checkpoint().batch().header().height() <= keptHeight
+                                && (proof.placement().firstPartition() > partition
+                                        || proof.placement().covers(partition)));
+    }
+
+    private Candidate emptyBase(int partition) {
+        return new Candidate(
+                new Leaf(
                         partition,
                         0,
                         0,
-                        ChainHead.genesis(roster.exchange(), partition).hash());
-        Leaf base = floor;
+                        ChainHead.genesis(roster.exchange(), partition).hash()),
+                0);
+    }
+
+    /**
+     * The highest lock or certificate whose batches an honest node holds or will be given. One that names more of the governance log
+     * than is kept counts too, because its messages may have been acknowledged (P1).
+     */
+    private Candidate baseOf(int partition, List<Holding> all) {
+        CertifiedHeader floorProof = floorOf(all);
+        Candidate floor = floorProof != null ? Candidate.of(floorProof) : emptyBase(partition);
+        Candidate base = floor;
         for (Holding holding : all) {
-            if (holding.governanceHeight() > governanceHeight) {
-                continue;
-            }
-            Leaf reached = holding.supplied == null
-                    ? floor
-                    : holding.supplied.certificate().leaf();
             CertifiedHeader head = holding.claim.head();
-            boolean isHeadHeld = head == null
-                    || !head.certificate().leaf().outranks(floor)
-                    || head.certificate().leaf().batchHash().equals(reached.batchHash());
-            base = higher(base, reached);
+            boolean isHeadHeld =
+                    head == null || !head.certificate().leaf().outranks(floor.leaf) || holding.isHeadSupplied;
+            base = holding.supplied == null ? base : base.orHigher(Candidate.of(holding.supplied));
             base = isHeadHeld ? highestIn(holding, all, base) : base;
         }
         return base;
     }
 
     /** The highest of the member's head, its lock and {@code least}. As in a view change, retired keys prove nothing of a later epoch. */
-    private static Leaf highestIn(Holding holding, List<Holding> all, Leaf least) {
+    private static Candidate highestIn(Holding holding, List<Holding> all, Candidate least) {
         CertifiedHeader head = holding.claim.head();
         LockChain lock = holding.claim.lock();
-        Leaf highest = head == null ? least : higher(least, head.certificate().leaf());
-        boolean isLockHonoured = lock != null
-                && lock.batches().getLast().header().epoch() <= holding.claim.lockKeysThrough()
+        Candidate highest = head == null ? least : least.orHigher(Candidate.of(head));
+        if (lock == null) {
+            return highest;
+        }
+        BatchHeader last = lock.batches().getLast().header();
+        boolean isHonoured = last.epoch() <= holding.claim.lockKeysThrough()
                 && all.stream()
                         .flatMap(other -> Stream.ofNullable(other.claim.head()))
                         .allMatch(other -> other.header().epoch() <= holding.claim.lockKeysThrough());
-        return lock != null && isLockHonoured ? higher(highest, lock.proof().leaf()) : highest;
+        return isHonoured ? highest.orHigher(new Candidate(lock.proof().leaf(), last.governanceHeight())) : highest;
     }
 
     private static Leaf higher(Leaf one, Leaf other) {

@@ -21,12 +21,15 @@ import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.ApprovedRecovery;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.PlacementProof;
+import org.tallystick.ledger.governance.Placements;
 import org.tallystick.ledger.governance.RecoveryPlan;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.roster.LeaderSchedule;
@@ -42,6 +45,7 @@ public final class StoppedReplica {
     private final Journal journal;
     private final History history;
     private final Anchors anchors;
+    private final List<Batch> governance;
 
     /** Those that its group orders. */
     private final List<RecoveredPartition> partitions;
@@ -52,6 +56,7 @@ public final class StoppedReplica {
         this.history = history;
         status = recovered.recovery();
         counter = recovered.counter();
+        governance = recovered.governance();
         anchors = new Anchors(history, seat::roster);
         partitions = recovered.partitions().stream()
                 .filter(stored -> seat.ordersGovernance() || stored.partition() != Catalog.GOVERNANCE_PARTITION)
@@ -90,9 +95,21 @@ public final class StoppedReplica {
                 .filter(stored -> stored.lock() != null)
                 .map(this::claimOf)
                 .toList();
+        PlacementProof lastPlaced = seat.ordersGovernance() ? lastPlaced() : null;
         journal.appendAndSync(List.of(new JournalRecord.RecoveryStatus(number, reportCounter, status.enacted())));
-        return new NodeReport(seat.groupId(), seat.member(), number, reportCounter, claims, status.enacted())
+        return new NodeReport(
+                        seat.groupId(), seat.member(), number, reportCounter, claims, status.enacted(), lastPlaced)
                 .signedBy(nodeKey, seat.roster().exchange());
+    }
+
+    private @Nullable PlacementProof lastPlaced() {
+        try {
+            return Placements.proveLast(
+                            seat.roster(), governance, height -> read(Catalog.GOVERNANCE_PARTITION, height - 1))
+                    .orElse(null);
+        } catch (InvalidProofException e) {
+            throw new DamagedHistoryException("A checkpoint of the governance log is false", e);
+        }
     }
 
     private NodeReport.Claim claimOf(RecoveredPartition stored) {
@@ -142,6 +159,16 @@ public final class StoppedReplica {
                 out.accept(new SuppliedRange(start, range));
                 height = range.last().height();
             }
+        }
+    }
+
+    /** Hands out its copy of the governance log, for a recovery of group 0 that may otherwise lose what this group has acted on. */
+    public void supplyGovernance(Consumer<SuppliedRange> out) {
+        int log = Catalog.GOVERNANCE_PARTITION;
+        for (long height = 0; height < history.height(log); ) {
+            CertifiedRange range = read(log, height);
+            out.accept(new SuppliedRange(null, range));
+            height = range.last().height();
         }
     }
 

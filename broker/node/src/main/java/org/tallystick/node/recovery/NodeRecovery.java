@@ -3,6 +3,7 @@ package org.tallystick.node.recovery;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.Consumer;
 import org.tallystick.config.ConfigException;
 import org.tallystick.consensus.durable.DamagedHistoryException;
@@ -15,6 +16,7 @@ import org.tallystick.consensus.recovery.StoppedReplica;
 import org.tallystick.consensus.recovery.SuppliedRange;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.RecoveryPlan;
+import org.tallystick.ledger.roster.GroupTree;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.node.NodeConfig;
 import org.tallystick.storage.DataFolder;
@@ -49,8 +51,17 @@ public final class NodeRecovery {
         return folder.file(seat.member(), RecoveryFolder.Kind.REPORT);
     }
 
-    public Path batchesFile() {
-        return folder.file(seat.member(), RecoveryFolder.Kind.BATCHES);
+    public Path batchesFile() throws IOException {
+        return folder.file(
+                seat.member(), isOfAnotherGroup() ? RecoveryFolder.Kind.GOVERNANCE : RecoveryFolder.Kind.BATCHES);
+    }
+
+    /** True if the folder is for a recovery of group 0, and this node only follows the governance log. */
+    private boolean isOfAnotherGroup() throws IOException {
+        return !seat.ordersGovernance()
+                && folder.statedReportOf(seat.member())
+                        .filter(own -> own.group() == GroupTree.ROOT)
+                        .isPresent();
     }
 
     /** Halts the node and writes its report. */
@@ -69,8 +80,14 @@ public final class NodeRecovery {
     /** Writes the certified batches that too few of the folder's reports reach. Returns the size of the file. */
     public long supply() throws IOException {
         return onStoppedNode(replica -> {
+            if (isOfAnotherGroup()) {
+                return Files.size(folder.write(
+                        seat.member(), RecoveryFolder.Kind.GOVERNANCE, out -> replica.supplyGovernance(out::accept)));
+            }
             if (!replica.status().isHalted()) {
-                throw new ConfigException("Nothing was done. Run `tally recover report` for this node first.");
+                throw new ConfigException(
+                        "Nothing was done. Your member's node in the group that is being recovered must run"
+                                + " `tally recover report` first, and its report must be in " + folder.path() + ".");
             }
             var planner = new RecoveryPlanner(
                     seat.roster(), seat.groupId(), replica.status().reportedFor());
@@ -91,9 +108,11 @@ public final class NodeRecovery {
         RecoveryFolder.Approved approved = folder.approved();
         return onStoppedNode(replica -> {
             RecoveryImport into = replica.enact(approved.recovery(), approved.bases());
-            for (int member : folder.membersWith(RecoveryFolder.Kind.BATCHES)) {
-                folder.read(member, RecoveryFolder.Kind.BATCHES, SuppliedRange::read, into::addSupplied)
-                        .ifPresent(notes);
+            for (RecoveryFolder.Kind kind : List.of(RecoveryFolder.Kind.BATCHES, RecoveryFolder.Kind.GOVERNANCE)) {
+                for (int member : folder.membersWith(kind)) {
+                    folder.read(member, kind, SuppliedRange::read, into::addSupplied)
+                            .ifPresent(notes);
+                }
             }
             for (int member : folder.membersWith(RecoveryFolder.Kind.REPORT)) {
                 folder.read(
@@ -109,6 +128,7 @@ public final class NodeRecovery {
 
     private <T> T onStoppedNode(Step<T> step) throws IOException {
         try (Store store = DataFolder.open(config.dataFolder(), seat, notes)) {
+            config.keepRosterInDataFolder();
             Journal journal = records -> {
                 store.awaitRoom();
                 store.appendAndSync(records);

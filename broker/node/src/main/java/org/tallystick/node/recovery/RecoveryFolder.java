@@ -52,6 +52,8 @@ public final class RecoveryFolder {
     enum Kind {
         REPORT,
         BATCHES,
+        /** The governance log, as one of the member's nodes in another group has it. */
+        GOVERNANCE,
         APPROVAL;
 
         String extension() {
@@ -139,7 +141,7 @@ public final class RecoveryFolder {
         try (var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file(member, kind))))) {
             require(Arrays.equals(in.readNBytes(kind.firstLine().length), kind.firstLine()), "its first line is wrong");
             byte[] prefix = in.readNBytes(Integer.BYTES);
-            require(prefix.length > 0 || kind == Kind.BATCHES, CUT_SHORT);
+            require(prefix.length > 0 || kind == Kind.BATCHES || kind == Kind.GOVERNANCE, CUT_SHORT);
             for (; prefix.length > 0; prefix = in.readNBytes(Integer.BYTES)) {
                 int length = ByteReader.decode(prefix, ByteReader::u32);
                 require(length <= MAX_PART_BYTES, "a part of it is too long");
@@ -161,6 +163,13 @@ public final class RecoveryFolder {
                     .ifPresent(problem -> problems.put(member, problem));
         }
         return problems;
+    }
+
+    /** The first report in the member's file, not yet verified. */
+    Optional<NodeReport> statedReportOf(int member) throws IOException {
+        var found = new ArrayList<NodeReport.WithSignature>();
+        var _ = read(member, Kind.REPORT, NodeReport.WithSignature::read, found::add);
+        return found.stream().findFirst().map(NodeReport.WithSignature::report);
     }
 
     /**

@@ -29,6 +29,7 @@ public final class RecoveryReview {
     private final RecoveryPlanner.Outcome outcome;
     private final Map<Integer, String> shortcomings = new TreeMap<>();
     private final Map<Path, String> receiptsLeftOut = new TreeMap<>();
+    private final List<Integer> governanceCopies = new ArrayList<>();
 
     /**
      * @param rosterWith gives the roster with the groups up to the one named
@@ -59,6 +60,16 @@ public final class RecoveryReview {
                             SuppliedRange::read,
                             next -> planner.addSupplied(member, next))
                     .ifPresent(problem -> badSupplies.put(member, " (" + problem + ")"));
+        }
+        for (int member : folder.membersWith(RecoveryFolder.Kind.GOVERNANCE)) {
+            Optional<String> problem = folder.read(
+                    member,
+                    RecoveryFolder.Kind.GOVERNANCE,
+                    SuppliedRange::read,
+                    next -> planner.addSupplied(member, next));
+            if (problem.isEmpty() && planner.hasReportOf(member)) {
+                governanceCopies.add(member);
+            }
         }
         receipts.forEach((file, receipt) -> {
             try {
@@ -117,6 +128,11 @@ public final class RecoveryReview {
     /** By member, why the plan may lack something that it holds. */
     public Map<Integer, String> shortcomings() {
         return Collections.unmodifiableMap(shortcomings);
+    }
+
+    /** The members that have reported, and have also supplied a valid copy of the governance log from another group. */
+    public List<Integer> governanceCopies() {
+        return List.copyOf(governanceCopies);
     }
 
     /** By file, why a receipt shows nothing about this recovery. */

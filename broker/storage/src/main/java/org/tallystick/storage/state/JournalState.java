@@ -126,6 +126,7 @@ final class JournalState {
 
     private void prove(Phase phase, Leaf leaf, LockProof proof, Extent record) {
         PartitionState partition = partition(leaf.partition());
+        partition.yieldLockTo(leaf, recovery.enacted());
         partition.offerLock(leaf, proof);
         HeldBatch[] chain = phase == Phase.ATTEST ? partition.chainTo(leaf) : null;
         if (chain != null) {

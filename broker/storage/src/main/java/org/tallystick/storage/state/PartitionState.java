@@ -5,12 +5,14 @@ import java.util.HashSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.RecoveredPartition;
+import org.tallystick.consensus.message.RecoveryBases;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.roster.LeaderSchedule;
 
 /** What the journal says about one partition. {@link JournalState}'s lock guards it. */
 final class PartitionState {
@@ -60,6 +62,20 @@ final class PartitionState {
 
     void release(Digest hash) {
         held.removeIf(other -> other.batch().hash().equals(hash));
+    }
+
+    /**
+     * A lock that a recovery gave up gives way to any that it kept, as in the replica. That may be the base, which would
+     * otherwise be on no honest disk (P8).
+     */
+    void yieldLockTo(Leaf leaf, RecoveryBases recovery) {
+        if (lock != null
+                && recovery.number() > LeaderSchedule.recoveryOf(lockView)
+                && leaf.height() >= log.height()
+                && !recovery.givesUp(leaf)
+                && recovery.givesUp(lock.cut().leaf())) {
+            lockView = Long.MIN_VALUE;
+        }
     }
 
     void offerLock(Leaf leaf, LockProof proof) {

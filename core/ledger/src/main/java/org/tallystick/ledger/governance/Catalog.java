@@ -214,6 +214,13 @@ public final class Catalog implements EndedRows.Decisions {
         return topicTable.recovery();
     }
 
+    /** True for a partition ID that no topic has or will ever have, because a recovery has moved on to later IDs. */
+    public boolean isLost(int partition) {
+        return partition > GOVERNANCE_PARTITION
+                && partition <= recovery() * TopicTable.IDS_PER_RECOVERY
+                && historyOf(partition).isEmpty();
+    }
+
     public RecoveryLog recoveries() {
         return recoveries;
     }

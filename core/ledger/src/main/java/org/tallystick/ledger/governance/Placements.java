@@ -6,15 +6,18 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.crypto.Accumulator;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.InclusionProof;
 import org.tallystick.ledger.crypto.MerkleTree;
+import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.roster.Roster;
 
 /**
  * Every placement that the governance log has made, as a tree. Checkpoints of that log state the tree's root, so the latest
@@ -90,6 +93,28 @@ public final class Placements {
                 && nearest != null
                 && nearest.getValue() < latest.checkpoint().placements()
                 && leaves.get(nearest.getValue()).covers(partition);
+    }
+
+    /**
+     * Replays a governance log, and proves the last placement that it states, if any.
+     *
+     * @param rangeFrom gives its certified batches from a height on
+     */
+    public static Optional<PlacementProof> proveLast(
+            Roster roster, List<Batch> log, LongFunction<CertifiedRange> rangeFrom) throws InvalidProofException {
+        var catalog = new Catalog(roster);
+        int lastPartition = Catalog.GOVERNANCE_PARTITION;
+        long statedAt = 0;
+        for (Batch batch : log) {
+            for (Topic placed : catalog.apply(batch)) {
+                lastPartition = placed.firstPartition();
+                statedAt = batch.height();
+            }
+        }
+        if (statedAt > 0) {
+            catalog.placements().learn(rangeFrom.apply(statedAt));
+        }
+        return catalog.placements().prove(lastPartition);
     }
 
     /** It hashes all the placements, so keep the result. */

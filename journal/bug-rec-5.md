@@ -1,0 +1,17 @@
+# REC-5: after a loss in the governance log, other groups stayed on the lost branch in silence
+
+**How it showed.** Group 0 was recovered from backups, and lost decisions that group 1 had acted on. Group 1 took no later decision and said nothing. Its nodes, rebuilt as the guide said, stayed "catching up" for good.
+
+**Cause.** The recovery ignored the certified copies of the governance log that every other group holds. A follower dropped a range that did not continue its own without a word. And a rebuilt node waited for the heights
+that its peers named in a lost topic's partitions.
+
+**Fix.** The loss is avoided. `tally recover supply` on a node of another group writes its copy as `MEMBER.governance`, which the plan and `enact` use like any supplied batches. For group 0 of several, `sign` refuses until f + 1
+members have done so, or it is told to do without. It knows of added groups only from `--charters`, and says so if that is missing.
+If decisions are lost all the same, a node logs that a certified batch contradicts its copy, and a rebuilt node does not wait for a lost topic.
+
+**What remains.** After such a loss, which the authorities must now choose, a rebuilt node can still fetch the lost batches from a peer, and must then be rebuilt again. That group's topics wait until the governance log is as long as it was.
+`tally status` does not show the contradiction. One copy for each member is asked for, so a group that alone had the very last decisions can be missed.
+
+**Test.** `OtherGroupsAfterALossOfGovernanceTest`, on real processes. It follows the new guide, where the first reproducer followed the old.
+
+**Cost.** One more step and one more kind of file in a recovery of group 0. Each member stops one node of another group for it.
