@@ -505,6 +505,12 @@ public final class Replica {
         return known == null ? 0 : known.view();
     }
 
+    /** See {@link Partition#heightOwed}. It is 0 where this replica does not vote. */
+    public long heightOwed(int id) {
+        Partition partition = partitions.get(id);
+        return partition == null ? 0 : partition.heightOwed();
+    }
+
     /** The view of each partition, by partition ID. {@link LeaderSchedule} gives its leader. */
     public Map<Integer, Long> views() {
         var views = new TreeMap<Integer, Long>();
@@ -570,6 +576,11 @@ public final class Replica {
         @Override
         public boolean remembersItsVotes(int member) {
             return peers.get(member).remembersItsVotes();
+        }
+
+        @Override
+        public boolean holdsAllOf(int member, Partition partition) {
+            return !peers.get(member).isAheadIn(partition.id, partition.certifiedHeight());
         }
 
         @Override

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.Quorum;
 import org.tallystick.consensus.durable.RecoveredState;
+import org.tallystick.consensus.message.RecoveryBases;
 import org.tallystick.consensus.message.Signed;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.codec.ByteWriter;
@@ -52,6 +53,7 @@ final class JournalState {
     private long counter;
     private boolean hasAmnesia;
     private JournalRecord.RecoveryStatus recovery;
+    private JournalRecord.Starts starts;
 
     JournalState(Roster roster, int blockBytes, StateImage image) {
         this.exchange = roster.exchange();
@@ -61,6 +63,7 @@ final class JournalState {
         counter = image.header.counter();
         hasAmnesia = image.header.hasAmnesia();
         recovery = image.header.recovery();
+        starts = image.header.starts();
         newestCheckpointMillis = image.header.newestCheckpointMillis();
         image.header.witnessed().forEach(progress -> witnessed.put(progress.signer(), progress));
         image.apps.forEach(apps::assign);
@@ -71,6 +74,10 @@ final class JournalState {
 
     FrameHeader lastFrame() {
         return lastFrame;
+    }
+
+    RecoveryBases enactedRecovery() {
+        return recovery.enacted();
     }
 
     ChainHead genesis(int partition) {
@@ -112,6 +119,7 @@ final class JournalState {
             case JournalRecord.Witnessed(var progress) -> witnessed.put(progress.signer(), progress);
             case JournalRecord.Amnesia(boolean isPresent) -> hasAmnesia = isPresent;
             case JournalRecord.RecoveryStatus status -> recovery = status;
+            case JournalRecord.Starts latest -> starts = latest;
             case JournalRecord.Held _, JournalRecord.Prepared _, JournalRecord.Committed _ ->
                 throw new AssertionError();
         }
@@ -210,7 +218,13 @@ final class JournalState {
             blocks.add(partition.log.takeBlocks(catalog.retentionOf(partition.id)));
         }
         var header = new StateImage.Header(
-                lastFrame, counter, hasAmnesia, newestCheckpointMillis, List.copyOf(witnessed.values()), recovery);
+                lastFrame,
+                counter,
+                hasAmnesia,
+                newestCheckpointMillis,
+                List.copyOf(witnessed.values()),
+                recovery,
+                starts);
         return new PendingImage(header, apps.all(), List.copyOf(governance), buffer, all, heights, blocks);
     }
 
@@ -227,6 +241,7 @@ final class JournalState {
                 List.copyOf(witnessed.values()),
                 List.copyOf(governance),
                 inOrder().stream().map(PartitionState::recovered).toList(),
-                recovery);
+                recovery,
+                starts);
     }
 }
