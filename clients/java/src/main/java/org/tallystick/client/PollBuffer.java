@@ -26,8 +26,15 @@ final class PollBuffer {
     private static final int MAX_POLL_MESSAGES = 500;
     private static final int MAX_ERRORS = 64;
 
-    /** A message or a gap. */
-    record Item(@Nullable Message message, @Nullable Gap gap) {
+    /** A message, a gap or an error. */
+    record Item(
+            @Nullable Message message,
+            @Nullable Gap gap,
+            @Nullable ClientException error) {
+        Item(@Nullable Message message, @Nullable Gap gap) {
+            this(message, gap, null);
+        }
+
         TopicPartition topicPartition() {
             return message != null
                     ? message.topicPartition()
@@ -39,12 +46,12 @@ final class PollBuffer {
     private final Condition hasNews = lock.newCondition();
     private final Runnable onFullnessChanged;
     private final Deque<Item> items = new ArrayDeque<>();
-    private final Deque<ClientException> errors = new ArrayDeque<>();
 
     /** What had arrived for a partition when it was paused. It does not count towards being full. */
     private final Map<TopicPartition, List<Item>> setAside = new HashMap<>();
 
     private long bytes;
+    private int errors;
     private volatile boolean isFull;
     private boolean isPaused;
     private boolean isClosed;
@@ -70,8 +77,9 @@ final class PollBuffer {
 
     void add(ClientException error) {
         change(() -> {
-            if (errors.size() < MAX_ERRORS) {
-                errors.add(error);
+            if (errors < MAX_ERRORS) {
+                errors++;
+                items.add(new Item(null, null, error));
             }
         });
     }
@@ -112,12 +120,15 @@ final class PollBuffer {
             if (isClosed) {
                 throw ClientException.closed();
             }
-            if (items.isEmpty() && !errors.isEmpty()) {
-                throw errors.remove();
-            }
-            for (Item next; !isPaused && (next = items.peek()) != null && taken.size() < MAX_POLL_MESSAGES; ) {
-                if (next.gap != null && !taken.isEmpty()) {
+            while (hasNext() && taken.size() < MAX_POLL_MESSAGES) {
+                Item next = items.element();
+                if (next.message == null && !taken.isEmpty()) {
                     break;
+                }
+                if (next.error != null) {
+                    items.remove();
+                    errors--;
+                    throw next.error;
                 }
                 bytes -= costOf(items.remove());
                 if (next.gap != null) {
@@ -129,9 +140,13 @@ final class PollBuffer {
         return taken;
     }
 
+    private boolean hasNext() {
+        return !items.isEmpty() && (!isPaused || items.element().error != null);
+    }
+
     private void awaitNews(long nanos) {
         try {
-            for (long left = nanos; left > 0 && !isClosed && (items.isEmpty() ? errors.isEmpty() : isPaused); ) {
+            for (long left = nanos; left > 0 && !isClosed && !hasNext(); ) {
                 left = hasNews.awaitNanos(left);
             }
         } catch (InterruptedException e) {
@@ -146,7 +161,7 @@ final class PollBuffer {
 
     private List<Item> remove(Predicate<TopicPartition> partitions) {
         var removed = new ArrayList<Item>();
-        items.removeIf(item -> partitions.test(item.topicPartition()) && removed.add(item));
+        items.removeIf(item -> item.error == null && partitions.test(item.topicPartition()) && removed.add(item));
         removed.forEach(item -> bytes -= costOf(item));
         return removed;
     }

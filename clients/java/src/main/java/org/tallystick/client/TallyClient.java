@@ -172,8 +172,10 @@ public final class TallyClient implements AutoCloseable {
         return proveExtension(Position.after(receipt.topicPartition(), certified))
                 .thenCombine(
                         placementOf(receipt.topicPartition()),
-                        (proof, placement) ->
-                                receipt.anchoredBy(new Anchor(proof.path(), proof.checkpoint()), placement, roster()));
+                        (proof, placement) -> receipt.anchoredBy(
+                                new Anchor(Objects.requireNonNull(proof.path()), proof.checkpoint()),
+                                placement,
+                                roster()));
     }
 
     /** Proves to anybody with the roster which topic a partition is of, and which group hosts it. An export needs that. */

@@ -224,7 +224,15 @@ public final class AdminEngine {
             if (topic == null) {
                 result.completeExceptionally(notCreated(command, catalog));
             } else {
+                // A rival's command may be just ahead in the same batch, with other terms.
+                String owner = catalog.roster().memberName(app.member());
+                int spread = Math.min(command.spread(), command.partitionCount());
                 boolean isOurs = topic.createdAtHeight() == height
+                        && topic.owner().equals(owner)
+                        && topic.access().equals(command.accessFor(owner))
+                        && topic.checksSignatures() == command.checksSignatures()
+                        && topic.groups().size()
+                                == Math.min(spread, catalog.roster().groups().size())
                         && topic.partitionCount() == command.partitionCount()
                         && topic.retention().equals(command.retention());
                 result.complete(new TopicCreation(topic, !isOurs));
@@ -291,10 +299,16 @@ public final class AdminEngine {
                             + Courier.MAX_COMMAND_BYTES + "."));
             return;
         }
-        if (commands == null) {
-            commands = newPublisher.get();
+        // A slice may hold only one long command, so each has a publisher to itself.
+        boolean isLong = record.length > maxBytes;
+        PublisherEngine publisher = isLong || commands == null ? newPublisher.get() : commands;
+        if (!isLong) {
+            commands = publisher;
         }
-        commands.sendCommand(command).whenComplete((height, error) -> {
+        publisher.sendCommand(command).whenComplete((height, error) -> {
+            if (isLong) {
+                publisher.close();
+            }
             if (error instanceof ClientException refusal && refusal.failure() == Failure.OVER_QUOTA) {
                 topics.denials.explainQuota(command, refusal, result::completeExceptionally);
                 return;

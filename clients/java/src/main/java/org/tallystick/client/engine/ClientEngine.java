@@ -13,7 +13,6 @@ import org.tallystick.client.engine.metadata.TopicDirectory;
 import org.tallystick.client.engine.publish.PendingMessage;
 import org.tallystick.client.engine.publish.PublisherEngine;
 import org.tallystick.client.engine.publish.SliceSigner;
-import org.tallystick.client.engine.route.Link;
 import org.tallystick.client.engine.route.Network;
 import org.tallystick.client.engine.route.QuorumQuery;
 import org.tallystick.client.engine.route.Routes;
@@ -42,7 +41,6 @@ import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Charter;
 import org.tallystick.ledger.roster.Roster;
-import org.tallystick.ledger.wire.NodeStatus;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
@@ -57,13 +55,13 @@ public final class ClientEngine {
 
     private final Scheduler scheduler;
     private final TrustedRoster trusted;
-    private final MemberSet members;
     private final Routes routes;
     private final TopicDirectory topics;
     private final SliceSigner signer;
     private final ForkReporter forks;
     private final AdminEngine admin;
     private final LogQueries queries;
+    private final Map<Integer, StatusQueries> statusByGroup = new TreeMap<>();
 
     /** Closes each publisher and subscriber that is still open. */
     private final Map<Object, Runnable> closers = new LinkedHashMap<>(2);
@@ -74,7 +72,7 @@ public final class ClientEngine {
         AppId app = identity.credential().app();
         PublisherOptions forCommands = PublisherOptions.DEFAULT.withDeliveryTimeout(options.requestTimeout());
         this.scheduler = new Scheduler(random);
-        this.members = MemberSet.of(identity, options);
+        MemberSet members = MemberSet.of(identity, options);
         this.trusted = new TrustedRoster(
                 identity.roster(), members, options.proofsOrNew(), network::latest, network::rosterGrew);
         this.routes = new Routes(scheduler, trusted, network, options);
@@ -183,8 +181,7 @@ public final class ClientEngine {
     /** One member's answer to one question, unverified. It fails if the member gives none that can be decoded. */
     public CompletableFuture<ToClient> ask(int group, int member, LongFunction<ToNode> question) {
         var result = new CompletableFuture<ToClient>();
-        Link link = routes.main(group).linkTo(member);
-        link.ask(question, answer -> {
+        routes.main(group).ask(member, question, () -> true, (link, answer) -> {
             if (answer == null) {
                 scheduler.fail(result, new ClientException(Failure.TIMED_OUT, link.failure()));
             } else {
@@ -222,22 +219,9 @@ public final class ClientEngine {
     }
 
     public CompletableFuture<List<MemberStatus>> statusOf(int group, boolean withViews) {
-        var result = new CompletableFuture<List<MemberStatus>>();
-        var answers = new TreeMap<Integer, NodeStatus>();
-        QuorumQuery.run(
-                routes.main(group),
-                id -> new ToNode.StatusQuery(id, withViews),
-                (member, answer) -> {
-                    if (answer instanceof ToClient.Status status) {
-                        answers.put(member, status.status());
-                    }
-                    return answers.containsKey(member);
-                },
-                members.all().size(),
-                count -> result.complete(members.all().stream()
-                        .map(member -> new MemberStatus(group, member, trusted.memberName(member), answers.get(member)))
-                        .toList()));
-        return result;
+        return statusByGroup
+                .computeIfAbsent(group, ignored -> new StatusQueries(trusted, routes.main(group)))
+                .ask(withViews);
     }
 
     /** Closes every connection, and keeps all positions and unacknowledged messages. */

@@ -1,5 +1,6 @@
 package org.tallystick.client.model;
 
+import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.crypto.InclusionProof;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.log.ChainHead;
@@ -8,12 +9,27 @@ import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.Verifier;
 import org.tallystick.ledger.roster.Roster;
 
-/** The proof that a certified checkpoint continues the very history in which a position was saved. */
-public record ExtensionProof(Position position, CertifiedCheckpoint checkpoint, InclusionProof path) {
+/**
+ * The proof that a certified checkpoint continues the very history in which a position was saved.
+ *
+ * @param path null for a position before the first batch, which every history of the partition continues
+ */
+public record ExtensionProof(
+        Position position,
+        CertifiedCheckpoint checkpoint,
+        @Nullable InclusionProof path) {
     /** The client has done this already. Anybody with the roster can do it again, offline. */
     public void verify(Roster roster) throws InvalidProofException {
         ChainHead pinned = position.batch();
-        new Verifier(roster, new SignatureCache(1)).verifyExtends(checkpoint, pinned.height(), pinned.hash(), path);
+        var verifier = new Verifier(roster, new SignatureCache(1));
+        if (path != null) {
+            verifier.verifyExtends(checkpoint, pinned.height(), pinned.hash(), path);
+        } else {
+            InvalidProofException.check(
+                    pinned.equals(ChainHead.genesis(roster.exchange(), checkpoint.partition())),
+                    "the checkpoint does not extend the position");
+            verifier.verify(checkpoint);
+        }
     }
 
     /** Reading from here skips what lies between, without leaving that history. */

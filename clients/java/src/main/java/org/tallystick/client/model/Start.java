@@ -24,7 +24,7 @@ public sealed interface Start permits Start.Offset, Start.Time, Start.Landmark, 
         return new Offset(0);
     }
 
-    /** The oldest message that is still kept. What has expired before it is no gap. */
+    /** The oldest message that is kept when the start is fixed. What had expired by then is no gap, but what expires later is. */
     static Start earliest() {
         return Landmark.EARLIEST;
     }

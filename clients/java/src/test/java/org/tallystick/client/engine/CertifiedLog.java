@@ -23,6 +23,7 @@ import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.AddGroup;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Motion;
+import org.tallystick.ledger.governance.MotionVote;
 import org.tallystick.ledger.governance.OpenMotion;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
@@ -114,6 +115,10 @@ public final class CertifiedLog {
 
     public OpenMotion open(Motion motion) {
         return OpenMotion.sign(roster.exchange(), authorities.get(motion.proposer()), motion);
+    }
+
+    public MotionVote approve(Motion motion, int member) {
+        return MotionVote.sign(roster.exchange(), authorities.get(member), motion.digest(), member, true);
     }
 
     /** A recovery keeps so many of the partition's batches, and all of the others'. */

@@ -21,17 +21,20 @@ import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.MemberChange.Reason;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Revocations;
+import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.GroupTree;
 import org.tallystick.ledger.wire.PartitionHeight;
+import org.tallystick.ledger.wire.Standing;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
 /**
  * Replays the governance log while somebody waits for something in it. What is there needs only its certificate. That
- * something is not there takes a quorum of members, because one member may lag or lie.
+ * something is not there takes a quorum of members, because one member may lag or lie. If the member in use is slow to
+ * deliver, a {@link GovernanceHedge} fetches from the others.
  */
 public final class GovernanceReader implements RouteUser {
     private static final int PARTITION = Catalog.GOVERNANCE_PARTITION;
@@ -83,6 +86,7 @@ public final class GovernanceReader implements RouteUser {
     private final Scheduler.DeferredTask advance;
     private final Scheduler.Alarm check;
     private final Scheduler.Alarm forget;
+    private final GovernanceHedge hedge;
     private GovernanceLog log;
     /** The ranges that the catalog was made from, once somebody has asked for them. */
     private @Nullable List<CertifiedRange> history;
@@ -97,6 +101,10 @@ public final class GovernanceReader implements RouteUser {
     private boolean isSubscribed;
     private long claimedHeight = UNKNOWN;
     private long provenHeight;
+    /** How far the member in use has delivered. Others may have brought the log further. */
+    private long deliveredHeight;
+
+    private long grewAtMicros = Long.MIN_VALUE / 2;
     private long progressAtMicros;
     private long nextQueryAtMicros = Long.MIN_VALUE;
 
@@ -109,6 +117,7 @@ public final class GovernanceReader implements RouteUser {
         this.advance = scheduler.deferred(this::advance);
         this.check = scheduler.alarm(this::advance);
         this.forget = scheduler.alarm(this::forget);
+        this.hedge = new GovernanceHedge(scheduler, route, this);
     }
 
     /** Reads all that the log holds, within the time that a request may take. */
@@ -175,13 +184,19 @@ public final class GovernanceReader implements RouteUser {
         check.setIn(route.delay.quietMicros());
         route.wake();
         Link reader = route.reader();
+        // Group 0 is asked for its heads once the log is caught up. A following group's could be of a lost log.
+        if (reader == null || (isCaughtUp && route.group == GroupTree.ROOT)) {
+            hedge.stop();
+        } else {
+            hedge.start();
+        }
         if (!Objects.equals(reader, link)) {
             subscribe(reader);
         } else if (isCaughtUp) {
             progressAtMicros = scheduler.now();
             route.withdraw(this);
             if (route.group == GroupTree.ROOT) {
-                askAll();
+                askAll(false);
             }
         } else if (link != null && route.probe(progressAtMicros) == 0) {
             suspect(Reason.FROZEN, height);
@@ -205,7 +220,9 @@ public final class GovernanceReader implements RouteUser {
             case QUORUM -> wait.isConfirmed;
             case NONE -> false;
         };
-        if (wait.goal.test(log.catalog()) || (isCaughtUp && isAssured)) {
+        // While batches still come, a later one may undo the goal, as by deleting the topic.
+        boolean isAtRest = isCaughtUp || !isGrowing() || scheduler.now() >= wait.deadlineMicros;
+        if ((isAtRest && wait.goal.test(log.catalog())) || (isCaughtUp && isAssured)) {
             Catalog seen = log.catalog();
             scheduler.later(() -> wait.outcome.accept(seen, wait.isConfirmed));
             return true;
@@ -220,10 +237,15 @@ public final class GovernanceReader implements RouteUser {
         return false;
     }
 
+    private boolean isGrowing() {
+        return scheduler.now() - grewAtMicros < 2 * route.delay.patienceMicros();
+    }
+
     private void subscribe(@Nullable Link reader) {
         link = reader;
         isSubscribed = false;
         claimedHeight = UNKNOWN;
+        deliveredHeight = log.height();
         progressAtMicros = scheduler.now();
         if (reader == null) {
             return;
@@ -241,7 +263,8 @@ public final class GovernanceReader implements RouteUser {
         });
     }
 
-    private void askAll() {
+    /** @param doubtsClaim whether the member in use has stated a height that it does not deliver, or none */
+    private void askAll(boolean doubtsClaim) {
         // Those who wait for a batch that is yet to be certified need only find out, now and then, whether it is being
         // hidden.
         long pauseMicros = waits.stream().allMatch(wait -> wait.isConfirmed) ? SLOW_RETRY_MICROS : 0;
@@ -252,9 +275,13 @@ public final class GovernanceReader implements RouteUser {
         // A wait that begins later may be for a topic created after these answers.
         List<Wait> covered = List.copyOf(waits);
         var newest = log.laterHead();
+        long claimId = subscriptionId;
         QuorumQuery.run(route, newest, answers -> {
             boolean isQuorum = answers >= route.members.quorum();
             expect(newest.head().height());
+            if (doubtsClaim && claimId == subscriptionId && (isQuorum || isStalled())) {
+                claimedHeight = Math.min(claimedHeight, provenHeight);
+            }
             for (Wait wait : covered) {
                 wait.wereAllAsked = true;
                 wait.isConfirmed |= isQuorum;
@@ -270,6 +297,7 @@ public final class GovernanceReader implements RouteUser {
             subscribe(null);
         }
         check.cancel();
+        hedge.stop();
         isOnRoute = false;
         route.remove(this);
         if ((!hasForgotten || hasSeveralGroups()) && !route.isOffline()) {
@@ -326,13 +354,59 @@ public final class GovernanceReader implements RouteUser {
         } else if (isSubscribed
                 && message instanceof ToClient.Deliver deliver
                 && deliver.range().partition() == PARTITION) {
-            log.append(deliver.range());
-            if (history != null) {
-                history.add(deliver.range());
+            CertifiedRange range = deliver.range();
+            InvalidProofException.check(
+                    range.first().height() == deliveredHeight + 1, "the batches do not continue the chain");
+            if (append(range)) {
+                progressAtMicros = scheduler.now();
             }
+            deliveredHeight = range.last().height();
+        }
+    }
 
-            progressAtMicros = scheduler.now();
-            advance.request();
+    long height() {
+        return log.height();
+    }
+
+    /** Takes what the log lacks of a range that starts within it or at its end. Returns false if that is nothing. */
+    private boolean append(CertifiedRange range) throws InvalidProofException {
+        long known = log.height() + 1 - range.first().height();
+        List<Batch> batches = range.batches();
+        if (known >= batches.size()) {
+            return false;
+        }
+        var news = new CertifiedRange(batches.subList((int) known, batches.size()), range.certificate());
+        log.append(news);
+        if (history != null) {
+            history.add(news);
+        }
+        grewAtMicros = scheduler.now();
+        route.onProgress();
+        advance.request();
+        return true;
+    }
+
+    private boolean isStalled() {
+        return link != null && route.uses(link) && scheduler.now() - progressAtMicros >= route.delay.patienceMicros();
+    }
+
+    /** Another member has sent a range. Returns false if it was no news. */
+    boolean onFetched(Link from, CertifiedRange range) throws InvalidProofException {
+        if (!append(range)) {
+            return false;
+        }
+        if (isStalled() && from.standing() == Standing.CURRENT) {
+            // If every member is this slow, none will do better, so it moves ever more rarely.
+            route.delay.backOffTo(2 * route.delay.patienceMicros());
+            route.moveTo(from, Reason.STALE, "it does not serve the governance log beyond height " + deliveredHeight);
+        }
+        return true;
+    }
+
+    /** Another member has nothing to add. Then the one in use may be holding the client with a height that does not exist. */
+    void onNothingMore() {
+        if (route.group == GroupTree.ROOT) {
+            askAll(true);
         }
     }
 
@@ -344,6 +418,11 @@ public final class GovernanceReader implements RouteUser {
             return null;
         }
         String member = catalog.roster().memberName(app.member());
+        if (catalog.roster().epoch() < trusted.roster().epoch() && !member.equals(trusted.memberName(app.member()))) {
+            // The log has been read only as far as an earlier holder of the seat, whose revocations are not about this
+            // app.
+            return null;
+        }
         long height = catalog.revocations().heightOf(member, app);
         return height == Revocations.NEVER
                 ? null

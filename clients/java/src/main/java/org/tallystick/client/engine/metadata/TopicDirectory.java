@@ -1,12 +1,14 @@
 package org.tallystick.client.engine.metadata;
 
 import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
 
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.metadata.GovernanceReader.Assurance;
@@ -45,7 +47,9 @@ public final class TopicDirectory {
     private final Map<String, Topic> used = new HashMap<>(2);
     private final Set<String> renewing = new HashSet<>(2);
 
-    private @Nullable GovernanceReader follower;
+    private final Map<Integer, GovernanceReader> followers = new TreeMap<>();
+    /** The following group that is asked first: drawn at random, and then the last that has helped. 0 until it is drawn. */
+    private int firstFollower;
 
     public TopicDirectory(Scheduler scheduler, TrustedRoster trusted, AppId app, Routes routes) {
         this.scheduler = scheduler;
@@ -149,6 +153,8 @@ public final class TopicDirectory {
         private final Consumer<Topic> found;
         private final Consumer<ClientException> failed;
         private final Scheduler.Alarm headStart = scheduler.alarm(this::askRoot);
+        private final Scheduler.Alarm nextFollower = scheduler.alarm(this::askNextFollower);
+        private int lastFollower;
         private boolean hasAskedRoot;
         private boolean isOver;
 
@@ -168,6 +174,7 @@ public final class TopicDirectory {
         void askFollower() {
             // The group first asked has this long to itself.
             headStart.setIn(SLOW_RETRY_MICROS);
+            nextFollower.setIn(2 * SLOW_RETRY_MICROS);
             follower()
                     .await(
                             this::isAnsweredBy,
@@ -179,6 +186,29 @@ public final class TopicDirectory {
                                 }
                             },
                             this::fail);
+        }
+
+        /** Both groups may be down, and any other has the proof. One further group is asked at a time, each in turn. */
+        private void askNextFollower() {
+            int count = trusted.roster().groups().size() - 1;
+            int group = (lastFollower == 0 ? firstFollower : lastFollower) % count + 1;
+            lastFollower = group;
+            if (count == 1) {
+                return;
+            }
+            nextFollower.setIn(group == firstFollower ? 0 : TIMEOUT_MICROS);
+            if (group != firstFollower) {
+                follower(group)
+                        .await(
+                                this::isAnsweredBy,
+                                Assurance.NONE,
+                                scheduler.now() + TIMEOUT_MICROS,
+                                (catalog, isConfirmed) -> {
+                                    firstFollower = isOver ? firstFollower : group;
+                                    conclude(catalog);
+                                },
+                                error -> {});
+            }
         }
 
         /** The follower is still listened to, because group 0 may be down. */
@@ -243,21 +273,22 @@ public final class TopicDirectory {
             boolean isFirst = !isOver;
             isOver = true;
             headStart.cancel();
+            nextFollower.cancel();
             return isFirst;
         }
     }
 
     private GovernanceReader follower() {
-        if (follower == null) {
-            follower = new GovernanceReader(
-                    scheduler,
-                    trusted,
-                    app,
-                    routes.main(scheduler
-                            .random()
-                            .nextInt(1, trusted.roster().groups().size())));
+        if (firstFollower == 0) {
+            firstFollower =
+                    scheduler.random().nextInt(1, trusted.roster().groups().size());
         }
-        return follower;
+        return follower(firstFollower);
+    }
+
+    private GovernanceReader follower(int group) {
+        return followers.computeIfAbsent(
+                group, ignored -> new GovernanceReader(scheduler, trusted, app, routes.main(group)));
     }
 
     /** Remembers a topic of the verified catalog, with the proof that its receipts need. */
@@ -289,8 +320,6 @@ public final class TopicDirectory {
     public void close() {
         denials.close();
         governance.failAll(ClientException.closed());
-        if (follower != null) {
-            follower.failAll(ClientException.closed());
-        }
+        followers.values().forEach(follower -> follower.failAll(ClientException.closed()));
     }
 }

@@ -61,6 +61,7 @@ public final class Link implements Network.Receiver {
     private long usedAtMicros;
     private long answeredAtMicros;
     private boolean isClosed;
+    private boolean hasFailed;
 
     Link(Scheduler scheduler, TrustedRoster trusted, Network network, Route route, int member) {
         this.scheduler = scheduler;
@@ -111,6 +112,11 @@ public final class Link implements Network.Receiver {
 
     public boolean isClosed() {
         return isClosed;
+    }
+
+    /** False if it is open, or the client has closed it for reasons of its own. */
+    boolean hasFailed() {
+        return hasFailed;
     }
 
     /** When its handshake ended, if it has. */
@@ -229,6 +235,7 @@ public final class Link implements Network.Receiver {
 
     public void fail(Reason reason, String detail) {
         if (!isClosed) {
+            hasFailed = true;
             failure = reason == Reason.LYING ? "it sent damaged or forged data: " + detail : detail;
             close();
             route.onFailed(this, reason, detail);

@@ -1,5 +1,7 @@
 package org.tallystick.client.engine.route;
 
+import static org.tallystick.client.engine.time.ClientTimings.MAX_PATIENCE_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.QUIET_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
 
 import java.util.function.IntConsumer;
@@ -8,6 +10,7 @@ import java.util.function.LongFunction;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.Inquiry;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.wire.QueryError;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
@@ -72,10 +75,10 @@ public final class QuorumQuery {
             query.finish();
             return;
         }
+        query.outstanding = route.members.all().size();
+        long retryUntilMicros = route.scheduler.now() + MAX_PATIENCE_MICROS;
         for (int member : route.members.all()) {
-            query.outstanding++;
-            Link link = route.linkTo(member);
-            link.ask(question, answer -> {
+            query.askMember(route, member, question, retryUntilMicros, (link, answer) -> {
                 try { // P7: a member that is catching up may describe itself, but not the log.
                     boolean counts = !query.isDone
                             && (link.standing() != Standing.CATCHING_UP || answer instanceof ToClient.Status);
@@ -93,6 +96,28 @@ public final class QuorumQuery {
                 }
             });
         }
+    }
+
+    /** The client knows that the partition exists. So a member that does not has only yet to apply a new topic, and is asked again. */
+    private void askMember(
+            Route route, int member, LongFunction<ToNode> question, long retryUntilMicros, Route.MemberAnswer then) {
+        route.ask(member, question, () -> !isDone, (link, answer) -> {
+            boolean isEarly =
+                    answer instanceof ToClient.Failed failed && failed.problem() == QueryError.UNKNOWN_PARTITION;
+            if (!isEarly || isDone || route.scheduler.now() >= retryUntilMicros) {
+                then.accept(link, answer);
+                return;
+            }
+            route.scheduler
+                    .alarm(() -> {
+                        if (route.isOffline()) {
+                            finish();
+                        } else if (!isDone) {
+                            askMember(route, member, question, retryUntilMicros, then);
+                        }
+                    })
+                    .setIn(QUIET_MICROS);
+        });
     }
 
     private void finish() {

@@ -8,6 +8,8 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.time.Scheduler;
@@ -21,6 +23,7 @@ import org.tallystick.client.model.MemberChange.Reason;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
 
 /**
  * The way to one group: the member in use, the {@link Standbys} that hedge against it, and any other side links.
@@ -34,6 +37,11 @@ public final class Route {
         boolean sparesReaders() {
             return reason == Reason.SLOW || reason == Reason.DISK_FULL || reason == Reason.STOPPING;
         }
+    }
+
+    /** Like {@link Link.Answer}, with the link on which the question ended. */
+    public interface MemberAnswer {
+        void accept(Link link, @Nullable ToClient answer) throws InvalidProofException;
     }
 
     private static final int PATIENCE_PER_HANDSHAKE = 4;
@@ -56,6 +64,7 @@ public final class Route {
     private long adoptedAtMicros;
     private long hedges;
     private long moves;
+    private boolean isAbandoned;
 
     Route(Routes routes, int group, MemberRanking ranking) {
         this.routes = routes;
@@ -71,9 +80,9 @@ public final class Route {
         this.announce = scheduler.deferred(() -> users.forEach(RouteUser::onRouteChanged));
     }
 
-    /** True while the application has disconnected the client, or closed it. */
+    /** True while the application has disconnected the client, or closed it, or closed the subscriber that the route was made for. */
     public boolean isOffline() {
-        return routes.isOffline();
+        return isAbandoned || routes.isOffline();
     }
 
     /** An ID for a question or a subscription, which no other of this client has. */
@@ -210,6 +219,18 @@ public final class Route {
             links[member] = link;
         }
         return link;
+    }
+
+    /** Asks again if the client itself closes the link first, as when it moves or a subscriber closes. That says nothing of the member. */
+    public void ask(int member, LongFunction<ToNode> question, BooleanSupplier isWanted, MemberAnswer then) {
+        Link link = linkTo(member);
+        link.ask(question, answer -> {
+            if (answer == null && !link.hasFailed() && !isOffline() && isWanted.getAsBoolean()) {
+                ask(member, question, isWanted, then);
+            } else {
+                then.accept(link, answer);
+            }
+        });
     }
 
     public @Nullable Link existingLink(int member) {
@@ -385,14 +406,38 @@ public final class Route {
         }
     }
 
-    /** Spares a link that waits for an answer, or its member would be taken for silent. That one closes later, as any side link does. */
     public void disconnectIfUnused() {
         if (users.isEmpty()) {
-            Arrays.stream(links)
-                    .filter(link -> link != null && !link.hasOpenQuestions())
-                    .forEach(Link::close);
-            dropCurrent();
+            letGo();
         }
+    }
+
+    /** Ends the subscriptions and the credit, which only the link in use has. */
+    void startAfresh() {
+        if (current != null) {
+            current.close();
+        }
+        letGo();
+    }
+
+    /** Spares a link that waits for an answer. That one closes later, as any side link does. */
+    private void letGo() {
+        Arrays.stream(links)
+                .filter(link -> link != null && !link.hasOpenQuestions())
+                .forEach(Link::close);
+        standbys.links().clear();
+        if (reader() != null && suspicion == null) {
+            // Connections that the client gives up by choice were not fruitless. Counted so, they would soon give a
+            // frozen member
+            // ten seconds to itself.
+            standbys.onProgress();
+        }
+        dropCurrent();
+    }
+
+    void abandon() {
+        isAbandoned = true;
+        disconnect();
     }
 
     /** Closes every link, and blames nobody. */

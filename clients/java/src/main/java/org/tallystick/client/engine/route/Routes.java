@@ -60,10 +60,11 @@ public final class Routes {
     /** Disconnects, so that nothing of this reader's subscriptions or credit reaches the next. */
     public void giveBack(Route route) {
         takenByReaders.remove(route);
-        route.disconnect();
         if (route.equals(main(route.group))) {
+            route.startAfresh();
             route.wake();
         } else {
+            route.abandon();
             all.remove(route);
         }
     }

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.metadata.TopicDirectory;
@@ -143,8 +144,12 @@ public final class SubscriberEngine {
                     }
                 },
                 error -> {
-                    awaitingTopic.remove(name);
-                    onError.accept(error);
+                    // Each call has a look-up of its own, and a later one may yet find the topic.
+                    List<Consumer<Topic>> actions = awaitingTopic.get(name);
+                    if (actions != null && actions.remove(action)) {
+                        awaitingTopic.remove(name, List.<Consumer<Topic>>of());
+                        onError.accept(error);
+                    }
                 });
     }
 
@@ -171,7 +176,10 @@ public final class SubscriberEngine {
         return fixed;
     }
 
-    /** It asks until a quorum has answered. On fewer members' word, a liar could pass the whole history off as news. */
+    /**
+     * It asks until a quorum has answered. On fewer members' word, a liar could pass the whole history off as news. Only the earliest
+     * message is found on any one member's (P5), because a trim point that is too old merely brings a gap.
+     */
     private void findLandmark(Assignment assignment, CompletableFuture<Void> fixed) {
         var end = new ProvenHead(trusted, assignment.cursor.partition);
         var checkpoint = new ProvenCheckpoint(trusted, assignment.cursor.partition, null);
@@ -183,16 +191,23 @@ public final class SubscriberEngine {
             }
             return inquiry.accept(answer);
         };
-        QuorumQuery.runPatiently(assignment.fetcher.route, inquiry::question, check, answers -> {
+        boolean isEarliest = assignment.resumeAt == Start.Landmark.EARLIEST;
+        int quorum = trusted.members.quorum();
+        IntConsumer whenDone = answers -> {
             if (assignment.isRetired || assignment.isForbidden) {
                 fixed.complete(null);
-            } else if (answers >= trusted.members.quorum()) {
+            } else if (answers >= (isEarliest ? 1 : quorum)) {
                 assignment.resumeAt = assignment.cursor.startAtLandmark(end, checkpoint);
                 activate(assignment, fixed, RecoveryCheck::start);
             } else {
                 scheduler.alarm(() -> findLandmark(assignment, fixed)).setIn(scheduler.jittered(RETRY_MICROS));
             }
-        });
+        };
+        if (isEarliest) {
+            QuorumQuery.run(assignment.fetcher.route, inquiry::question, check, quorum, whenDone);
+        } else {
+            QuorumQuery.runPatiently(assignment.fetcher.route, inquiry::question, check, whenDone);
+        }
     }
 
     private void activate(
@@ -202,7 +217,7 @@ public final class SubscriberEngine {
         fixed.complete(null);
     }
 
-    /** Where each partition that was sought to a position, or to its end, began. */
+    /** Where each partition that was sought to a position or a landmark began. */
     public List<Position> starts() {
         return assignments.values().stream()
                 .map(assignment -> assignment.cursor.origin())
@@ -297,6 +312,17 @@ public final class SubscriberEngine {
     }
 
     private void drain() {
+        try {
+            handOver();
+        } finally {
+            // Whatever the handler has thrown, the rest must not wait for another delivery.
+            if (!isPaused && !backlog.isEmpty()) {
+                drain.request();
+            }
+        }
+    }
+
+    private void handOver() {
         ClientException lastError = null;
         for (Item item; !isPaused && (item = backlog.peek()) != null; ) {
             Message message = item.messages != null && item.assignment.isActive() ? item.messages.next() : null;

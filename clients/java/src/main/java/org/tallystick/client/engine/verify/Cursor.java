@@ -90,7 +90,7 @@ public final class Cursor {
     }
 
     public boolean needsLandmark() {
-        return origin == null && (start == Start.Landmark.END || start == Start.Landmark.LATEST_CHECKPOINT);
+        return origin == null && start instanceof Start.Landmark;
     }
 
     public boolean isLocated() {
@@ -127,11 +127,12 @@ public final class Cursor {
         nextOffset = Math.max(nextOffset, proven.nextOffset());
     }
 
-    /** Starts at the end or at the latest checkpoint, whichever the application asked for, and returns that place. */
+    /** Starts at the end, at the latest checkpoint or at its trim point, whichever the application asked for, and returns that place. */
     public Position startAtLandmark(ProvenHead end, ProvenCheckpoint checkpoint) {
         require(needsLandmark());
         boolean isEnd = start == Start.Landmark.END;
-        ChainHead proven = isEnd ? end.head() : checkpoint.head();
+        ChainHead proven =
+                isEnd ? end.head() : start == Start.Landmark.EARLIEST ? checkpoint.trimPoint() : checkpoint.head();
         pin(proven);
         lastRecovery = isEnd ? end.recovery() : checkpoint.recovery();
         origin = Position.after(name, proven);
@@ -291,8 +292,7 @@ public final class Cursor {
         if (head == null && start instanceof Position position && contradicts(trim, position.batch())) {
             throw diverged(position);
         }
-        boolean isStartingEarliest = start == Start.Landmark.EARLIEST && height == 0;
-        boolean missesSome = !wantsNothingUpTo(trim) && !isStartingEarliest;
+        boolean missesSome = !wantsNothingUpTo(trim);
         long fromOffset = nextOffset;
         pin(trim);
         lastRecovery = recovery;

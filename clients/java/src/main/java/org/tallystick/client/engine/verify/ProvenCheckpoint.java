@@ -79,7 +79,13 @@ public final class ProvenCheckpoint implements Inquiry {
         trusted.verifier().verify(proof);
         proofs.add(proof);
         InclusionProof path = reply.path();
-        if (saved != null && path != null) {
+        if (saved != null && saved.batch().height() == 0) {
+            if (saved.batch().equals(trusted.genesis(partition))) {
+                extensions.add(new ExtensionProof(saved, proof, null));
+            } else {
+                contradictions++;
+            }
+        } else if (saved != null && path != null) {
             try {
                 trusted.verifier()
                         .verifyExtends(

@@ -15,6 +15,9 @@ import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.TopicCreation;
 import org.tallystick.client.model.TopicList;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.roster.Charter;
+import org.tallystick.ledger.wire.PartitionHeight;
+import org.tallystick.ledger.wire.QueryError;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
@@ -71,6 +74,47 @@ class TopicDirectoryTest {
         exchange.createTopic("late", 1);
 
         assertThat(exchange.await(app.engine.topic("late")).firstPartition()).isEqualTo(3);
+    }
+
+    @Test
+    void aHomeCannotHoldAListingWithAHeightThatDoesNotExist() {
+        exchange.home().says = message -> message instanceof ToClient.Heads heads
+                ? new ToClient.Heads(heads.id(), List.of(new PartitionHeight(Catalog.GOVERNANCE_PARTITION, 1_000)))
+                : message;
+        exchange.nodes.get(1).isFrozen = true;
+
+        var topics = app.engine.listTopics();
+
+        assertThat(exchange.runUntil(topics::isDone)).isLessThan(1_500);
+        assertThat(topics.join()).isEqualTo(new TopicList(exchange.log.catalog.topics(), false));
+    }
+
+    @Test
+    void membersThatHaveYetToApplyANewTopicAreAskedAgain() {
+        exchange.await(app.engine.topic(TOPIC));
+        exchange.nodes.subList(5, 7).forEach(ScriptedNode::crashes);
+        long knowsAtMillis = exchange.wallMillis() + 300;
+        exchange.nodes.get(4).says = message ->
+                message instanceof ToClient.Answer answer && exchange.wallMillis() < knowsAtMillis
+                        ? new ToClient.Failed(answer.id(), FIRST_ID, QueryError.UNKNOWN_PARTITION)
+                        : message;
+
+        assertThat(exchange.await(app.engine.queries().receiptAt(ScriptedExchange.FIRST, 0)))
+                .isEmpty();
+    }
+
+    @Test
+    void twoLongCommandsNeverShareASlice() {
+        Charter charter = exchange.log.secondGroup().charter();
+        assertThat(charter.encode().length).isGreaterThan(Catalog.MAX_COMMAND_BYTES);
+
+        var one = app.engine.addGroup(charter);
+        var other = app.engine.addGroup(charter);
+        exchange.runUntil(() -> one.isDone() && other.isDone());
+
+        assertThat(exchange.home().received)
+                .isNotEmpty()
+                .allMatch(sent -> sent.header().count() == 1);
     }
 
     /** An audit lists the topics, and then questions every member for as long as it takes. */

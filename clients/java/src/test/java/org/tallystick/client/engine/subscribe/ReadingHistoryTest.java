@@ -128,6 +128,16 @@ class ReadingHistoryTest {
     }
 
     @Test
+    void everyCheckpointExtendsThePositionBeforeTheFirstBatch() throws InvalidProofException {
+        Position first = Position.after(FIRST, exchange.log.headAt(FIRST_ID, 0));
+
+        var proof = exchange.await(exchange.app().engine.proveExtension(first));
+
+        proof.verify(exchange.log.roster);
+        assertThat(storyFrom(proof.positionAtCheckpoint())).isEqualTo("de");
+    }
+
+    @Test
     void aMemberCannotPassOffKeptDataAsExpired() {
         CertifiedCheckpoint real = exchange.log.latestCheckpoint(FIRST_ID).orElseThrow();
         Snapshot here = real.checkpoint().here();
