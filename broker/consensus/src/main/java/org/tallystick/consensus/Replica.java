@@ -169,7 +169,7 @@ public final class Replica {
         var heights = new HeightTable();
         lanes = new LaneQueues(env, usual, peers);
         heartbeats = new Heartbeats(env, core, heights, peers, strain, lanes);
-        lag = new Lag(env, heights, peers, shortage);
+        lag = new Lag(env, heights, peers, shortage, core.partitions().catalog());
 
         var backlogs = new PerPartition<>(Backlog::new);
         diskShares = new DiskShares(core.holdings(), seat.size());

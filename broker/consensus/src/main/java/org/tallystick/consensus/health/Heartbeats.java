@@ -54,6 +54,7 @@ public final class Heartbeats {
         saidFit = isFit;
         saidAccused = accused;
         number++;
+        core.onSendingHeartbeat(number);
         // A slice is queued twice, as a relay and in a proposal.
         long strainMicros = strain.micros() + 2 * lanes.sharedMicros();
         List<Height> changed = PackedHeights.of(certified.takeUnannounced());
@@ -63,7 +64,12 @@ public final class Heartbeats {
             boolean wantsSurvey = !peer.isSurveyed || !peers.isAlive(peer.member);
             peer.wantsSurvey = false;
             var opinion = new Heartbeat.Opinion(
-                    accused, peers.isLeaving, strainMicros, env.now(), env.now() + peer.clockOffsetMicros);
+                    accused,
+                    peers.isLeaving,
+                    strainMicros,
+                    env.now(),
+                    env.now() + peer.clockOffsetMicros,
+                    peer.boot + peer.heartbeatNumber);
             env.effects()
                     .send(peer.member, new Heartbeat(env.boot(), number, isFit, wantsSurvey, survey, opinion, heights));
         }
