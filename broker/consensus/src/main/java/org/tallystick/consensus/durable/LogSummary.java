@@ -20,8 +20,12 @@ import org.tallystick.ledger.proof.LogStart;
  * the same checkpoint and a leader has no say in what is trimmed. The replica and the store each keep one.
  */
 public final class LogSummary implements Encodable {
-    /** Of the checkpoints in each such part of the retention, only the last can become the trim point. */
+    /** The last checkpoint in each such part of the retention can become the trim point. */
     private static final int MARKS_PER_RETENTION = 32;
+
+    // The finest steps at which marks are kept for a retention that may yet be shortened: about 17 minutes, and 1 MiB.
+    private static final long LEAST_STEP_MILLIS = 1L << 20;
+    private static final long LEAST_STEP_BYTES = 1L << 20;
 
     private static final long NO_MARK = -1;
 
@@ -32,6 +36,9 @@ public final class LogSummary implements Encodable {
 
     /** The first mark's time, if there is one. It is needed after every batch. */
     private long oldestMarkMillis;
+
+    /** The size of the batches between the first mark and the last. */
+    private long markedBytes;
 
     private long totalBytes;
     /** The size of the batches of records since the last checkpoint, and the time of the first. */
@@ -116,11 +123,9 @@ public final class LogSummary implements Encodable {
             return;
         }
         if (uncoveredBytes > 0) {
-            if (isInPartOfLastMark(time, checkpoint.here().totalBytes(), checkpoint.retention())) {
-                trimPoints.removeLast();
-            }
             retained.onMark(trimPoints.lastHeight(), checkpoint.here().height());
             trimPoints.add(time, checkpoint.here());
+            thinOutMarks(checkpoint.retention());
         }
         trimPoints.trimTo(checkpoint.start());
         retained.trimTo(checkpoint.start().height());
@@ -134,15 +139,42 @@ public final class LogSummary implements Encodable {
 
     private void onMarksChanged() {
         oldestMarkMillis = trimPoints.count() == 0 ? NO_MARK : trimPoints.timeMillis(0);
+        markedBytes =
+                trimPoints.count() == 0 ? 0 : trimPoints.totalBytes(trimPoints.count() - 1) - trimPoints.totalBytes(0);
     }
 
-    private boolean isInPartOfLastMark(long timeMillis, long bytesSoFar, Retention retention) {
-        long millis = retention.millis() / MARKS_PER_RETENTION;
-        long bytes = retention.bytes() / MARKS_PER_RETENTION;
-        int last = trimPoints.count() - 1;
-        return last >= 0
-                && trimPoints.timeMillis(last) / millis == timeMillis / millis
-                && trimPoints.totalBytes(last) / bytes == bytesSoFar / bytes;
+    /**
+     * Drops each mark that shares a step of time and a step of bytes with the next. A log can be trimmed only to a mark, and a
+     * quorum may shorten the retention to any length (P9), so steps are fine near the head and double with the distance from it.
+     * A mark's fate depends only on later ones, so a replica that began at any trim point keeps the same.
+     */
+    private void thinOutMarks(Retention retention) {
+        long nowMillis = trimPoints.timeMillis(trimPoints.count() - 1);
+        long nowBytes = trimPoints.totalBytes(trimPoints.count() - 1);
+        for (int mark = trimPoints.count() - 2; mark >= 0; mark--) {
+            int next = mark + 1;
+            if (shareAStep(
+                            trimPoints.timeMillis(mark),
+                            trimPoints.timeMillis(next),
+                            nowMillis,
+                            LEAST_STEP_MILLIS,
+                            retention.millis())
+                    && shareAStep(
+                            trimPoints.totalBytes(mark),
+                            trimPoints.totalBytes(next),
+                            nowBytes,
+                            LEAST_STEP_BYTES,
+                            retention.bytes())) {
+                retained.merge(trimPoints.height(mark), trimPoints.height(next));
+                trimPoints.remove(mark);
+            }
+        }
+    }
+
+    private static boolean shareAStep(long earlier, long later, long now, long leastStep, long limit) {
+        long part = limit / MARKS_PER_RETENTION;
+        long step = Long.highestOneBit(Math.max(leastStep, (now - later) / 2));
+        return earlier / part == later / part && (step >= part || earlier / step == later / step);
     }
 
     /** The earliest time that the next checkpoint may bear. It is never, if there is nothing to cover or to trim. */
@@ -158,7 +190,8 @@ public final class LogSummary implements Encodable {
             dueAt = Math.min(
                     dueAt,
                     Math.max(
-                            expiresAt(oldestMarkMillis, retention),
+                            // Only a limit that has been lowered leaves a mark so far behind.
+                            markedBytes >= retention.bytes() ? 0 : expiresAt(oldestMarkMillis, retention),
                             lastCheckpointMillis + retention.checkpointIntervalMillis()));
         }
         return dueAt;

@@ -98,6 +98,17 @@ public final class RetainedBytes implements Encodable {
         }
     }
 
+    /** Puts the sums of a mark that is dropped under the next one. */
+    void merge(long droppedHeight, long nextHeight) {
+        int end = length;
+        while (length > 0 && sums[length - FIELDS + MARK] >= droppedHeight) {
+            length -= FIELDS;
+        }
+        for (int at = length; at < end; at += FIELDS) {
+            add(Math.max(nextHeight, sums[at + MARK]), sums[at + MEMBER], sums[at + BYTES]);
+        }
+    }
+
     void trimTo(long height) {
         int gone = 0;
         while (gone < length && sums[gone + MARK] <= height) {

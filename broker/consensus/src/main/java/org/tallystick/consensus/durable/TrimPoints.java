@@ -79,8 +79,9 @@ final class TrimPoints implements Encodable {
         put(snapshot, placeOf(count++) + Long.BYTES);
     }
 
-    void removeLast() {
+    void remove(int mark) {
         count--;
+        System.arraycopy(bytes, placeOf(mark + 1), bytes, placeOf(mark), (count - mark) * MARK_BYTES);
     }
 
     /** Moves the trim point up to this one, unless it is there already, and drops the marks that it has reached. */

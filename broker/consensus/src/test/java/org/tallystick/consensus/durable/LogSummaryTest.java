@@ -160,6 +160,32 @@ class LogSummaryTest {
         assertThat(tried).isGreaterThan(500);
     }
 
+    @Test
+    void marksThatAreThinnedOutStayFewAndExactAndServeAnyShorterRetention() {
+        long day = 86_400 * SECOND;
+        retention = Retention.FOREVER;
+        for (int i = 0; i < 3000; i++) {
+            now += day / 24;
+            passSecond(true);
+        }
+        assertThat(summary.encode().length).as("about 40 marks").isLessThan(10_000);
+
+        for (long days : new long[] {60, 20, 7, 1}) {
+            retention = new Retention(days * day, Retention.UNLIMITED);
+            now += 60 * SECOND;
+            passSecond(false);
+
+            long start = summary.start().height();
+            assertThat(now - summary.start().head().timeMillis()).isBetween(days * day, 2 * days * day);
+            var unchecked = new QuorumProof(
+                    Phase.ATTEST, Leaf.of(0, batches.getLast()), new MerklePath(0, 1, List.of()), List.of());
+            var trim = CertifiedCheckpoint.of(new CertifiedRange(List.of(batches.getLast()), unchecked), 0);
+            LogSummary rebuilt = LogSummary.at(new LogStart(trim, histories.get((int) start), List.of()));
+            batches.stream().skip(start).forEach(batch -> rebuilt.add(batch));
+            assertThat(rebuilt).isEqualTo(summary);
+        }
+    }
+
     private void passSecond(boolean withRecord) {
         now += SECOND;
         if (withRecord) {

@@ -39,7 +39,7 @@ class TrimPointsTest {
         TrimPoints copy = trimPoints.copy();
         byte[] before = trimPoints.encode();
 
-        trimPoints.removeLast();
+        trimPoints.remove(trimPoints.count() - 1);
         trimPoints.add(2, at(2));
         trimPoints.trimTo(at(1));
 
