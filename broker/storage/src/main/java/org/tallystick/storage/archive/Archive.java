@@ -36,6 +36,8 @@ public final class Archive {
     /** Held to change the archive. It is fair, so that whoever waits comes in when the freeing of space gives way. */
     private final ReentrantLock turn = new ReentrantLock(true);
 
+    private volatile boolean hasRoom = true;
+
     private long nextFile;
 
     private Archive(
@@ -217,6 +219,7 @@ public final class Archive {
 
     /** Tells it how fast the journal has grown for a while, and whether there is room for a sorted copy. */
     public void onTime(long millis, long journalBytesPerSecond, boolean hasRoom) {
+        this.hasRoom = hasRoom;
         budget.onTime(millis, journalBytesPerSecond, hasRoom, disk.isStrained());
     }
 
@@ -237,6 +240,10 @@ public final class Archive {
     /** It may be lost, which only makes the scrub repeat itself. */
     public void saveScrubPosition(Encodable position) throws IOException {
         index.saveScrubPosition(position);
+    }
+
+    boolean hasRoom() {
+        return hasRoom;
     }
 
     ArchivedBlock blockAt(BlockEntry entry) {

@@ -28,6 +28,11 @@ record FileLifetime(long dyingFromMillis, long endMillis, long goneMillis) imple
         return endMillis <= millis && millis < goneMillis;
     }
 
+    /** A file that is still needed after it should have gone has had a retention lengthened, or a wrong date, and may stay for ever. */
+    boolean isDyingAt(long millis) {
+        return dyingFromMillis <= millis && millis < goneMillis;
+    }
+
     FileLifetime orLater(FileLifetime other) {
         return other.endMillis > endMillis ? other : this;
     }

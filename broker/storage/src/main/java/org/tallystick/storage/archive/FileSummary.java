@@ -1,9 +1,11 @@
 package org.tallystick.storage.archive;
 
+import java.io.IOException;
 import java.util.List;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.storage.device.Disk;
 
 /** Just enough about a history file to tell how much of it is still needed. */
 record FileSummary(long file, FileLifetime lifetime, long keptBytes, List<Item> items) implements Encodable {
@@ -25,7 +27,19 @@ record FileSummary(long file, FileLifetime lifetime, long keptBytes, List<Item> 
 
     /** Its kept segments hold so little of its blocks that copying those out pays even on a disk with no time to spare. */
     boolean isMostlyWaste() {
-        return keptBytes > 4 * blockBytes();
+        return keptBytes > 2 * blockBytes();
+    }
+
+    /** A copy that is smaller than this frees something. Batches are packed in kept segments, and a copy of them is not. */
+    long leastBytes() {
+        return keptBytes == 0 ? blockBytes() : Math.min(keptBytes, blockBytes());
+    }
+
+    /** The last of its kept segments went on growing after the file was written, for as long as the next one was late. */
+    FileSummary withKeptBytesOn(Disk disk) throws IOException {
+        return keptBytes == 0
+                ? this
+                : new FileSummary(file, lifetime, Math.max(keptBytes, KeptSegments.bytesOf(disk, file)), items);
     }
 
     private long blockBytes() {

@@ -79,6 +79,15 @@ final class KeptSegments {
         return bytes;
     }
 
+    /** The present size of those that were kept for a file. */
+    static long bytesOf(Disk disk, long file) throws IOException {
+        long bytes = 0;
+        for (int index = 0; disk.exists(name(file, index)); index++) {
+            bytes += disk.size(name(file, index));
+        }
+        return bytes;
+    }
+
     /** Reads the segments in order, so that reading their batches partition by partition finds them in the page cache. */
     static void warm(Disk disk, long file) {
         var piece = ByteBuffer.allocate(256 * Limits.KIB);

@@ -22,6 +22,7 @@ final class SpaceReclaimer {
     private static final int LOOKS = 8192;
 
     private static final int LOOKS_FOR_A_FILE = 64;
+    private static final long NEWS_MILLIS = 60_000;
 
     /**
      * A turn ends after this many files have been freed, or after one file's worth of bytes has been moved. A day's files
@@ -38,7 +39,9 @@ final class SpaceReclaimer {
     private ArchiveIndex.FileKey roving = ArchiveIndex.FileKey.FIRST;
     private ArchiveIndex.FileKey nextToCheck = ArchiveIndex.FileKey.FIRST;
     private ArchiveIndex.FileKey nextToSort = ArchiveIndex.FileKey.FIRST;
-    private long newsAtLastRun = -1;
+    private long changesAtLastRun = -1;
+    private boolean hadRoomAtLastRun = true;
+    private long timesShortOfRoom;
     private boolean isTrimming;
     private boolean hasPutOff;
     private long newsAtLapStart;
@@ -58,13 +61,18 @@ final class SpaceReclaimer {
     /** @param files how many have been written so far */
     void run(TrimState trimmed, long files) throws IOException {
         // Once it has been round all files with nothing new, an idle node does no more looking.
-        long news = trimmed.trimmedBytes() + files;
+        long changes = trimmed.trimmedBytes() + files;
+        boolean hasRoom = archive.hasRoom();
+        timesShortOfRoom += hadRoomAtLastRun && !hasRoom ? 1 : 0;
+        hadRoomAtLastRun = hasRoom;
+        // Time and a shortage count too, since they change what is worth moving.
+        long news = changes + timesShortOfRoom + trimmed.newestMillis() / NEWS_MILLIS;
         if (news == newsSeenEverywhere) {
             return;
         }
         // On a node that falls idle the store's clock stops, so waiting for a file to expire must not last for ever.
-        isTrimming = news != newsAtLastRun;
-        newsAtLastRun = news;
+        isTrimming = changes != changesAtLastRun;
+        changesAtLastRun = changes;
         hasPutOff &= !roving.equals(ArchiveIndex.FileKey.FIRST);
         // Two sweeps: one over the files that expire first, and one that moves round all the rest, because a limit by
         // size or a jump to a peer's trim point can free any file.
@@ -90,7 +98,7 @@ final class SpaceReclaimer {
             FileSummary summary = index.summary(file.get())
                     .or(() -> directoryOf(file.get().file()).map(FileSummary::of))
                     .orElse(null);
-            if (summary == null || !free(file.get(), summary, trimmed)) {
+            if (summary == null || !free(file.get(), summary.withKeptBytesOn(disk), trimmed)) {
                 looks += LOOKS_FOR_A_FILE
                         + (summary == null ? 0 : summary.items().size());
             }
@@ -123,9 +131,8 @@ final class SpaceReclaimer {
                 hasPutOff = true;
                 return false;
             }
-            int worthMovingAt = now < file.lifetime().dyingFromMillis() ? 2 : 16;
             Map<FileSummary.Item, BlockSuffix> suffixes = blockTrimmer
-                    .cutToFit(key.file(), needed, file.bytes() / worthMovingAt, trimmed)
+                    .cutToFit(key.file(), needed, mostBytesWorthMoving(file, trimmed), trimmed)
                     .orElse(null);
             if (suffixes == null
                     || (suffixes.isEmpty() && file.keptBytes() == 0 && isWhole)
@@ -137,15 +144,25 @@ final class SpaceReclaimer {
         return true;
     }
 
+    /** What remains of a file is moved if it takes no more than this. */
+    private long mostBytesWorthMoving(FileSummary file, TrimState trimmed) {
+        long bytes = file.bytes() / (file.lifetime().isDyingAt(trimmed.newestMillis()) ? 16 : 2);
+        // On a full disk nothing is published until space is freed, so any gain is worth a move. A deleted topic may
+        // have
+        // only a small part of each file.
+        boolean isAnyGainEnough = !archive.hasRoom()
+                && file.items().stream()
+                        .anyMatch(block -> block.firstHeight() <= trimmed.startHeight(block.partition()));
+        return isAnyGainEnough ? Math.max(bytes, file.leastBytes() - 1) : bytes;
+    }
+
     /** Makes up for one archive pass that had no time to sort, unless its data is about to expire. */
     void sortNext(TrimState trimmed, DiskBudget budget) throws IOException {
         ArchiveIndex.FileKey key = budget.isTight() || !mayGoOn()
                 ? null
                 : index.unsortedFrom(nextToSort).orElse(null);
         FileSummary file = key == null ? null : index.summary(key).orElse(null);
-        if (key != null
-                && file != null
-                && trimmed.newestMillis() < file.lifetime().dyingFromMillis()) {
+        if (key != null && file != null && !file.lifetime().isDyingAt(trimmed.newestMillis())) {
             // It is read once and written once.
             if (!budget.spend(2 * file.bytes())) {
                 return;
