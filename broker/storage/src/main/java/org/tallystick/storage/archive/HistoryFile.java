@@ -40,12 +40,14 @@ record HistoryFile(long number, FileLifetime lifetime, long keptBytes, List<Bloc
         }
 
         void add(BlockStart start, int batchCount, int batchBytes, ByteWriter block) throws IOException {
-            blocks.add(new BlockEntry(start, batchCount, batchBytes, number, file.position(), block.size(), false));
+            blocks.add(new BlockEntry(
+                    start, batchCount, batchBytes, number, Math.toIntExact(file.position()), block.size(), false));
             file.append(block);
         }
 
         void addScattered(BlockStart start, int batchCount, int batchBytes, ByteWriter places) throws IOException {
-            blocks.add(new BlockEntry(start, batchCount, batchBytes, number, file.position(), places.size(), true));
+            blocks.add(new BlockEntry(
+                    start, batchCount, batchBytes, number, Math.toIntExact(file.position()), places.size(), true));
             file.append(places);
         }
 

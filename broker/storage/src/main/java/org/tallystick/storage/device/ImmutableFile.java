@@ -17,7 +17,7 @@ import org.tallystick.ledger.log.Limits;
  */
 public final class ImmutableFile {
     static final String DRAFT_PREFIX = "draft-";
-    private static final int TRAILER_BYTES = 3 * Integer.BYTES;
+    private static final int TRAILER_BYTES = Long.BYTES + 2 * Integer.BYTES;
 
     /** A journal's sync may have to wait for one such write, so it is no longer than the disk needs for its full speed. */
     private static final int WRITE_BYTES = 256 * Limits.KIB;
@@ -33,7 +33,7 @@ public final class ImmutableFile {
     private final String draft;
     private final ByteWriter part = new ByteWriter();
     private final CRC32C footerChecksum = new CRC32C();
-    private int writtenBytes;
+    private long writtenBytes;
     private final ByteBuffer pending;
     private int footerBytes;
 
@@ -68,8 +68,8 @@ public final class ImmutableFile {
         MalformedException.require(trailerStart >= 0, "the file is too short");
         var trailer = ByteBuffer.allocate(TRAILER_BYTES);
         BadSectors.read(disk::read, name, trailerStart, trailer);
-        int start = trailer.getInt(0);
-        int length = trailer.getInt(Integer.BYTES);
+        long start = trailer.getLong(0);
+        int length = trailer.getInt(Long.BYTES);
         long padding = trailerStart - start - length;
         MalformedException.require(
                 start >= 0 && length >= 0 && padding >= 0 && padding < Disk.SECTOR_BYTES, "the file's end is damaged");
@@ -78,12 +78,12 @@ public final class ImmutableFile {
         var checksum = new CRC32C();
         checksum.update(footer);
         MalformedException.require(
-                (int) checksum.getValue() == trailer.getInt(2 * Integer.BYTES), "the checksum is wrong");
+                (int) checksum.getValue() == trailer.getInt(Long.BYTES + Integer.BYTES), "the checksum is wrong");
         return footer;
     }
 
-    public int position() {
-        return Math.addExact(writtenBytes, pending.position());
+    public long position() {
+        return writtenBytes + pending.position();
     }
 
     /** Adds to the body, which must be complete before the footer begins. */
@@ -92,12 +92,9 @@ public final class ImmutableFile {
     }
 
     public void appendToFooter(Encodable next) throws IOException {
-        appendBytesToFooter(part.clear().put(next));
-    }
-
-    public void appendBytesToFooter(ByteWriter bytes) throws IOException {
+        ByteWriter bytes = part.clear().put(next);
         footerChecksum.update(bytes.array(), 0, bytes.size());
-        footerBytes += bytes.size();
+        footerBytes = Math.addExact(footerBytes, bytes.size());
         append(bytes);
     }
 
@@ -105,11 +102,11 @@ public final class ImmutableFile {
         int padding = Math.floorMod(-position() - TRAILER_BYTES, Disk.SECTOR_BYTES);
         var end = ByteBuffer.allocate(padding + TRAILER_BYTES)
                 .position(padding)
-                .putInt(position() - footerBytes)
+                .putLong(position() - footerBytes)
                 .putInt(footerBytes)
                 .putInt((int) footerChecksum.getValue());
         append(end.array(), end.capacity());
-        int size = position();
+        long size = position();
         if (disk.size(draft) > size) {
             disk.truncate(draft, size);
         }

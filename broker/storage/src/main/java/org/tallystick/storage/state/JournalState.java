@@ -15,7 +15,6 @@ import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.message.RecoveryBases;
 import org.tallystick.consensus.message.Signed;
 import org.tallystick.consensus.message.Statement;
-import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Batch;
@@ -201,15 +200,16 @@ final class JournalState {
      *
      * @param buffer takes the partitions' byte form, which costs less than copies of them would
      */
-    PendingImage takeImage(ByteWriter buffer) {
+    PendingImage takeImage(StatePieces.Buffer buffer) {
         List<PartitionState> all = inOrder();
         long[] heights = new long[all.size()];
         var blocks = new ArrayList<UnarchivedBlocks>(all.size());
         long keptFrom = Segments.position(Segments.segmentOf(lastFrame.position()), 0);
-        buffer.clear().u32(all.size());
+        buffer.clear();
+        buffer.add(out -> out.u32(all.size()));
         for (int i = 0; i < all.size(); i++) {
             PartitionState partition = all.get(i);
-            buffer.put(partition.takeImage(keptFrom));
+            buffer.add(partition.takeImage(keptFrom));
             heights[i] = partition.log.height();
             blocks.add(partition.log.takeBlocks(catalog.retentionOf(partition.id)));
         }

@@ -6,11 +6,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.ledger.codec.ByteWriter;
-import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.storage.archive.IncomingBlock;
-import org.tallystick.storage.device.ImmutableFile;
 import org.tallystick.storage.journal.AppNumbers;
 import org.tallystick.storage.journal.FrameHeader;
 
@@ -19,7 +16,7 @@ final class PendingImage {
     private final StateImage.Header header;
     private final List<AppNumbers.App> apps;
     private final List<Batch> governance;
-    private final ByteWriter encodedPartitions;
+    private final StatePieces.Buffer encodedPartitions;
     private final List<PartitionState> partitions;
     private final long[] heights;
     private final List<UnarchivedBlocks> unarchived;
@@ -31,7 +28,7 @@ final class PendingImage {
             StateImage.Header header,
             List<AppNumbers.App> apps,
             List<Batch> governance,
-            ByteWriter encodedPartitions,
+            StatePieces.Buffer encodedPartitions,
             List<PartitionState> partitions,
             long[] heights,
             List<UnarchivedBlocks> unarchived) {
@@ -68,19 +65,12 @@ final class PendingImage {
         return Arrays.stream(leftOpen).filter(Objects::nonNull).toList();
     }
 
-    void writeTo(ImmutableFile file) throws IOException {
-        file.appendToFooter(header);
-        append(file, apps);
-        append(file, governance);
-        file.appendBytesToFooter(encodedPartitions);
-        append(file, openBlocks());
-    }
-
-    private static void append(ImmutableFile file, List<? extends Encodable> list) throws IOException {
-        file.appendToFooter(out -> out.u32(list.size()));
-        for (Encodable item : list) {
-            file.appendToFooter(item);
-        }
+    void writeTo(StatePieces.Writer file) throws IOException {
+        file.add(header);
+        file.addList(apps);
+        file.addList(governance);
+        file.addAll(encodedPartitions);
+        file.addList(openBlocks());
     }
 
     /** The caller holds the state's lock. */

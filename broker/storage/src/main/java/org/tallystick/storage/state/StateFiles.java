@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.storage.device.Disk;
 import org.tallystick.storage.device.ImmutableFile;
@@ -35,7 +34,7 @@ public final class StateFiles {
         while (!kept.isEmpty()) {
             String file = NAMES.name(kept.getLast());
             try {
-                return ByteReader.decode(ImmutableFile.readFooter(disk, file), StateImage::read);
+                return StateImage.read(new StatePieces.Reader(disk, file));
             } catch (MalformedException e) {
                 notes.accept(disk.describe(file) + " is damaged (" + e.getMessage()
                         + "). The node starts from an earlier state.");
@@ -65,7 +64,7 @@ public final class StateFiles {
         }
         String file = NAMES.name(kept.getLast());
         try {
-            ImmutableFile.readFooter(disk, file);
+            new StatePieces.Reader(disk, file).skipRest();
             return Optional.empty();
         } catch (IOException | MalformedException e) {
             return Optional.of(disk.describe(file));
@@ -73,8 +72,8 @@ public final class StateFiles {
     }
 
     void save(PendingImage image) throws IOException {
-        var file = new ImmutableFile(
-                disk, NAMES.name(image.lastFrame().sequence()), spareFiles.take(SpareFiles.Kind.STATE));
+        var file = new StatePieces.Writer(new ImmutableFile(
+                disk, NAMES.name(image.lastFrame().sequence()), spareFiles.take(SpareFiles.Kind.STATE)));
         image.writeTo(file);
         file.finish();
         // With no frame since the last save, the file has replaced a damaged one of the same name.

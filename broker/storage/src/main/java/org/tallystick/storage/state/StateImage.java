@@ -1,5 +1,6 @@
 package org.tallystick.storage.state;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -76,12 +77,13 @@ public final class StateImage {
         return header.lastFrame();
     }
 
-    static StateImage read(ByteReader in) {
-        Header header = Header.read(in);
-        List<AppNumbers.App> apps = in.list(Integer.MAX_VALUE, AppNumbers.App::read);
-        List<Batch> governance = in.list(Integer.MAX_VALUE, Batch::read);
-        List<PartitionImage> partitions = in.list(Integer.MAX_VALUE, PartitionImage::read);
-        List<OpenBlock> openBlocks = in.list(Integer.MAX_VALUE, OpenBlock::read);
+    static StateImage read(StatePieces.Reader in) throws IOException {
+        Header header = in.next(Header::read);
+        List<AppNumbers.App> apps = in.nextList(AppNumbers.App::read);
+        List<Batch> governance = in.nextList(Batch::read);
+        List<PartitionImage> partitions = in.nextList(PartitionImage::read);
+        List<OpenBlock> openBlocks = in.nextList(OpenBlock::read);
+        MalformedException.require(in.isAtEnd(), "there is more after its end");
         Set<ChainHead> heads = partitions.stream()
                 .map(partition -> partition.log().bounds().head())
                 .collect(Collectors.toSet());

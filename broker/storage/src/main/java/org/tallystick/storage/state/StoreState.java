@@ -11,7 +11,6 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.message.RecoveryBases;
-import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.SequenceTable;
@@ -50,7 +49,7 @@ public final class StoreState implements TrimState {
 
     private final ReentrantLock lock = new ReentrantLock();
     private final Object archiving = new Object();
-    private final ByteWriter imageBuffer = new ByteWriter();
+    private final StatePieces.Buffer imageBuffer = new StatePieces.Buffer();
     private volatile long archivePassCostBytes = Integer.MAX_VALUE;
     private volatile FrameHeader saved;
     private boolean isSaveUnfinished;
@@ -192,7 +191,8 @@ public final class StoreState implements TrimState {
                 lock.unlock();
             }
             saved = image.lastFrame();
-            archivePassCostBytes = imageBuffer.size() + image.openBytes() + (long) incoming.size() * BLOCK_COST_BYTES;
+            archivePassCostBytes =
+                    imageBuffer.sizeBytes() + image.openBytes() + (long) incoming.size() * BLOCK_COST_BYTES;
         }
     }
 

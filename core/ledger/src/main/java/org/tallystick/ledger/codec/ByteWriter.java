@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds big-endian byte strings in a buffer that grows as needed. */
 public final class ByteWriter {
+    private static final int MAX_ARRAY_BYTES = Integer.MAX_VALUE - 8;
+
     private byte[] buffer;
     private int size;
 
@@ -112,10 +114,15 @@ public final class ByteWriter {
     public int reserve(int length) {
         int at = size;
         if (length > buffer.length - at) {
-            buffer = Arrays.copyOf(buffer, Math.max(2 * buffer.length, Math.addExact(at, length)));
+            buffer = Arrays.copyOf(buffer, grownLength(buffer.length, Math.addExact(at, length)));
         }
         size = at + length;
         return at;
+    }
+
+    /** It doubles as far as an array can, or each further write would copy the whole buffer. */
+    static int grownLength(int length, int neededLength) {
+        return Math.max((int) Math.min(2L * length, MAX_ARRAY_BYTES), neededLength);
     }
 
     private static void requireFit(int value, int max) {
