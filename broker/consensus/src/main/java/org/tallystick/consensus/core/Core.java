@@ -64,8 +64,8 @@ public final class Core {
         this.effects = env.effects();
         this.peers = peers;
         var eligibility = new Eligibility(seat, recovered.recovery());
-        var groupCommit =
-                new GroupCommit(boot, recovered.counter(), seat.roster().keyEpoch(seat.groupId(), seat.member()));
+        var groupCommit = new GroupCommit(
+                boot, recovered.counter(), recovered.starts(), seat.roster().keyEpoch(seat.groupId(), seat.member()));
         var holdings = new Holdings(seat.size(), listener::onAbandoned);
         shared = new Partition.Shared(
                 seat, eligibility, groupCommit, holdings, new Invariants(), listener, new ArrayDeque<>());
@@ -77,9 +77,11 @@ public final class Core {
         var rules = new BatchRules(partitions, epochs, checkpoints, vetoes, clockToleranceMillis);
         ordering = new Ordering(shared, clock, effects, partitions, rounds, rules, vetoes, certification);
         viewChanges = new ViewChanges(seat, clock, vetoes, peers, listener);
-        amnesia = new Amnesia(boot, recovered.counter(), partitions, epochs, shared, effects);
+        amnesia = new Amnesia(boot, recovered, partitions, epochs, shared, effects);
         recoveries = new Recoveries(partitions, shared, effects);
-        follower = seat.ordersGovernance() ? null : new GovernanceFollower(partitions, epochs, shared, peers, effects);
+        follower = seat.ordersGovernance()
+                ? null
+                : new GovernanceFollower(partitions, epochs, shared, peers, recoveries, effects);
         keysRetiredUpTo = seat.roster().epoch();
     }
 
@@ -303,7 +305,8 @@ public final class Core {
     public void flush() {
         shared.invariants().checkIntact();
         if (!groupCommit().isFlushing()) {
-            effects.flush(groupCommit().take(clock.wallMillis()));
+            effects.flush(
+                    groupCommit().take(clock.wallMillis(), recovery().enacted().number()));
         }
     }
 
@@ -311,7 +314,19 @@ public final class Core {
 
     /** Whether to believe a lock or a view's start, none of whose keys was retired by the epoch {@code keysThrough}. */
     public boolean honours(int keysThrough, Partition partition) {
-        return epochs.honours(keysThrough, partition, peers.isCurrent());
+        return epochs.honours(keysThrough, partition, () -> lacksNoCompleteRekeying(partition));
+    }
+
+    /**
+     * A quorum had the rekey checkpoint of a change that is complete, and any quorum includes an honest one of them. But one that
+     * has lost its disk since has that checkpoint again only once it has rejoined, so only those count who remember their votes.
+     */
+    private boolean lacksNoCompleteRekeying(Partition partition) {
+        long notAhead = IntStream.range(0, seat.size())
+                .filter(member -> member != seat.member())
+                .filter(member -> peers.remembersItsVotes(member) && peers.holdsAllOf(member, partition))
+                .count();
+        return peers.isCurrent() && !partition.hasForgotten() && notAhead + 1 >= seat.quorum();
     }
 
     public boolean hasRoomToPropose(long windowBytes) {
