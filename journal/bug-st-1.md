@@ -9,7 +9,7 @@ While they were freed no archive pass ran, the journal backed up, and every node
 more than a pass writes, so freeing cannot starve either.
 
 **Siblings.** Moves, repairs and the scrub's check of directories take the same turns. A clean stop ends the freeing after the present turn.
-The sorting of one long journal gives way too: see ST-6.
+The sorting of one long journal gives way too: see [ST-6](bug-st-6.md).
 
 **Test.** `MassExpiryTest` counts the files that are freed while a pass, or a stop, waits. It replaces a reproducer that went by the clock.
 

@@ -128,6 +128,14 @@ final class ArchiveIndex {
         return get(blockKey(item.partition(), item.lastHeight(), file), BlockEntry::read);
     }
 
+    /** Of the blocks that end where this one does, that of the newest file. */
+    Optional<BlockEntry> newestEndingLike(BlockEntry block) throws IOException {
+        return ceiling(blockKey(block.partition(), block.lastHeight(), Long.MAX_VALUE))
+                .filter(entry -> entry.key()[0] == BLOCKS)
+                .flatMap(entry -> intact(entry.key(), Objects.requireNonNull(entry.value()), BlockEntry::read))
+                .filter(found -> found.partition() == block.partition() && found.lastHeight() == block.lastHeight());
+    }
+
     Optional<FileKey> fileFrom(FileKey from) throws IOException {
         return first(FILES, from);
     }

@@ -1,11 +1,15 @@
 package org.tallystick.storage.archive;
 
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.storage.device.Disk;
@@ -31,6 +35,11 @@ final class SpaceReclaimer {
      */
     private static final int FILES_PER_TURN = 16;
 
+    /** Three archive passes. */
+    private static final int FILES_OF_A_RESERVE = 12;
+
+    private static final long NO_FILE = -1;
+
     private final Disk disk;
     private final int fileBytes;
     private final ArchiveIndex index;
@@ -48,7 +57,15 @@ final class SpaceReclaimer {
     private long newsSeenEverywhere = -1;
     private int freedInTurn;
     private long movedInTurnBytes;
+    private long beingMoved = NO_FILE;
     private boolean isStopped;
+
+    private record Move(BlockEntry block, @Nullable BlockSuffix suffix) {
+        long bytes() {
+            return block.start().rows().length
+                    + (long) (suffix != null ? suffix.bytes().size() : block.storedBytes());
+        }
+    }
 
     SpaceReclaimer(Disk disk, ArchiveIndex index, Archive archive, int fileBytes) {
         this.disk = disk;
@@ -136,7 +153,7 @@ final class SpaceReclaimer {
                     .orElse(null);
             if (suffixes == null
                     || (suffixes.isEmpty() && file.keptBytes() == 0 && isWhole)
-                    || !move(key.file(), needed, suffixes, file.lifetime())) {
+                    || !move(key.file(), needed, suffixes, file.lifetime(), () -> mayGoOnMoving(key.file()))) {
                 return false;
             }
         }
@@ -162,13 +179,16 @@ final class SpaceReclaimer {
                 ? null
                 : index.unsortedFrom(nextToSort).orElse(null);
         FileSummary file = key == null ? null : index.summary(key).orElse(null);
-        if (key != null && file != null && !file.lifetime().isDyingAt(trimmed.newestMillis())) {
+        if (key != null
+                && file != null
+                && !file.lifetime().isDyingAt(trimmed.newestMillis())
+                && hasRoomFor(file.bytes())) {
             // It is read once and written once.
             if (!budget.spend(2 * file.bytes())) {
                 return;
             }
             KeptSegments.warm(disk, key.file());
-            if (move(key.file(), neededOf(file, trimmed), Map.of(), file.lifetime())) {
+            if (move(key.file(), neededOf(file, trimmed), Map.of(), file.lifetime(), () -> mayGoOnMoving(key.file()))) {
                 delete(key, file);
             }
         }
@@ -188,9 +208,9 @@ final class SpaceReclaimer {
     boolean checkNextDirectory(Consumer<String> notes) throws IOException {
         ArchiveIndex.FileKey key = index.fileFrom(nextToCheck).orElse(null);
         nextToCheck = key == null ? ArchiveIndex.FileKey.FIRST : key.next();
-        if (key != null && directoryOf(key.file()).isEmpty()) {
+        if (key != null && key.file() != beingMoved && directoryOf(key.file()).isEmpty()) {
             FileSummary file = index.summary(key).orElse(null);
-            if (file != null && move(key.file(), file.items(), Map.of(), file.lifetime())) {
+            if (file != null && move(key.file(), file.items(), Map.of(), file.lifetime(), () -> true)) {
                 delete(key, file);
                 notes.accept("The scrub found the directory of " + disk.describe(HistoryFile.NAMES.name(key.file()))
                         + " damaged, and has written the file anew. Nothing is lost. Check the disk.");
@@ -206,35 +226,95 @@ final class SpaceReclaimer {
         freedInTurn++;
     }
 
-    /** @param suffixes what to write instead of some of the blocks; the others are copied as they are */
+    /**
+     * Returns whether all the blocks now have a copy in other files.
+     *
+     * @param suffixes what to write instead of some of the blocks; the others are copied as they are
+     * @param mayGoOn asked between files
+     */
     private boolean move(
             long from,
             List<FileSummary.Item> needed,
             Map<FileSummary.Item, BlockSuffix> suffixes,
-            FileLifetime lifetime)
+            FileLifetime lifetime,
+            BooleanSupplier mayGoOn)
             throws IOException {
-        var blocks = new ArrayList<BlockEntry>();
+        var moves = new ArrayList<Move>();
         for (FileSummary.Item item : needed) {
-            index.block(from, item).ifPresent(blocks::add);
+            BlockEntry block = index.block(from, item).orElse(null);
+            if (block == null) {
+                return false;
+            } else if (!hasNewerCopy(block)) {
+                moves.add(new Move(block, suffixes.get(item)));
+            }
         }
-        if (blocks.size() < needed.size() || !exists(from)) {
+        long bytes = moves.stream().mapToLong(Move::bytes).sum();
+        if (!exists(from) || !hasRoomFor(bytes)) {
             return false;
         }
+        // Kept segments can hold a whole journal, which unpacks to several times its size.
+        long bytesEach = isOneFile(bytes) ? Long.MAX_VALUE : fileBytes;
+        for (var rest = new ArrayDeque<>(moves); !rest.isEmpty(); ) {
+            writeFile(rest, bytesEach, lifetime);
+            if (!rest.isEmpty() && !mayGoOn.getAsBoolean()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void writeFile(Queue<Move> moves, long maxBytes, FileLifetime lifetime) throws IOException {
         HistoryFile.Writer file = archive.newFile();
         var bytes = new ByteWriter();
-        for (int i = 0; i < blocks.size(); i++) {
-            BlockEntry block = blocks.get(i);
-            BlockSuffix suffix = suffixes.get(needed.get(i));
-            movedInTurnBytes += suffix != null ? suffix.batchBytes() : block.batchBytes();
+        long written = 0;
+        while (written < maxBytes && !moves.isEmpty()) {
+            Move move = moves.remove();
+            BlockEntry block = move.block();
+            BlockSuffix suffix = move.suffix();
             if (suffix != null) {
                 file.add(suffix.start(), suffix.batchCount(), suffix.batchBytes(), suffix.bytes());
             } else {
                 archive.blockAt(block).copyTo(bytes.clear());
                 file.add(block.start(), block.batchCount(), block.batchBytes(), bytes);
             }
+            written += move.bytes();
         }
         archive.adopt(file.finish(lifetime, 0));
-        return true;
+        movedInTurnBytes += written;
+    }
+
+    /** A move that was cut short leaves such copies, and each new attempt would add to them. One counts only if it can be read. */
+    private boolean hasNewerCopy(BlockEntry block) throws IOException {
+        BlockEntry copy = index.newestEndingLike(block).orElse(block);
+        if (copy.file() == block.file()
+                || copy.batchCount() < block.batchCount()
+                || copy.start().skippedTo() != block.start().skippedTo()) {
+            return false;
+        }
+        try {
+            return archive.blockAt(copy).readAll().batches().size() == copy.batchCount();
+        } catch (IOException | MalformedException damage) {
+            return false;
+        }
+    }
+
+    private boolean isOneFile(long bytes) {
+        return bytes <= 2L * fileBytes;
+    }
+
+    /** Archive passes come in between the files of a long move, so that leaves room for them. */
+    private boolean hasRoomFor(long bytes) throws IOException {
+        boolean hasRoom = disk.freeBytes() - bytes >= (long) fileBytes * (isOneFile(bytes) ? 1 : FILES_OF_A_RESERVE);
+        hasPutOff |= !hasRoom;
+        return hasRoom;
+    }
+
+    /** Gives way in the middle of a move. */
+    private boolean mayGoOnMoving(long file) {
+        beingMoved = file;
+        boolean mayGoOn = mayGoOn();
+        beingMoved = NO_FILE;
+        return mayGoOn;
     }
 
     private Optional<HistoryFile> directoryOf(long file) {
