@@ -1,17 +1,20 @@
 package org.tallystick.consensus.durable;
 
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.Accumulator;
+import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.RowRemoval;
 import org.tallystick.ledger.log.SequenceTable;
+import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.Snapshot;
 import org.tallystick.ledger.proof.LogStart;
 
@@ -51,6 +54,9 @@ public final class LogSummary implements Encodable {
     private long lastCheckpointMillis;
     private long checkpointedUnder;
 
+    /** The rows at the last checkpoint, and one for each ID's first slice since. */
+    private long rows;
+
     /** The times of the last checkpoint's removal, without its rows. */
     private RowRemoval lastRemoval = RowRemoval.NONE;
 
@@ -81,6 +87,7 @@ public final class LogSummary implements Encodable {
         copy.uncoveredSinceMillis = uncoveredSinceMillis;
         copy.lastCheckpointMillis = lastCheckpointMillis;
         copy.checkpointedUnder = checkpointedUnder;
+        copy.rows = rows;
         copy.lastRemoval = lastRemoval;
         return copy;
     }
@@ -114,6 +121,17 @@ public final class LogSummary implements Encodable {
         return history.copy();
     }
 
+    /**
+     * What each slice of the next batch pays for the table of rows, which history repeats at 112 bytes a row for as few as 128
+     * batches. The shares allow for twice the charge, so a batch with less than a byte for each row pays half the difference (P9).
+     */
+    public long tableBytesPerSlice(Batch next) {
+        long missingBytes = rows - next.sizeBytes();
+        return missingBytes <= 0 || next.partition() == Catalog.GOVERNANCE_PARTITION
+                ? 0
+                : Math.ceilDiv(missingBytes, 2L * Math.max(1, next.slices().size()));
+    }
+
     public void add(Batch batch) {
         history.append(batch.hash());
         totalBytes += batch.sizeBytes();
@@ -122,7 +140,11 @@ public final class LogSummary implements Encodable {
         if (checkpoint == null) {
             uncoveredSinceMillis = uncoveredBytes == 0 ? time : uncoveredSinceMillis;
             uncoveredBytes += batch.sizeBytes();
-            retained.add(batch);
+            retained.add(batch, tableBytesPerSlice(batch));
+            List<Slice> slices = batch.slices();
+            for (int i = 0; i < slices.size(); i++) {
+                rows += slices.get(i).header().firstSequence() == 0 ? 1 : 0;
+            }
             return;
         }
         if (uncoveredBytes > 0) {
@@ -135,6 +157,7 @@ public final class LogSummary implements Encodable {
         onMarksChanged();
         uncoveredBytes = 0;
         uncoveredSinceMillis = 0;
+        rows = checkpoint.here().publishers();
         lastCheckpointMillis = time;
         lastRemoval = checkpoint.removal().with(RowRemoval.NONE.rows());
         checkpointedUnder = batch.header().governanceHeight();
@@ -144,34 +167,6 @@ public final class LogSummary implements Encodable {
         oldestMarkMillis = trimPoints.count() == 0 ? NO_MARK : trimPoints.timeMillis(0);
         markedBytes =
                 trimPoints.count() == 0 ? 0 : trimPoints.totalBytes(trimPoints.count() - 1) - trimPoints.totalBytes(0);
-    }
-
-    /**
-     * Drops each mark that shares a step of time and a step of bytes with the next. A log can be trimmed only to a mark, and a
-     * quorum may shorten the retention to any length (P9), so steps are fine near the head and double with the distance from it.
-     * A mark's fate depends only on later ones, so a replica that began at any trim point keeps the same.
-     */
-    private void thinOutMarks(Retention retention) {
-        long nowMillis = trimPoints.timeMillis(trimPoints.count() - 1);
-        long nowBytes = trimPoints.totalBytes(trimPoints.count() - 1);
-        for (int mark = trimPoints.count() - 2; mark >= 0; mark--) {
-            int next = mark + 1;
-            if (shareAStep(
-                            trimPoints.timeMillis(mark),
-                            trimPoints.timeMillis(next),
-                            nowMillis,
-                            LEAST_STEP_MILLIS,
-                            retention.millis())
-                    && shareAStep(
-                            trimPoints.totalBytes(mark),
-                            trimPoints.totalBytes(next),
-                            nowBytes,
-                            LEAST_STEP_BYTES,
-                            retention.bytes())) {
-                retained.merge(trimPoints.height(mark), trimPoints.height(next));
-                trimPoints.remove(mark);
-            }
-        }
         for (int mark = 1; mark < trimPoints.count(); mark++) {
             oldestMarkMillis = Math.min(oldestMarkMillis, trimPoints.timeMillis(mark));
         }
@@ -207,6 +202,34 @@ public final class LogSummary implements Encodable {
             expired--;
         }
         return expired;
+    }
+
+    /**
+     * Drops each mark that shares a step of time and a step of bytes with the next. A log can be trimmed only to a mark, and a
+     * quorum may shorten the retention to any length (P9), so steps are fine near the head and double with the distance from it.
+     * A mark's fate depends only on later ones, so a replica that began at any trim point keeps the same.
+     */
+    private void thinOutMarks(Retention retention) {
+        long nowMillis = trimPoints.timeMillis(trimPoints.count() - 1);
+        long nowBytes = trimPoints.totalBytes(trimPoints.count() - 1);
+        for (int mark = trimPoints.count() - 2; mark >= 0; mark--) {
+            int next = mark + 1;
+            if (shareAStep(
+                            trimPoints.timeMillis(mark),
+                            trimPoints.timeMillis(next),
+                            nowMillis,
+                            LEAST_STEP_MILLIS,
+                            retention.millis())
+                    && shareAStep(
+                            trimPoints.totalBytes(mark),
+                            trimPoints.totalBytes(next),
+                            nowBytes,
+                            LEAST_STEP_BYTES,
+                            retention.bytes())) {
+                retained.merge(trimPoints.height(mark), trimPoints.height(next));
+                trimPoints.remove(mark);
+            }
+        }
     }
 
     private static boolean shareAStep(long earlier, long later, long now, long leastStep, long limit) {
@@ -257,6 +280,7 @@ public final class LogSummary implements Encodable {
         summary.uncoveredSinceMillis = in.u64();
         summary.lastCheckpointMillis = in.u64();
         summary.checkpointedUnder = in.u64();
+        summary.rows = in.u64();
         summary.lastRemoval = RowRemoval.read(in);
         return summary;
     }
@@ -271,6 +295,7 @@ public final class LogSummary implements Encodable {
                 .i64(uncoveredSinceMillis)
                 .i64(lastCheckpointMillis)
                 .i64(checkpointedUnder)
+                .i64(rows)
                 .put(lastRemoval);
     }
 

@@ -57,10 +57,13 @@ public final class RetainedBytes implements Encodable {
         return removalBytes + slice.sizeBytes() + SLICE_OVERHEAD_BYTES;
     }
 
-    void add(Batch batch) {
+    void add(Batch batch, long tableBytesPerSlice) {
         List<Slice> slices = batch.slices();
         for (int i = 0; i < slices.size(); i++) {
-            add(AFTER_LAST_MARK, slices.get(i).header().publisher().app().member(), costOf(slices.get(i)));
+            add(
+                    AFTER_LAST_MARK,
+                    slices.get(i).header().publisher().app().member(),
+                    costOf(slices.get(i)) + tableBytesPerSlice);
         }
     }
 

@@ -70,10 +70,12 @@ public final class Holdings {
             charge(partition);
             return;
         }
+        long tableBytes = partition.tableBytesPerSlice(batch);
         partition.add(batch);
         List<Slice> slices = batch.slices();
         for (int i = 0; i < slices.size(); i++) {
-            retainedBytes[slices.get(i).header().publisher().app().member()] += RetainedBytes.costOf(slices.get(i));
+            retainedBytes[slices.get(i).header().publisher().app().member()] +=
+                    RetainedBytes.costOf(slices.get(i)) + tableBytes;
         }
     }
 }
