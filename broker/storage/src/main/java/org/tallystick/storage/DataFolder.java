@@ -13,6 +13,7 @@ import java.util.function.UnaryOperator;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.storage.device.Disk;
 import org.tallystick.storage.device.FileDisk;
+import org.tallystick.storage.device.ImmutableFile;
 import org.tallystick.storage.device.KeyValueStore;
 import org.tallystick.storage.device.RocksStore;
 import org.tallystick.storage.device.StorageException;
@@ -40,6 +41,8 @@ public final class DataFolder {
             var random = new SecureRandom();
             // Opening the index changes its files, so first make sure that they are this node's.
             FolderStamp.claim(disk, seat, random);
+            // And it takes some room, which on a full disk only the drafts can give.
+            ImmutableFile.deleteDrafts(disk);
             KeyValueStore index = RocksStore.open(folder.resolve(INDEX), notes);
             opened.push(index);
             return Store.open(disk, index, seat, options, backgroundThreads(), random, notes);

@@ -171,10 +171,19 @@ public final class Store implements Journal, History, AutoCloseable {
      * nothing else would on an idle node.
      */
     public DiskSpace diskSpace(long sinceLastCallMillis) {
-        long free = freeBytes();
+        long free = freeBytes() - passBytesBeyondReserve();
         boolean hasRoom = free >= 2 * options.reserveBytes();
         backgroundWork.onTime(sinceLastCallMillis, hasRoom);
         return free < options.reserveBytes() ? DiskSpace.EXHAUSTED : hasRoom ? DiskSpace.ENOUGH : DiskSpace.LOW;
+    }
+
+    /**
+     * The reserve allows for a pass that writes as much as the longest journal. Small messages grow severalfold when they are
+     * unpacked, and a state file can be large, so what a pass will write beyond that is as good as taken (P9).
+     */
+    private long passBytesBeyondReserve() {
+        long unusedBytes = Math.max(0, options.maxUnsavedBytes(false) - unsavedBytes());
+        return Math.max(0, storeState.passExtraBytes() - unusedBytes);
     }
 
     public long freeBytes() {

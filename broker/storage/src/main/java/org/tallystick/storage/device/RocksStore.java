@@ -100,8 +100,8 @@ public final class RocksStore implements KeyValueStore {
         try {
             NativeLibraryLoader.getInstance()
                     .loadLibrary(folder.toAbsolutePath().toString());
-        } catch (UnsatisfiedLinkError e) {
-            // The data volume does not allow executables.
+        } catch (UnsatisfiedLinkError | IOException e) {
+            // The data volume does not allow executables, or has no room for this one.
             NativeLibraryLoader.getInstance().loadLibrary(null);
         }
         RocksDB.loadLibrary();

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -52,6 +53,11 @@ public final class StoreState implements TrimState {
     private final StatePieces.Buffer imageBuffer = new StatePieces.Buffer();
     private volatile long archivePassCostBytes = Integer.MAX_VALUE;
     private volatile FrameHeader saved;
+    private volatile long stateFileBytes;
+
+    /** How much larger the batches since the last archive pass are in history than in the journal. */
+    private final AtomicLong growthBytes = new AtomicLong();
+
     private boolean isSaveUnfinished;
 
     /** Of the frames applied since the last image. */
@@ -71,6 +77,7 @@ public final class StoreState implements TrimState {
     public void add(JournalFrame frame) {
         unapplied.incrementAndGet();
         queue.add(frame);
+        growthBytes.addAndGet(frame.growthBytes());
     }
 
     public void applyQueued() {
@@ -122,6 +129,11 @@ public final class StoreState implements TrimState {
         return saved;
     }
 
+    /** About what the next archive pass will write beyond the size of its journal: the batches' growth, and a state file. */
+    public long passExtraBytes() {
+        return growthBytes.get() + stateFileBytes;
+    }
+
     /** About what the last archive pass wrote besides batches, or a lot if there has been none. */
     public long archivePassCostBytes() {
         return archivePassCostBytes;
@@ -161,6 +173,7 @@ public final class StoreState implements TrimState {
             if (isSaveUnfinished) {
                 throw new IOException("an earlier archive pass failed, and a failed sync is never retried");
             }
+            long coveredGrowthBytes = growthBytes.get();
             applyQueued();
             PendingImage image;
             JournalSpan span;
@@ -191,8 +204,9 @@ public final class StoreState implements TrimState {
                 lock.unlock();
             }
             saved = image.lastFrame();
-            archivePassCostBytes =
-                    imageBuffer.sizeBytes() + image.openBytes() + (long) incoming.size() * BLOCK_COST_BYTES;
+            growthBytes.addAndGet(-coveredGrowthBytes);
+            stateFileBytes = imageBuffer.sizeBytes() + image.openBytes();
+            archivePassCostBytes = stateFileBytes + (long) incoming.size() * BLOCK_COST_BYTES;
         }
     }
 

@@ -165,7 +165,7 @@ public final class SimulatedStorage {
     private long freeBytes() {
         return switch (space) {
             case ENOUGH -> Long.MAX_VALUE;
-            case LOW -> StoreOptions.TINY.reserveBytes();
+            case LOW -> 2 * StoreOptions.TINY.reserveBytes() - 1;
             case EXHAUSTED -> 0;
         };
     }
