@@ -6,12 +6,12 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.message.RecoveryBases;
-import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.SequenceTable;
@@ -50,9 +50,14 @@ public final class StoreState implements TrimState {
 
     private final ReentrantLock lock = new ReentrantLock();
     private final Object archiving = new Object();
-    private final ByteWriter imageBuffer = new ByteWriter();
+    private final StatePieces.Buffer imageBuffer = new StatePieces.Buffer();
     private volatile long archivePassCostBytes = Integer.MAX_VALUE;
     private volatile FrameHeader saved;
+    private volatile long stateFileBytes;
+
+    /** How much larger the batches since the last archive pass are in history than in the journal. */
+    private final AtomicLong growthBytes = new AtomicLong();
+
     private boolean isSaveUnfinished;
 
     /** Of the frames applied since the last image. */
@@ -72,6 +77,7 @@ public final class StoreState implements TrimState {
     public void add(JournalFrame frame) {
         unapplied.incrementAndGet();
         queue.add(frame);
+        growthBytes.addAndGet(frame.growthBytes());
     }
 
     public void applyQueued() {
@@ -123,6 +129,11 @@ public final class StoreState implements TrimState {
         return saved;
     }
 
+    /** About what the next archive pass will write beyond the size of its journal: the batches' growth, and a state file. */
+    public long passExtraBytes() {
+        return growthBytes.get() + stateFileBytes;
+    }
+
     /** About what the last archive pass wrote besides batches, or a lot if there has been none. */
     public long archivePassCostBytes() {
         return archivePassCostBytes;
@@ -162,6 +173,7 @@ public final class StoreState implements TrimState {
             if (isSaveUnfinished) {
                 throw new IOException("an earlier archive pass failed, and a failed sync is never retried");
             }
+            long coveredGrowthBytes = growthBytes.get();
             applyQueued();
             PendingImage image;
             JournalSpan span;
@@ -192,7 +204,9 @@ public final class StoreState implements TrimState {
                 lock.unlock();
             }
             saved = image.lastFrame();
-            archivePassCostBytes = imageBuffer.size() + image.openBytes() + (long) incoming.size() * BLOCK_COST_BYTES;
+            growthBytes.addAndGet(-coveredGrowthBytes);
+            stateFileBytes = imageBuffer.sizeBytes() + image.openBytes();
+            archivePassCostBytes = stateFileBytes + (long) incoming.size() * BLOCK_COST_BYTES;
         }
     }
 
