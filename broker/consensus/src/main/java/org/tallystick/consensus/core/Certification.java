@@ -125,9 +125,10 @@ final class Certification {
     }
 
     /** Liars can keep a certificate from this replica, but not an honest leader's proposal. So what it prepared counts as live. */
-    private void noteLiveBatches(Partition partition, List<Batch> path) {
+    void noteLiveBatches(Partition partition, List<Batch> path) {
         long noted = -1;
-        for (Slot slot : partition.slots) {
+        for (int i = 0; i < partition.slots.size() && !path.isEmpty(); i++) {
+            Slot slot = partition.slots.get(i);
             long index = slot.leaf.height() - path.getFirst().height();
             if (slot.isPrepared && index > noted && index < path.size() && slot.batch.isSameAs(path.get((int) index))) {
                 listener.onLiveBatch(slot.proposer(), slot.batch);

@@ -306,6 +306,9 @@ final class Ordering {
             partition.attest(slot);
         }
         if (isCertified) {
+            // A leader can see to it that its large batches are certified only as ancestors. They are charged all the
+            // same.
+            certification.noteLiveBatches(partition, path.subList(0, path.size() - 1));
             shared.listener().onLiveBatch(slot.proposer(), slot.batch);
             certification.certify(partition, path, slot.leaf, proofs.add(Phase.ATTEST, slot.index));
             rounds.close(slot);
