@@ -43,7 +43,7 @@ public final class Partitions {
     /** What the disk holds of partitions that are yet to be created here. A recovery hands out batches ahead of the governance log. */
     private final Map<Integer, RecoveredPartition> stored = new HashMap<>();
 
-    private final SettledHeight settled = new SettledHeight(GOVERNANCE_GRACE_MICROS, 0);
+    private final SettledHeight settled;
     private boolean isImpostor;
 
     Partitions(Partition.Shared shared, Clock clock, Effects effects, List<Batch> storedGovernance) {
@@ -52,10 +52,11 @@ public final class Partitions {
         this.clock = clock;
         this.effects = effects;
         catalog = new Catalog(seat.roster());
-        rights = new PublishRights(
-                clock,
-                catalog,
-                storedGovernance.isEmpty() ? 0 : storedGovernance.getLast().height());
+        // What was on the disk counts as settled, or after a restart a leader could name any stale height.
+        long storedHeight =
+                storedGovernance.isEmpty() ? 0 : storedGovernance.getLast().height();
+        settled = new SettledHeight(GOVERNANCE_GRACE_MICROS, storedHeight);
+        rights = new PublishRights(clock, catalog, storedHeight);
     }
 
     void restore(RecoveredState recovered) {
