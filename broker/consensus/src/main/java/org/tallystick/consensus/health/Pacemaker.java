@@ -52,7 +52,19 @@ public final class Pacemaker {
      * measure of leaders no longer counts here. Liars could otherwise use one honest accuser to end every view early (P8).
      */
     public boolean leavesAtOnce(Partition partition) {
-        return isLeftToItsTimer(partition) ? !peers.mayBeVoting(partition.leader()) : !peers.isFit(partition.leader());
+        boolean isUnfit =
+                isLeftToItsTimer(partition) ? !peers.mayBeVoting(partition.leader()) : !peers.isFit(partition.leader());
+        return isUnfit && isAnyMemberFit();
+    }
+
+    /** If none is, each next leader would be left at once too, as fast as the network allows. So all are left to their timers. */
+    private boolean isAnyMemberFit() {
+        for (int member = 0; member < env.seat().size(); member++) {
+            if (peers.isFit(member)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private boolean isLeftToItsTimer(Partition partition) {
