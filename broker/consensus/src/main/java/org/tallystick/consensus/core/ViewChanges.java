@@ -79,6 +79,10 @@ final class ViewChanges {
      */
     void onViewChange(Partition partition, Statement.ViewChange viewChange, Envelope envelope, int index) {
         onAsk(envelope.signer(), partition, viewChange.view(), true);
+        if (envelope.signer() == partition.leader() && viewChange.view() > partition.view()) {
+            // It has left the present view for good, which is as much its own word as a planned ask is.
+            listener.onAsk(envelope.signer(), partition, viewChange.view(), false);
+        }
         if (viewChange.view() >= partition.view()
                 && (partition.hasForgotten() || partition.leaderOf(viewChange.view()) == seat.member())) {
             var signed = new Signed<>(viewChange, envelope.proofOf(index));
