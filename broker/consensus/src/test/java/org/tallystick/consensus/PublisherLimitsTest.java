@@ -67,6 +67,21 @@ class PublisherLimitsTest {
         assertThat(honest.replica.status().leaderChanges()).isZero();
     }
 
+    @Test
+    void slicesThatHaveExpiredOnlyByTheLeadersClockGetNobodyBlamed() {
+        group.createPartitions(4);
+        group.hosts.get(2).clockErrorMillis = 4_000;
+
+        for (int i = 0; i < 10; i++) {
+            var relay = new Relay(group.expiringSlice(LIAR, 2, group.wallMillis() + 3_900), true);
+            List.of(0, 3).forEach(member -> group.hosts.get(LIAR).deliver(member, relay));
+            group.runFor(SECOND);
+        }
+
+        assertThat(honest.height(2)).isZero();
+        assertThat(honest.replica.status().leaderChanges()).isZero();
+    }
+
     /** Each slice is of no concern to the leader for so long, and is then suddenly one that it should have logged. */
     @Test
     void slicesThatWaitAtFollowersUntilTheirIdsAreValidForEveryLeaderGetNobodyBlamed() {

@@ -81,5 +81,8 @@ public final class Timings {
     /** How far a new batch's time may be from a voter's clock. P8 assumes that honest clocks are this close. */
     public static final long CLOCK_TOLERANCE_MILLIS = 30_000;
 
+    /** Clocks that are further apart set off an alert. Within this, no ID that expires between two of them costs a leader its view. */
+    public static final long USUAL_CLOCK_ERROR_MICROS = 5 * SECOND;
+
     private Timings() {}
 }

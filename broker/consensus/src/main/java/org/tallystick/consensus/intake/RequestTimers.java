@@ -143,7 +143,10 @@ public final class RequestTimers {
         for (int looked = 0; looked < PARTITIONS_PER_TICK && queues.hasNext(); looked++) {
             PublisherQueue queue = queues.next();
             long waited = timeout.waitedInAll(queue.countsSince);
-            if (queue.byFirstSequence.isEmpty() || !requests.isLoggable(queue) || queue.wasHeldBack) {
+            if (queue.byFirstSequence.isEmpty()
+                    || !requests.isLoggable(queue)
+                    || queue.wasHeldBack
+                    || !requests.isValidForEveryLeader(queue)) {
                 queues.remove();
             } else if (waited <= lateness.allowanceMicros(leader) || !peers.isCaughtUp() || !peers.isQuorumVoting()) {
                 // This age can only raise the allowance, which another member's app must not do with a bad signature.
@@ -275,8 +278,11 @@ public final class RequestTimers {
                 requests.pushLate(queue, isLeaderUnfit, isLongOverdue);
             }
         }
+        // The leader's clock may not allow an ID at the edge of its life. It gets longer, but must not keep the slice
+        // out (P6).
+        long dueMicros = 2 * period + (requests.isValidForEveryLeader(queue) ? 0 : Timings.USUAL_CLOCK_ERROR_MICROS);
         // A tag convinces nobody else: an honest leader may have had to drop a slice whose signature is bad.
-        return isLeaderUnfit || (waited >= 2 * period && queue.first().slice().provesSigned()) ? waited : NONE;
+        return isLeaderUnfit || (waited >= dueMicros && queue.first().slice().provesSigned()) ? waited : NONE;
     }
 
     /**

@@ -368,16 +368,37 @@ public final class Requests {
         }
     }
 
-    /** After a jump to a trim point, any of the waiting slices may turn out to be logged. */
+    /**
+     * After a jump to a trim point, any of the waiting slices may turn out to be logged. The others keep their timers, or a leader could
+     * keep them out for ever by making its followers jump (P6).
+     */
     public void reconsider(Partition partition) {
-        var again = new ArrayList<PublisherQueue.Request>();
-        for (PublisherQueue queue : backlogs.of(partition).queues.values()) {
-            again.addAll(queue.byFirstSequence.values());
-            waiting.remove(queue);
+        for (PublisherQueue queue : List.copyOf(backlogs.of(partition).queues.values())) {
+            PublisherId publisher = queue.first().header().publisher();
+            SequenceState state = partition.chain.certifiedSequence(publisher);
+            PublisherQueue.Request first = queue.first();
+            for (PublisherQueue.Request request : List.copyOf(queue.byFirstSequence.values())) {
+                if (state.hasPassed(request.header())) {
+                    queue.byFirstSequence.remove(request.header().firstSequence());
+                    release(request);
+                    if (isLocal(request)) {
+                        env.effects().passed(request.header());
+                    }
+                }
+            }
+            if (queue.byFirstSequence.isEmpty()) {
+                backlogs.of(partition).queues.remove(publisher);
+                waiting.remove(queue);
+                continue;
+            }
+            // The jump may also have passed over what its first slice was waiting for.
+            if (!first.equals(queue.first()) || queue.wasHeldBack) {
+                waiting.restart(queue, env.now());
+                queue.wasHeldBack = !isNext(partition, queue.first());
+            }
+            passOn(queue);
         }
-        backlogs.of(partition).queues.clear();
-        again.forEach(this::release);
-        again.forEach(this::add);
+        backlogs.of(partition).drainedAt = -1;
     }
 
     private void dropPassed(Partition partition, PublisherQueue queue, Slice logged) {
@@ -464,15 +485,17 @@ public final class Requests {
         PublisherId publisher = request.header().publisher();
         return partition.chain.certifiedSequence(publisher).isFollowedBy(request.header())
                 && !partition.chain.sequences().isBarred(request.header())
-                && isValidForEveryLeader(partition, publisher)
+                && isValidAt(partition, publisher, env.wallMillis())
                 && !isOverQuota(partition, request);
     }
 
     /**
      * An honest leader's clock may differ from this one, and a liar may have moved the chain's time ahead of that. Without this
-     * margin an app could have honest leaders blamed, by sending slices that expire between two clocks.
+     * margin an app could have honest leaders accused, by sending slices that expire between two clocks.
      */
-    private boolean isValidForEveryLeader(Partition partition, PublisherId publisher) {
+    boolean isValidForEveryLeader(PublisherQueue queue) {
+        Partition partition = queue.partition;
+        PublisherId publisher = queue.first().header().publisher();
         long marginMillis = 2 * env.tuning().clockToleranceMillis();
         return isValidAt(partition, publisher, env.wallMillis() - marginMillis)
                 && isValidAt(partition, publisher, env.wallMillis() + marginMillis);
@@ -636,7 +659,9 @@ public final class Requests {
         } else if (isOverQuota(partition, request)) {
             return Refusal.OVER_QUOTA;
         }
-        return isValidForEveryLeader(partition, request.header().publisher()) ? Refusal.SEQUENCE_GAP : Refusal.BUSY;
+        return isValidAt(partition, request.header().publisher(), env.wallMillis())
+                ? Refusal.SEQUENCE_GAP
+                : Refusal.BUSY;
     }
 
     /** Call once a turn, after its certificates. */

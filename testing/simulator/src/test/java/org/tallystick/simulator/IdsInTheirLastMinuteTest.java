@@ -1,0 +1,43 @@
+package org.tallystick.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.faults.lies.Lie;
+import org.tallystick.simulator.world.SimulatedMembers;
+
+/** P6 and P8 hold for every ID that is still valid. The longer lives are the controls. */
+class IdsInTheirLastMinuteTest extends SevenMemberStory {
+    private final SimulatedMembers.App teller = exchange.newApp(EAST_BANK, "teller");
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 55, 600})
+    void oneMemberThatIsDownKeepsNoMessageOut(int secondsToLive) {
+        member(NORTH_PORT).kill();
+        exchange.runFor(10 * SECOND);
+
+        assertIsLoggedInTime(secondsToLive);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {15, 55, 600})
+    void oneLeaderThatCensorsKeepsNoMessageOut(int secondsToLive) {
+        victimsAre(EAST_BANK);
+        liar(NORTH_PORT, Lie.CENSORSHIP);
+
+        assertIsLoggedInTime(secondsToLive);
+    }
+
+    private void assertIsLoggedInTime(int secondsToLive) {
+        long expiryMillis = exchange.context().world().trueDateMillis() + 1000L * secondsToLive;
+        var sender = new TestPublisher(exchange, teller, PublisherOptions.DEFAULT.withId(7, expiryMillis));
+
+        sender.send(releases, 0, "release");
+        exchange.reaches(sender::isDone, 300 * SECOND);
+
+        assertThat(sender.failures).isEmpty();
+        assertThat(sender.receipts).containsOnlyKeys("release");
+    }
+}
