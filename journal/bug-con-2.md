@@ -15,5 +15,6 @@ for each turn and certificate. A peer's heartbeats prompt one look at its claims
 
 **Tests.** `CollidingVotesTest`, `CostlyRejoinTest`, `CostlyAsksTest`, and `ReplicaThreadTest#anInboxOwesAllTheProcessorTimeThatItsInputTook`. The first three read the thread's processor time, and so do not depend on
 how busy the machine is. The limit on heartbeats has no test of its own.
+The reproducer on real processes, `CollidingVotesHaltTest`, waits by the clock and is left out. It passed when run once on the fix.
 
 **Cost.** One more system call in each turn of the replica's thread. An honest peer's costly message is owed in full too.

@@ -13,6 +13,7 @@ import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -384,6 +385,9 @@ final class MemoryGroup {
         /** Whether the network carries a message to that member. */
         BiPredicate<Integer, PeerMessage> reaches = (_, _) -> true;
 
+        /** Sees what each flush writes. */
+        Consumer<List<JournalRecord>> onSynced = _ -> {};
+
         private final Map<Digest, Batch> held = new HashMap<>();
         private final int member;
 
@@ -400,6 +404,7 @@ final class MemoryGroup {
 
         private void sync(List<JournalRecord> records) {
             flushes++;
+            onSynced.accept(records);
             for (JournalRecord record : records) {
                 if (record instanceof JournalRecord.Held(Batch batch)) {
                     heldBytes += batch.sizeBytes();

@@ -8,6 +8,7 @@ import org.tallystick.consensus.core.Partition;
 import org.tallystick.consensus.core.Rounds;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Environment;
+import org.tallystick.consensus.env.Timings;
 import org.tallystick.consensus.health.LeaderTimeout;
 import org.tallystick.consensus.message.LockChain;
 import org.tallystick.ledger.log.Limits;
@@ -16,7 +17,7 @@ import org.tallystick.ledger.rate.TokenBucket;
 /**
  * Ends the holding of uncertified batches in partitions where nothing happens any more, so that no later view or certificate will. A
  * batch that no quorum is known to have prepared is let go. A lock cannot be, so it is shown to the others, who then have the same
- * reason to change the view and certify it.
+ * reason to change the view and certify it. It also frees the bundle that an idle partition's lock came in.
  */
 public final class AbandonedBatches {
     private static final int LOOKED_AT_PER_TICK = 512;
@@ -25,6 +26,8 @@ public final class AbandonedBatches {
     private static final long SHOWN_BYTES_PER_MICRO = 4;
 
     private static final long MIN_SHOWN_BYTES = 400L * Limits.KIB;
+
+    private static final long PACKED_AFTER_MICROS = 2 * Timings.SILENCE_MICROS;
 
     private final Environment env;
     private final Core core;
@@ -44,6 +47,10 @@ public final class AbandonedBatches {
         for (int i = 0; i < Math.min(LOOKED_AT_PER_TICK, all.size()); i++) {
             cursor = (cursor + 1) % all.size();
             Partition partition = all.get(cursor);
+            // A busy partition's lock is soon replaced, and shares its bundle with others meanwhile.
+            if (env.since(timeout.timesOf(partition).certifiedAt()) > PACKED_AFTER_MICROS) {
+                core.packLock(partition);
+            }
             if (partition.chain.holdsUncertified()) {
                 if (!awaitsProposal(partition)) {
                     core.releaseUnproven(partition);

@@ -286,6 +286,11 @@ public final class Core {
         }
     }
 
+    /** Frees memory, and changes nothing else. */
+    public void packLock(Partition partition) {
+        partition.packLock();
+    }
+
     public void ask(Partition partition, long view, boolean blames) {
         if (partition.maySpeak()) {
             partition.ask(view, blames);

@@ -11,6 +11,7 @@ import org.tallystick.consensus.message.Signed;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.proof.QuorumProof;
 
 /** Gathers one group commit: what must reach the disk, and what may be said once it has. */
 public final class GroupCommit {
@@ -44,6 +45,10 @@ public final class GroupCommit {
         records.add(record);
         if (record instanceof JournalRecord.Held(Batch batch)) {
             waitingBytes += batch.sizeBytes();
+        } else if (record instanceof JournalRecord.Adopted(QuorumProof proof)) {
+            waitingBytes += proof.sizeBytes();
+        } else if (record instanceof JournalRecord.Proven proven) {
+            waitingBytes += proven.quorum().roughSizeBytes();
         }
     }
 

@@ -119,7 +119,8 @@ public final class Partition {
     /** True until it {@link #holdsRecoveryBase}. */
     private boolean lacksRecoveryBase;
 
-    private Lock recoveredLock;
+    /** As it came from the disk, or was last {@link #packLock packed}. */
+    private Lock packedLock;
     /** Of any later lock. Its leaf is not kept, as each object that a batch leaves behind lengthens the collector's pauses. */
     private @Nullable Supplier<QuorumProof> lockProof;
 
@@ -161,9 +162,9 @@ public final class Partition {
         askedView = stored.askedView();
         leader = leaderOf(view);
         Leaf first = Lock.at(genesis).leaf();
-        recoveredLock = stored.lock() == null ? Lock.at(genesis) : Lock.of(stored.lock());
-        lockView = recoveredLock.leaf().view();
-        lockHeight = recoveredLock.leaf().height();
+        packedLock = stored.lock() == null ? Lock.at(genesis) : Lock.of(stored.lock());
+        lockView = packedLock.leaf().view();
+        lockHeight = packedLock.leaf().height();
         Leaf prepared = Objects.requireNonNullElse(stored.prepared(), first);
         preparedView = prepared.view();
         preparedHeight = prepared.height();
@@ -173,7 +174,7 @@ public final class Partition {
         committedHash = committed.batchHash();
         stored.held().forEach(batch -> chain.hold(batch, leaderOf(lockView)));
         // Its own last vote in this view, or a quorum's, shows where the view had got to.
-        if (prepared.view() != view || !prepared.outranks(recoveredLock.leaf()) || !backUpTo(prepared)) {
+        if (prepared.view() != view || !prepared.outranks(packedLock.leaf()) || !backUpTo(prepared)) {
             startFromLock();
         }
         inheritedHeight = 0;
@@ -381,7 +382,7 @@ public final class Partition {
         RecoveryBases recovery = recovery();
         if (recovery.givesUp(lock().leaf()) && !holdsLostBatches()) {
             // No leader could cover that lock. Its view is kept, as that tells which recoveries the head came before.
-            recoveredLock = Lock.at(ChainHead.genesis(shared.seat.roster().exchange(), id));
+            packedLock = Lock.at(ChainHead.genesis(shared.seat.roster().exchange(), id));
             lockProof = null;
             lockHeight = 0;
         }
@@ -507,7 +508,7 @@ public final class Partition {
     }
 
     public Lock lock() {
-        return lockProof == null ? recoveredLock : Lock.of(lockProof.get());
+        return lockProof == null ? packedLock : Lock.of(lockProof.get());
     }
 
     public long certifiedHeight() {
@@ -674,6 +675,12 @@ public final class Partition {
     void onRevised() {
         isRestricted = topic != null && topic.hasRestrictedPublishers();
         chain.setRetention(retentionAt(Long.MAX_VALUE));
+    }
+
+    /** Cuts its lock's proof from the bundle and the votes that it came with. A liar can make those a thousand times as large (P9). */
+    void packLock() {
+        packedLock = lock();
+        lockProof = null;
     }
 
     /** Has the partition looked at again in this turn. The replica's parts do this instead of calling each other in circles. */

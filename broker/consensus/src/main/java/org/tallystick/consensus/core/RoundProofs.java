@@ -40,12 +40,12 @@ final class RoundProofs {
             if (entry == null) {
                 continue;
             }
-            if (entry.indexes().cardinality() * LEAVES_PER_PROOF < round.slots.length) {
+            if (entry.indexes().cardinality() * LEAVES_PER_PROOF <= round.slots.length) {
                 entry.indexes().stream()
                         .forEach(i -> groupCommit.record(
                                 new JournalRecord.Adopted(entry.quorum().proofOf(i))));
             } else {
-                groupCommit.record(new JournalRecord.Proven(entry.quorum(), entry.indexes()));
+                groupCommit.record(new JournalRecord.Proven(entry.quorum().cutTo(entry.indexes()), entry.indexes()));
             }
         }
     }

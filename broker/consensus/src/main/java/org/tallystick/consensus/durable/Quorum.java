@@ -1,10 +1,15 @@
 package org.tallystick.consensus.durable;
 
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.proof.Bundle;
+import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LeafSet;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.QuorumProof;
@@ -22,6 +27,9 @@ public record Quorum(
         List<SignedVote> votes,
         int size,
         @Nullable Votes common) {
+    /** The longest set of leaves, a signature, and a path in the largest envelope. */
+    private static final int MOST_VOTE_BYTES = 720;
+
     public Quorum(Phase phase, Bundle bundle, List<SignedVote> votes, int size) {
         this(phase, bundle, votes, size, supportAll(votes) ? choose(votes, size, 0) : null);
     }
@@ -46,11 +54,30 @@ public record Quorum(
         return common == null ? this::proofOf : proofs(phase, bundle, common);
     }
 
+    /** About the most that it takes in the journal. */
+    public long roughSizeBytes() {
+        return (long) bundle.size() * Leaf.BYTES + (long) votes.size() * MOST_VOTE_BYTES;
+    }
+
+    /** Without the votes that none of these leaves' proofs uses. A liar can vote on a bundle's leaves one at a time (P9). */
+    public Quorum cutTo(BitSet indexes) {
+        if (common != null) {
+            return this;
+        }
+        Set<SignedVote> used = Collections.newSetFromMap(new IdentityHashMap<>());
+        indexes.stream().forEach(index -> used.addAll(pick(votes, size, index)));
+        return new Quorum(phase, bundle, votes.stream().filter(used::contains).toList(), size);
+    }
+
     private static IntFunction<QuorumProof> proofs(Phase phase, Bundle bundle, Votes votes) {
         return index -> new QuorumProof(phase, bundle.leaf(index), bundle.pathOf(index), votes);
     }
 
     private static Votes choose(List<SignedVote> votes, int size, int index) {
+        return Votes.of(pick(votes, size, index));
+    }
+
+    private static List<SignedVote> pick(List<SignedVote> votes, int size, int index) {
         var chosen = new ArrayList<SignedVote>(size);
         int signers = 0;
         for (SignedVote vote : votes) {
@@ -59,6 +86,6 @@ public record Quorum(
                 chosen.add(vote);
             }
         }
-        return Votes.of(chosen);
+        return chosen;
     }
 }
