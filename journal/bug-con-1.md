@@ -14,5 +14,8 @@ Keeping the node silent in new partitions up to the highest echoed lock was reje
 
 **Test.** `ForgottenPartitionTest`, which failed before the fix. The planted bug `rejoins-on-a-lock` is the old rule.
 
+The [model](../testing/model/README.md) had one partition, and so could not see this. It now has a second one that the first creates. With the old rule the search `rejoin-on-a-lock` finds the fork by itself,
+and with the new one `new-partition` is safe in all its 156,154 states. The three new searches take about 15 s of processor time.
+
 **Cost.** Where the view in which a node rejoins inherits an uncertified batch, the node waits for that batch's certificate. The q members that echo are enough to make it.
 If an echoed lock is never certified, the node asks for another view after three periods, as it does when an echo is lost.

@@ -52,6 +52,14 @@ typedef Replica {
     byte certified;
     byte hasForgotten;
 
+#ifdef NEW_PARTITION
+    /* See placement.pml. The first two are on its disk, and the sets are what it has signed. */
+    byte hasForgottenNew;
+    byte preparedInNew;
+    byte preparesInNew;
+    byte commitsInNew;
+#endif
+
     /* In its memory only. */
     byte isStarted;
     byte tip;                 /* Chain.tip: the end of the chain that it backs. */
@@ -343,10 +351,13 @@ inline loseDisk(r) {
 
 /*
  * Amnesia.rejoinIfSafe: a quorum of the others, which here is all three, echo the nonce in the replica's present view. None of
- * their locks is both above its certified height and outranks its own.
+ * their locks is above its certified height. For one partition it is enough that none is both that and outranks its own lock, and
+ * the searches of one partition allow that too. With a second partition it forks the log.
  */
 #ifdef BUG_REJOIN_WITHOUT_THE_LOCKS
 #define isCovered(r, p) (replica[p].echoedLock[replica[r].view] != NO_RANK)
+#elif defined(NEW_PARTITION) && !defined(BUG_REJOIN_ON_A_LOCK)
+#define isCovered(r, p) (replica[p].echoedHeight[replica[r].view] <= height(replica[r].certified))
 #else
 #define isCovered(r, p) \
     (replica[p].echoedHeight[replica[r].view] <= height(replica[r].certified) || replica[p].echoedLock[replica[r].view] <= lockRank(r))

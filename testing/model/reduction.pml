@@ -30,11 +30,23 @@ c_track "&lastToLose" "1" "UnMatched"
 #else
 #define ECHO_BITS    0
 #endif
-#define REPLICA_BITS (7 + 4 * VIEW_BITS + 4 * BATCH_BITS + VIEWS * 2 * SET_BITS + LAST_VIEW * (5 + ECHO_BITS))
+#ifdef NEW_PARTITION
+#define NEW_BITS     7
+#else
+#define NEW_BITS     0
+#endif
+#define REPLICA_BITS (7 + NEW_BITS + 4 * VIEW_BITS + 4 * BATCH_BITS + VIEWS * 2 * SET_BITS + LAST_VIEW * (5 + ECHO_BITS))
 #define REPLICA_BYTES ((REPLICA_BITS + 7) / 8)
 #define PROOF_BYTES  ((2 + 2 * VIEW_BITS + VIEWS * 3 * SET_BITS + LAST_VIEW * 5 + 7) / 8)
 
 byte summary[3 * REPLICA_BYTES + PROOF_BYTES];
+
+#ifdef NEW_PARTITION
+#define newPartitionState(r) \
+    (replica[r].hasForgottenNew << 6 | replica[r].preparedInNew << 4 | replica[r].preparesInNew | replica[r].commitsInNew >> 2)
+#else
+#define newPartitionState(r) 0
+#endif
 
 #define summarize() c_code { summarizeState(now.summary); }
 
@@ -142,6 +154,7 @@ c_code {
             put(&own[r], BATCH_BITS, name[replica[r].lock]);
             put(&own[r], BATCH_BITS, name[replica[r].certified]);
             put(&own[r], BATCH_BITS, name[tip[r]]);
+            put(&own[r], NEW_BITS, newPartitionState(r));
             for (int v = 0; v < VIEWS; v++) {
                 put(&own[r], SET_BITS, renamedSet(prepares[r][v], name));
                 put(&own[r], SET_BITS, renamedSet(commits[r][v], name));

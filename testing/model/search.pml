@@ -6,6 +6,7 @@
 
 #include "protocol.pml"
 #include "properties.pml"
+#include "placement.pml"
 #include "schedule.pml"
 #include "reduction.pml"
 
@@ -41,6 +42,8 @@ hidden byte R, V, B;
 #endif
 #define chooseLeaf(guard)       if inViews(atBatches, guard, 0) inViews(atBatches, guard, 1) inViews(atBatches, guard, 2) fi
 #define chooseView(guard)       if inViews(atView, guard, 0) inViews(atView, guard, 1) inViews(atView, guard, 2) fi
+#define atRivals(guard, r)      option(guard(r, 2), r, 0, 2) option(guard(r, 3), r, 0, 3)
+#define chooseInNew(guard)      if atRivals(guard, 0) atRivals(guard, 1) atRivals(guard, 2) fi
 #define chooseReplica(guard)    if option(guard(0), 0, 0, 0) option(guard(1), 1, 0, 0) option(guard(2), 2, 0, 0) fi
 
 /* The protocol says what a replica may do, and the schedule whether this search tries it now. */
@@ -58,7 +61,9 @@ hidden byte R, V, B;
 
 inline afterStep() {
     sendAndCount();
+    commitInNew();
     checkProperties();
+    checkNewPartition();
     noteOutcome();
     summarize()
 }
@@ -91,6 +96,12 @@ end:
         commitAndLosePower(R, V, B); afterStep()
     } }
 #endif
+#ifdef NEW_PARTITION
+    :: atomic { chooseInNew(mayPrepareInNew); d_step {
+        printf("Replica %d votes PREPARE in the new partition for batch %d.\n", R, B);
+        prepareInNew(R, B); afterStep()
+    } }
+#endif
     :: atomic { chooseLeaf(canStart); d_step {
         printf("Replica %d starts view %d from batch %d.\n", R, V, B);
         backUpTo(R, B); passTurn(R); afterStep()
@@ -101,7 +112,7 @@ end:
     } }
     :: atomic { chooseReplica(canLoseDisk); d_step {
         printf("Replica %d loses its disk.\n", R);
-        checkLoss(R); loseDisk(R); open(openView + 1); afterStep()
+        checkLoss(R); loseDisk(R); loseNewPartition(R); open(openView + 1); afterStep()
     } }
     :: atomic { chooseView(canEnter); d_step {
         printf("Replica %d enters view %d.\n", R, V);
@@ -113,7 +124,7 @@ end:
     } }
     :: atomic { chooseLeaf(canCertify); d_step {
         printf("Replica %d takes the certificate of view %d for batch %d.\n", R, V, B);
-        certify(R, V, B); passTurn(R); afterStep()
+        createIfPlaced(R, B); certify(R, V, B); passTurn(R); afterStep()
     } }
     :: atomic { chooseLeaf(canAdopt); d_step {
         printf("Replica %d takes the lock of view %d on batch %d.\n", R, V, B);
