@@ -1,7 +1,6 @@
 package org.tallystick.consensus.catchup;
 
 import java.util.List;
-import org.tallystick.consensus.core.Chain;
 import org.tallystick.consensus.core.Core;
 import org.tallystick.consensus.env.Environment;
 import org.tallystick.consensus.health.DiskState;
@@ -11,6 +10,7 @@ import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.HistoryQuery.Purpose;
 import org.tallystick.consensus.message.HistoryReply;
+import org.tallystick.consensus.rules.Chain;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.proof.CertifiedRange;
@@ -25,11 +25,18 @@ public final class GovernanceFetcher {
     /** Catch-up numbers its queries from 1 up, and repairs count down. */
     private static final long QUERY_ID = 0;
 
+    /**
+     * A node that starts empty asks only the parent group for so many steps. Its peers may be on a branch that a recovery of group 0
+     * has lost, and it could not leave that again.
+     */
+    private static final int STEPS_WITHOUT_PEERS = 30;
+
     private final Environment env;
     private final Core core;
     private final Peers peers;
     private final DiskState disk;
     private long steps;
+    private boolean startedEmpty;
     private boolean hasNotedARival;
 
     public GovernanceFetcher(Environment env, Core core, Peers peers, DiskState disk) {
@@ -43,6 +50,7 @@ public final class GovernanceFetcher {
     public void step() {
         long height = core.partitions().governanceHeight();
         List<Peer> others = peers.others();
+        startedEmpty |= height == 0;
         steps++;
         env.effects().askParent(env.self(), height);
         if (steps % STEPS_PER_SECOND_OPINION == 0) {
@@ -50,7 +58,7 @@ public final class GovernanceFetcher {
         }
         List<Peer> ahead =
                 others.stream().filter(peer -> peer.governanceHeight() > height).toList();
-        if (!ahead.isEmpty()) {
+        if (!ahead.isEmpty() && (!startedEmpty || steps > STEPS_WITHOUT_PEERS)) {
             var after = new Height(Catalog.GOVERNANCE_PARTITION, height);
             env.effects()
                     .send(inTurn(ahead, steps).member, new HistoryQuery(Purpose.CATCH_UP, QUERY_ID, List.of(after)));

@@ -251,9 +251,11 @@ public final class AdminEngine {
                     Roster roster = catalog.roster();
                     boolean isNext = charter.number() == roster.groups().size();
                     if (!(isNext ? charter.isSignedByAllOf(roster) : charter.wasSignedByAllOf(roster))) {
-                        result.completeExceptionally(new ClientException(
-                                Failure.NOT_AUTHENTIC,
-                                "Not every member has signed the charter, so nothing was sent."));
+                        scheduler.fail(
+                                result,
+                                new ClientException(
+                                        Failure.NOT_AUTHENTIC,
+                                        "Not every member has signed the charter, so nothing was sent."));
                     } else if (isNext) {
                         logCommand(
                                 new AddGroup(charter),

@@ -14,12 +14,15 @@ import org.tallystick.client.engine.ScriptedExchange;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Identity;
+import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Motion;
 import org.tallystick.ledger.governance.Revoke;
 import org.tallystick.ledger.log.Authorship;
+import org.tallystick.ledger.log.EndedRows;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.RowKey;
 import org.tallystick.ledger.log.RowRemoval;
 import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.log.Slice;
@@ -115,9 +118,20 @@ class SequencerTest implements Sequencer.Results<OutgoingRecord>, Sequencer.List
         assertThat(outcomes).isEmpty();
     }
 
+    @Test
+    void norIfARecoveryHasLostThatRevocation() throws InvalidProofException {
+        cut();
+        RowKey key = publisher.rowKey();
+        var lost = new EndedRows(key.member(), 1, new Digest(1, 2, 3, 4), EndedRows.credentialOf(key), 0);
+
+        sequencer.onAbsent(absence(publisher, FIRST_ID, lost), log.catalog);
+
+        assertThat(outcomes).isEmpty();
+    }
+
     /** From a checkpoint without rows, made when the ID expires and at the present governance height. */
-    private ProvenAbsence absence(PublisherId id, int partition) throws InvalidProofException {
-        var removal = new RowRemoval(0, id.expiresAtMillis(), RowRemoval.NONE.rows());
+    private ProvenAbsence absence(PublisherId id, int partition, EndedRows... ended) throws InvalidProofException {
+        var removal = new RowRemoval(0, id.expiresAtMillis(), RowRemoval.NONE.rows(), List.of(ended));
         CertifiedRange range = log.checkpoint(
                 partition, 0, id.expiresAtMillis(), log.catalog.head().height(), removal);
         var proof = new FinalSequenceProof(
