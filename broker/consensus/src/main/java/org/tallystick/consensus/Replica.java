@@ -59,6 +59,7 @@ import org.tallystick.consensus.intake.RelaySender;
 import org.tallystick.consensus.intake.RequestTimers;
 import org.tallystick.consensus.intake.Requests;
 import org.tallystick.consensus.message.BadSignature;
+import org.tallystick.consensus.message.CheckpointsWanted;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.EvidenceNotice;
 import org.tallystick.consensus.message.Heartbeat;
@@ -251,6 +252,7 @@ public final class Replica {
         switch (inspected.message()) {
             case Relay _ -> inspected.slices().forEach(slice -> requests.add(slice, sender));
             case BadSignature _ -> {}
+            case CheckpointsWanted wanted -> checkpointSchedule.onWanted(wanted);
             case Proposal proposal -> {
                 catchUp.onProposal(proposal);
                 for (Proposal.Entry entry : proposal.entries()) {

@@ -13,6 +13,7 @@ import org.tallystick.consensus.durable.EncodedRange;
 import org.tallystick.consensus.durable.History;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.InclusionProof;
+import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.log.Slice;
@@ -149,6 +150,14 @@ final class LogReader {
                         .map(entry -> new SequenceProof(
                                 entry, new SequenceTable(start.sequences()).prove(entry.key()), start.trim()))
                         .map(ToClient.SliceTrimmed::new));
+    }
+
+    /** True if there is no checkpoint after the ID's expiry yet. The governance log makes none on request, so none is promised there. */
+    boolean awaitsCheckpoint(int partition, PublisherId publisher) {
+        return !publisher.isNamed()
+                && partition != Catalog.GOVERNANCE_PARTITION
+                && history.heightOfCheckpoint(partition, publisher.expiresAtMillis())
+                        .isEmpty();
     }
 
     /** By the first checkpoint after the ID's expiry that is still kept. Null if there is none, or if the row had gone by then. */

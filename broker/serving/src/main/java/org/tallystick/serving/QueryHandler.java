@@ -46,12 +46,10 @@ final class QueryHandler {
     void answer(ToNode.FinalSequenceQuery query) {
         long id = query.id();
         int partition = query.partition();
-        answerFromLog(
-                id,
-                partition,
-                isOwn(query.publisher()),
-                false,
-                (log, _) -> new ToClient.FinalSequence(id, partition, log.finalSequence(partition, query.publisher())));
+        answerFromLog(id, partition, isOwn(query.publisher()), false, (log, _) -> {
+            boolean isToCome = log.awaitsCheckpoint(partition, query.publisher());
+            return new ToClient.FinalSequence(id, partition, log.finalSequence(partition, query.publisher()), isToCome);
+        });
     }
 
     /** An app that may only publish still needs to know how far it has come. */

@@ -133,21 +133,26 @@ class PublisherIdsTest extends SevenMemberStory {
     }
 
     @Test
-    void withoutAProofTheOutcomeStaysUnknownAndLaterMessagesGoOn() {
+    void onceTheProofIsTrimmedTheOutcomeStaysUnknownAndLaterMessagesGoOn() {
+        Topic brief = topicOf("brief", 1, new Retention(10_000, Retention.UNLIMITED));
         var sender = new TestPublisher(exchange, teller, BRIEF);
-        Runnable mend = exchange.network().block((_, _, message) -> message instanceof Proposal);
-        sender.send(releases, 0, "never logged");
-        exchange.runFor(SECOND);
-        exchange.cutPowerEverywhere();
-        mend.run();
-        sender.send(releases, 0, "later");
-        exchange.runFor(7 * MINUTE);
+        sender.send(brief, 0, "acknowledged").await();
+        sender.process.loseAnswers(answer -> answer instanceof ToClient.Logged
+                || answer instanceof ToClient.SliceTrimmed
+                || answer instanceof ToClient.FinalSequence);
+        sender.send(brief, 0, "logged, but not acknowledged");
+        exchange.runFor(5 * MINUTE);
+        runUntilNoRowIsLeft(brief);
+        desk.publish(brief, 0, "another", 10);
+        exchange.runUntilAppsAreDone();
+        exchange.runUntilExpired(brief);
 
-        exchange.startAll();
+        sender.process.loseAnswers(_ -> false);
+        sender.send(brief, 0, "later");
         exchange.reaches(sender::isDone, 5 * MINUTE);
 
-        assertThat(failureOf(sender, "never logged").failure()).isEqualTo(Failure.OUTCOME_UNKNOWN);
-        assertThat(readAt(CUSTOMS)).containsExactly("later");
+        assertThat(failureOf(sender, "logged, but not acknowledged").failure()).isEqualTo(Failure.OUTCOME_UNKNOWN);
+        assertThat(sender.receipts).containsOnlyKeys("acknowledged", "later");
     }
 
     @Test

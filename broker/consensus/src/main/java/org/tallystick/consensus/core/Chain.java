@@ -41,6 +41,8 @@ public final class Chain {
     // Copies of what is asked for at every step. With thousands of partitions each further object is a cache miss.
     private long certifiedHeight;
     private long checkpointDueAtMillis;
+    /** The latest expiry for which a publisher has asked for a checkpoint. It is not journalled, since the publisher keeps asking. */
+    private long wantedMillis;
 
     Chain(Holdings holdings, Retention retention, ChainHead certified, LogSummary summary, Sequences sequences) {
         this.holdings = holdings;
@@ -144,6 +146,24 @@ public final class Chain {
         return certified.partition() == Catalog.GOVERNANCE_PARTITION && !backed.isEmpty();
     }
 
+    /** A publisher waits for a checkpoint that has reached this time. One that is still to come by this replica's clock is ignored. */
+    public void wantCheckpoint(long timeMillis, long clockMillis) {
+        if (timeMillis <= Math.max(clockMillis, certified.timeMillis())) {
+            wantedMillis = Math.max(wantedMillis, timeMillis);
+        }
+    }
+
+    public long wantedMillis() {
+        return wantedMillis;
+    }
+
+    /** When the checkpoint that is wanted may be made, or {@link Long#MAX_VALUE} if none is. */
+    long wantedAtMillis() {
+        return wantedMillis > lastCheckpointMillis()
+                ? Math.max(wantedMillis, lastCheckpointMillis() + RowRemoval.GRACE_MILLIS)
+                : Long.MAX_VALUE;
+    }
+
     long lastCheckpointMillis() {
         return summary.lastCheckpointMillis();
     }
@@ -161,9 +181,13 @@ public final class Chain {
         return false;
     }
 
-    /** Null if none is due by that time. One is due at once if it removes rows, or if the last was judged under a governance height below {@code dueSince}. */
+    /** Null if none is due by that time. One is due at once if it removes rows, or if the last was judged under a governance height below {@code dueSince}.
+     *
+     * @param mayBeWanted whether to allow one a minute in any case. A voter cannot know whether a publisher has asked the leader for it
+     */
     @Nullable
-    Checkpoint checkpointAt(long timeMillis, long governanceHeight, Retention inForce, long dueSince) {
+    Checkpoint checkpointAt(
+            long timeMillis, long governanceHeight, Retention inForce, long dueSince, boolean mayBeWanted) {
         LogSummary atTip = backed.isEmpty() ? summary : summary.copy();
         for (Link link : backed) {
             atTip.add(link.batch());
@@ -171,6 +195,7 @@ public final class Chain {
         RowRemoval removal = sequences.removalAt(atTip.lastRemoval(), timeMillis, governanceHeight);
         boolean isDue = atTip.checkpointedUnder() < dueSince
                 || timeMillis >= atTip.checkpointDueAtMillis(inForce)
+                || (mayBeWanted && timeMillis >= atTip.lastCheckpointMillis() + RowRemoval.GRACE_MILLIS)
                 || !removal.rows().isEmpty()
                 || sequences.isCheckpointDue(atTip.lastRemoval(), timeMillis);
         return isDue ? atTip.checkpointAt(timeMillis, tip(), sequences.tableAtTip(), inForce, removal) : null;

@@ -10,7 +10,8 @@ import org.tallystick.ledger.log.Retention;
 
 /**
  * Which checkpoint is due in a partition. That follows from the chain and the governance log, so a leader has no say in what is
- * trimmed. A partition with nothing to cover, trim or remove has none, but for one after each change of the group's keys.
+ * trimmed. A partition with nothing to cover, trim or remove has none, but for one after each change of the group's keys, and those that
+ * publishers ask for.
  */
 public final class Checkpoints {
     private final Partitions partitions;
@@ -39,9 +40,23 @@ public final class Checkpoints {
         return timeFor(partition, clockMillis) > Math.max(clockMillis, partition.chain.lastCheckpointMillis());
     }
 
+    /** True if a publisher waits for a checkpoint to prove that its ID has expired, and that may be made now. */
+    public boolean isWanted(Partition partition, long clockMillis, long governanceHeight) {
+        return timeFor(partition, clockMillis) >= partition.chain.wantedAtMillis()
+                && partition.checkpointsOnRequestAt(governanceHeight);
+    }
+
+    /** The same by any honest leader's clock, so that an app cannot have one blamed by asking between two clocks. */
+    private boolean isLongWanted(Partition partition, long clockMillis, long governanceHeight) {
+        long slowestMillis = clockMillis - 2 * toleranceMillis;
+        return isWanted(partition, slowestMillis, governanceHeight)
+                && slowestMillis >= partition.chain.tip().timeMillis();
+    }
+
     /** Tells cheaply whether {@link #next} may find one. */
     public boolean mayBeDue(Partition partition, long clockMillis, long governanceHeight) {
         return timeFor(partition, clockMillis) >= partition.chain.checkpointDueAtMillis()
+                || isWanted(partition, clockMillis, governanceHeight)
                 || isCalledFor(partition, clockMillis, governanceHeight)
                 || partition.chain.sequences().hasEndedRows(governanceHeight);
     }
@@ -51,6 +66,7 @@ public final class Checkpoints {
         return (!hasRekeyCheckpoint(partition) && epochs.rekeyHeight() <= governanceHeight)
                 || placementsOf(partition).lastGrowthUpTo(governanceHeight) > partition.chain.checkpointedUnder()
                 || hasUnstatedRecovery(partition)
+                || isLongWanted(partition, clockMillis, governanceHeight)
                 || hasUnstatedTime(partition, clockMillis);
     }
 
@@ -73,7 +89,8 @@ public final class Checkpoints {
                 ? Long.MAX_VALUE
                 : Math.max(epochs.beginningAt(governanceHeight), placements.lastGrowthUpTo(governanceHeight));
         Retention retention = partition.retentionAt(governanceHeight);
-        Checkpoint due = partition.chain.checkpointAt(timeMillis, governanceHeight, retention, dueSince);
+        Checkpoint due = partition.chain.checkpointAt(
+                timeMillis, governanceHeight, retention, dueSince, partition.checkpointsOnRequestAt(governanceHeight));
         return due == null || partition.id != Catalog.GOVERNANCE_PARTITION
                 ? due
                 : placements.stateIn(due, governanceHeight).afterRecovery(lastRecovery());

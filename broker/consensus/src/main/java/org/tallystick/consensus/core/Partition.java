@@ -659,6 +659,11 @@ public final class Partition {
         return topic == null ? Retention.FOREVER : topic.at(governanceHeight).retention();
     }
 
+    /** Whether publishers can ask for checkpoints. Not in the governance log, which is kept for ever, nor once its topic is deleted. */
+    boolean checkpointsOnRequestAt(long governanceHeight) {
+        return topic != null && governanceHeight < topic.deletedAtHeight();
+    }
+
     /** Null unless its topic has ever been closed to some publisher. It spares the others a look at the topic. */
     public @Nullable TopicHistory restrictedTopic() {
         return isRestricted ? topic : null;

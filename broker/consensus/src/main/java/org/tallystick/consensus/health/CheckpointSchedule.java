@@ -1,5 +1,6 @@
 package org.tallystick.consensus.health;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.tallystick.consensus.core.Chain;
 import org.tallystick.consensus.core.Checkpoints;
@@ -8,11 +9,12 @@ import org.tallystick.consensus.core.Partitions;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Environment;
 import org.tallystick.consensus.env.Timings;
+import org.tallystick.consensus.message.CheckpointsWanted;
 
 /** Finds the partitions whose checkpoint is due, so that their leader proposes it and their timer runs for it. */
 public final class CheckpointSchedule {
 
-    private static final int LOOKED_AT_PER_TICK = 512;
+    private static final int LOOKED_AT_PER_TICK = CheckpointsWanted.MAX_ENTRIES;
     /** If a checkpoint is what brought the last leader down, as a bad clock could, records go first for this long, if any may. */
     private static final long QUIET_MICROS = 6 * Timings.LEAST_PERIOD_MICROS;
 
@@ -53,8 +55,24 @@ public final class CheckpointSchedule {
                                 >= timeout.timesOf(partition).backOff(QUIET_MICROS));
     }
 
+    public void onWanted(CheckpointsWanted wanted) {
+        for (CheckpointsWanted.Entry entry : wanted.entries()) {
+            partitions.ifHosted(entry.partition(), partition -> {
+                if (!isWanted(partition)) {
+                    timeout.timesOf(partition).wantToldAt = env.now();
+                }
+                partition.chain.wantCheckpoint(entry.timeMillis(), env.wallMillis());
+            });
+        }
+    }
+
+    private boolean isWanted(Partition partition) {
+        return checkpoints.isWanted(partition, env.wallMillis(), partitions.governanceHeightToPropose());
+    }
+
     public void tick() {
         List<Partition> all = partitions.all();
+        var wanted = new ArrayList<CheckpointsWanted.Entry>(0);
         for (int i = 0; i < Math.min(LOOKED_AT_PER_TICK, all.size()); i++) {
             cursor = (cursor + 1) % all.size();
             Partition partition = all.get(cursor);
@@ -68,6 +86,15 @@ public final class CheckpointSchedule {
             if (isDue != wasDue || (isDue && partition.mayPropose())) {
                 partition.markChanged();
             }
+            // Whoever times the leader for it tells everyone, so no honest leader lacks the request and nobody
+            // complains alone.
+            if (isDue && isWanted(partition) && env.since(times.wantToldAt) >= Timings.SILENCE_MICROS) {
+                times.wantToldAt = env.now();
+                wanted.add(new CheckpointsWanted.Entry(partition.id, partition.chain.wantedMillis()));
+            }
+        }
+        if (!wanted.isEmpty()) {
+            env.effects().broadcast(new CheckpointsWanted(wanted));
         }
     }
 

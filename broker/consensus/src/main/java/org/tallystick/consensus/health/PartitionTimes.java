@@ -29,6 +29,9 @@ public final class PartitionTimes {
     /** How long it may be due before it is owed. */
     long checkpointMarginMicros;
 
+    /** When this replica last told its peers of the checkpoint that a publisher wants, or first heard of it from one. */
+    long wantToldAt = Clock.NEVER;
+
     long certifiedAt = Clock.NEVER;
 
     /** This replica's own latest ask for a later view. The core counts it only once it is durable. */

@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.message.BadSignature;
+import org.tallystick.consensus.message.CheckpointsWanted;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.EvidenceNotice;
 import org.tallystick.consensus.message.Heartbeat;
@@ -167,7 +168,7 @@ public final class Inspector {
             }
             case EvidenceNotice(Evidence evidence) -> result.proven = inspect(evidence);
             case LeaderVote(QuorumProof vote) -> verifier.verifyVote(seat.groupId(), vote, 0);
-            case LockQuery _, ViewQuery _, Rejoin _, HistoryQuery _ -> {}
+            case CheckpointsWanted _, LockQuery _, ViewQuery _, Rejoin _, HistoryQuery _ -> {}
         }
         return result;
     }

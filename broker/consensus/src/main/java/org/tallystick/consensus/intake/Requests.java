@@ -97,6 +97,11 @@ public final class Requests {
                 env.effects().passed(header);
             }
         } else if (!isValidAt(partition, header.publisher(), env.wallMillis())) {
+            if (isLocal(request) && isAllowed(partition, request)) {
+                // Its publisher can go on only with a proof of absence, and an idle partition would never make one
+                // (P8).
+                partition.chain.wantCheckpoint(header.publisher().expiresAtMillis(), env.wallMillis());
+            }
             refuse(request, Refusal.ID_EXPIRED);
         } else if (isLocal(request) && !disk.space().takesSlicesFor(partition.id)) {
             refuse(request, Refusal.DISK_FULL);

@@ -18,13 +18,14 @@ public sealed interface PeerMessage extends Encodable
                 HistoryQuery,
                 HistoryReply,
                 BadSignature,
+                CheckpointsWanted,
                 EvidenceNotice,
                 LeaderVote {
     default Lane lane() {
         return switch (this) {
             case Envelope _, Heartbeat _ -> Lane.VOTES;
             case Proposal _ -> Lane.PROPOSALS;
-            case Relay _ -> Lane.REQUESTS;
+            case Relay _, CheckpointsWanted _ -> Lane.REQUESTS;
             // A bad signature may call for a new view, and must not wait behind the slices that it is to stop.
             case BadSignature _,
                     EvidenceNotice _,
@@ -60,6 +61,7 @@ public sealed interface PeerMessage extends Encodable
             case BadSignature.TYPE -> BadSignature.readBody(in);
             case EvidenceNotice.TYPE -> EvidenceNotice.readBody(in);
             case LeaderVote.TYPE -> LeaderVote.readBody(in);
+            case CheckpointsWanted.TYPE -> CheckpointsWanted.readBody(in);
             default -> throw new MalformedException("unknown kind of peer message");
         };
     }

@@ -31,7 +31,8 @@ public sealed interface ToClient extends Encodable {
         long id();
 
         /**
-         * True if the node may have attested a batch that the answer does not cover. What it proves holds, but it does not count
+         * True if the node may have attested a batch that the answer does not cover, or still expects the checkpoint that was asked for.
+         * What it proves holds, but it does not count
          * towards a quorum which says that there is nothing newer.
          */
         default boolean possiblyStale() {
@@ -243,10 +244,15 @@ public sealed interface ToClient extends Encodable {
     }
 
     /** @param proof null if the node has no checkpoint from after the ID's expiry that would still have its row */
-    record FinalSequence(long id, int partition, @Nullable FinalSequenceProof proof) implements Answer {
+    record FinalSequence(long id, int partition, @Nullable FinalSequenceProof proof, boolean possiblyStale)
+            implements Answer {
+        public FinalSequence(long id, int partition, @Nullable FinalSequenceProof proof) {
+            this(id, partition, proof, false);
+        }
+
         @Override
         public void write(ByteWriter out) {
-            out.u8(19).i64(id).u32(partition).optional(proof);
+            out.u8(19).i64(id).u32(partition).optional(proof).bool(possiblyStale);
         }
     }
 
@@ -319,7 +325,7 @@ public sealed interface ToClient extends Encodable {
             case 15 -> new Fetched(in.i64(), in.u32(), in.optional(CertifiedRange::read));
             case 16 -> new SliceTrimmed(SequenceProof.read(in));
             case 17 -> new Leaving();
-            case 19 -> new FinalSequence(in.i64(), in.u32(), in.optional(FinalSequenceProof::read));
+            case 19 -> new FinalSequence(in.i64(), in.u32(), in.optional(FinalSequenceProof::read), in.bool());
             case 20 -> new EvidenceAccepted(in.i64());
             default -> throw new MalformedException("unknown kind of answer");
         };

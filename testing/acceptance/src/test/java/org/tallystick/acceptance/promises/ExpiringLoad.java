@@ -29,9 +29,6 @@ import org.tallystick.client.model.TopicPartition;
 final class ExpiringLoad implements AutoCloseable {
     static final Duration ID_LIFE = Duration.ofMinutes(5);
 
-    /** From docs/reference/client-protocol.md. */
-    private static final Duration PROOF_WAIT = Duration.ofMinutes(2);
-
     private static final int TICK_MILLIS = 100;
     private static final int TICKS_PER_PUBLISHER = 100;
     private static final int TICKS_PER_JOB = 15;
@@ -53,8 +50,6 @@ final class ExpiringLoad implements AutoCloseable {
     private final List<Job> jobs = new ArrayList<>();
     private final Map<String, Integer> outcomes = new ConcurrentSkipListMap<>();
     private final Thread thread = new Thread(this::run, "expiring-load");
-    private volatile long haltedFromMillis;
-    private volatile long haltedUntilMillis;
     private volatile boolean stopped;
     private volatile @Nullable Throwable failure;
 
@@ -88,18 +83,9 @@ final class ExpiringLoad implements AutoCloseable {
         }
     }
 
-    /** A publisher that the story steers. It may lose track of a message, as docs/guides/client.md allows in an idle partition. */
+    /** A publisher that the story steers. Every message of it must be acknowledged. */
     LabelledPublisher forIdlePartitions() {
-        return publisher(
-                apps.getFirst(), PublisherOptions.DEFAULT.withIdLife(ID_LIFE), Failure.OUTCOME_UNKNOWN::equals);
-    }
-
-    /** Runs the part of a story in which nothing can be certified for minutes. */
-    void duringHalt(Runnable halt) {
-        haltedFromMillis = System.currentTimeMillis();
-        haltedUntilMillis = Long.MAX_VALUE;
-        halt.run();
-        haltedUntilMillis = System.currentTimeMillis();
+        return publisher(apps.getFirst(), PublisherOptions.DEFAULT.withIdLife(ID_LIFE), _ -> false);
     }
 
     /** How often each failure and each kind of renewal occurred. A story shows with it that it reached them. */
@@ -177,16 +163,8 @@ final class ExpiringLoad implements AutoCloseable {
         long expiresAtMillis = System.currentTimeMillis() + random.nextInt(1_000, 8_000);
         PublisherOptions options = PublisherOptions.DEFAULT.withId(random.nextInt(1 << 28), expiresAtMillis);
         jobs.add(new Job(
-                publisher(jobRunner, options, failure -> mayEndAJob(failure, expiresAtMillis)), expiresAtMillis));
-    }
-
-    /** The library stops waiting for a proof of absence in the end. Only a halt excuses the members from giving one before. */
-    private boolean mayEndAJob(Failure failure, long expiresAtMillis) {
-        boolean wasUnprovable = expiresAtMillis < haltedUntilMillis
-                && System.currentTimeMillis() >= Math.max(expiresAtMillis + PROOF_WAIT.toMillis(), haltedFromMillis);
-        return failure == Failure.ID_EXPIRED
-                || failure == Failure.OVER_QUOTA
-                || (failure == Failure.OUTCOME_UNKNOWN && wasUnprovable);
+                publisher(jobRunner, options, Set.of(Failure.ID_EXPIRED, Failure.OVER_QUOTA)::contains),
+                expiresAtMillis));
     }
 
     private LabelledPublisher publisher(App app, PublisherOptions options, Predicate<Failure> allowed) {

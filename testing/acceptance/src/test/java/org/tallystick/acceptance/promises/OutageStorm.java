@@ -79,7 +79,7 @@ public final class OutageStorm {
             Wait.on(visitor.send(idle.getFirst(), 100));
             roundsUntil(LOSS_FROM.minusSeconds(20));
             Wait.until("the long loss was due", () -> elapsed().compareTo(LOSS_FROM) >= 0);
-            round("long loss", () -> expiring.duringHalt(() -> loseMessagesForLong(visitor)));
+            round("long loss", () -> loseMessagesForLong(visitor));
             // Its ID has expired with messages waiting in partitions that never logged it. That must not hold up its
             // next.
             idle.forEach(partition -> visitor.send(partition, 100));

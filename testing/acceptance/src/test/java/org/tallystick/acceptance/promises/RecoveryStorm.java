@@ -61,7 +61,7 @@ public final class RecoveryStorm {
                 expiring) {
             awaitProgress();
             loseThreeDisks();
-            expiring.duringHalt(() -> recover(1, ALL, ""));
+            recover(1, ALL, "");
             awaitVoting(ALL);
             try (var _ = begin(Fault.EQUIVOCATE, liars);
                     var _ = begin(Fault.TAMPER, liars)) {
@@ -72,7 +72,7 @@ public final class RecoveryStorm {
                     awaitHalt();
                 }
                 // They come back to the old views with all that they hold, and have never reported.
-                expiring.duringHalt(() -> recover(2, honest, " --without " + String.join(",", names(liars))));
+                recover(2, honest, " --without " + String.join(",", names(liars)));
                 awaitVoting(honest);
                 recordedExchange.during(begin(Fault.CRASH, liars), this::awaitProgress);
             }

@@ -156,7 +156,7 @@ final class ClientLies extends LieFamily {
             when fetched.range() != null && liar.tells(Lie.FALSELY_TRIMMED) -> falseTrim(fetched.id(), fetched.range());
             case ToClient.SliceTrimmed(SequenceProof real)
             when liar.tells(Lie.FALSELY_EXPIRED) -> new ToClient.SliceTrimmed(liar.trims.forge(real));
-            case ToClient.FinalSequence(long id, int partition, FinalSequenceProof real)
+            case ToClient.FinalSequence(long id, int partition, FinalSequenceProof real, boolean _)
             when real != null && liar.tells(Lie.FALSE_FINAL_SEQUENCE) -> {
                 var none = new MemberRows(real.rows().hashes(), List.of());
                 yield new ToClient.FinalSequence(id, partition, new FinalSequenceProof(none, real.checkpoint()));

@@ -9,6 +9,7 @@ import org.tallystick.client.engine.verify.ProvenHead;
 import org.tallystick.client.engine.verify.Sequencer;
 import org.tallystick.client.engine.verify.TrustedRoster;
 import org.tallystick.client.model.ClientException;
+import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.log.PublisherId;
 
 /** Asks the members for a {@link ProvenAbsence} when a partition's slices are refused because their ID has expired. */
@@ -22,7 +23,10 @@ final class ExpiryResolver {
     private final PublisherId publisher;
     private boolean isAsking;
 
-    /** Since when a quorum has been answering, with the ID expired by this client's clock or by a certified time. */
+    /**
+     * Since when a quorum has had a checkpoint after the expiry. If that brings neither proof nor receipt, they have been trimmed. A
+     * member that still expects the checkpoint marks its answer, so no outage or halt counts, however long.
+     */
     private long answeredSinceMicros = Scheduler.NEVER;
 
     ExpiryResolver(
@@ -72,6 +76,8 @@ final class ExpiryResolver {
                 && publisher.isExpiredAt(ids.timeIn(sequencer.partition, scheduler.wallMillis()));
         answeredSinceMicros = wasAnswered ? Math.min(answeredSinceMicros, scheduler.now()) : Scheduler.NEVER;
         if (!absence.isShown()) {
+            // No checkpoint is made for an app that has lost its right.
+            denials.check(sequencer.partition, Right.PUBLISH, publisher, sequencer, sequencer::onForbidden);
             finish();
             return;
         }
@@ -91,7 +97,7 @@ final class ExpiryResolver {
             answeredSinceMicros = Scheduler.NEVER;
             sequencer.giveUp(
                     ClientException.outcomeUnknown(
-                            "The publisher ID expired before the acknowledgement came, and no member can prove what became of it"));
+                            "The publisher ID expired before the acknowledgement came, and no member can prove any more what became of it"));
         }
     }
 }
