@@ -43,7 +43,12 @@ public final class Checkpoints {
     /** True if a publisher waits for a checkpoint to prove that its ID has expired, and that may be made now. */
     public boolean isWanted(Partition partition, long clockMillis, long governanceHeight) {
         return timeFor(partition, clockMillis) >= partition.chain.wantedAtMillis()
-                && partition.checkpointsOnRequestAt(governanceHeight);
+                && takesRequests(partition, governanceHeight);
+    }
+
+    /** Not the governance log, which is kept for ever, nor a deleted topic. */
+    private static boolean takesRequests(Partition partition, long governanceHeight) {
+        return partition.id != Catalog.GOVERNANCE_PARTITION && !partition.isDeletedAt(governanceHeight);
     }
 
     /** The same by any honest leader's clock, so that an app cannot have one blamed by asking between two clocks. */
@@ -90,7 +95,7 @@ public final class Checkpoints {
                 : Math.max(epochs.beginningAt(governanceHeight), placements.lastGrowthUpTo(governanceHeight));
         Retention retention = partition.retentionAt(governanceHeight);
         Checkpoint due = partition.chain.checkpointAt(
-                timeMillis, governanceHeight, retention, dueSince, partition.checkpointsOnRequestAt(governanceHeight));
+                timeMillis, governanceHeight, retention, dueSince, takesRequests(partition, governanceHeight));
         return due == null || partition.id != Catalog.GOVERNANCE_PARTITION
                 ? due
                 : placements.stateIn(due, governanceHeight).afterRecovery(lastRecovery());
@@ -101,11 +106,21 @@ public final class Checkpoints {
         long height = batch.header().governanceHeight();
         Retention retention = partition.retentionAt(height);
         long time = batch.header().timeMillis();
-        return (Math.abs(time - clockMillis) <= retention.clockSlackMillis() || time == timeFor(partition, clockMillis))
+        return (isHarmless(partition, time, clockMillis, height) || time == timeFor(partition, clockMillis))
                 // Or a leader could go on trimming by a retention that has been lengthened.
                 && retention.equals(partition.retentionAt(
                         Math.max(height, partitions.rights().settledHeight())))
                 && Objects.requireNonNull(batch.checkpoint()).equals(next(partition, time, clockMillis, height));
+    }
+
+    /** Any time that an honest clock may show is allowed (P8), unless it would cut a retention short. A deleted topic has none to cut. */
+    private static boolean isHarmless(Partition partition, long timeMillis, long clockMillis, long governanceHeight) {
+        return Math.abs(timeMillis - clockMillis) <= Retention.MAX_CLOCK_SLACK_MILLIS
+                && (partition.isDeletedAt(governanceHeight)
+                        || partition
+                                .chain
+                                .summaryAtTip()
+                                .keepsAllThatIsOwed(timeMillis, clockMillis, partition.retentionAt(governanceHeight)));
     }
 
     /** How many partitions have no certified checkpoint yet from after the last change of this group's keys. */

@@ -132,8 +132,6 @@ public final class Partition {
     private long committedHeight;
     private Digest committedHash;
     private long inheritedHeight;
-    /** No attestation that it has forgotten lies above this. */
-    private long forgottenUpToHeight;
 
     private @Nullable ViewVotes viewVotes;
     private boolean isRestricted;
@@ -366,7 +364,6 @@ public final class Partition {
     /** Its view is above all that were entered before its loss, so no ask that it has forgotten lies above the limit (P7). */
     void rejoin() {
         raiseAskedView(askLimit());
-        forgottenUpToHeight = lockHeight;
         hasForgotten = false;
         markChanged();
     }
@@ -436,9 +433,6 @@ public final class Partition {
         chain.backOnly(path);
         stage = Stage.STARTED;
         inheritedHeight = last.height();
-        // What a view builds on extends all that was committed before, and a lock that it leaves out may never be
-        // certified.
-        forgottenUpToHeight = Math.min(forgottenUpToHeight, last.height());
         if (chain.holdsUncertified()) {
             Set<Digest> proven = provenBatches();
             chain.chargeBackedBeyond(proven, leader);
@@ -525,8 +519,8 @@ public final class Partition {
         if (!shared.eligibility.isDiskVouchedFor() || hasForgotten || lacksRecoveryBase) {
             return Long.MAX_VALUE;
         }
-        long attested = Math.max(committedHeight, forgottenUpToHeight);
-        return Math.max(Math.max(certifiedHeight(), attested), recovery().of(id).height());
+        return Math.max(
+                Math.max(certifiedHeight(), committedHeight), recovery().of(id).height());
     }
 
     /** When it last prepared anything, since this start. */
@@ -659,9 +653,8 @@ public final class Partition {
         return topic == null ? Retention.FOREVER : topic.at(governanceHeight).retention();
     }
 
-    /** Whether publishers can ask for checkpoints. Not in the governance log, which is kept for ever, nor once its topic is deleted. */
-    boolean checkpointsOnRequestAt(long governanceHeight) {
-        return topic != null && governanceHeight < topic.deletedAtHeight();
+    boolean isDeletedAt(long governanceHeight) {
+        return topic != null && topic.deletedAtHeight() <= governanceHeight;
     }
 
     /** Null unless its topic has ever been closed to some publisher. It spares the others a look at the topic. */
