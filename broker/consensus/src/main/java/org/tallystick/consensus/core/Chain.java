@@ -41,8 +41,6 @@ public final class Chain {
     // Copies of what is asked for at every step. With thousands of partitions each further object is a cache miss.
     private long certifiedHeight;
     private long checkpointDueAtMillis;
-    /** The latest expiry for which a publisher has asked for a checkpoint. It is not journalled, since the publisher keeps asking. */
-    private long wantedMillis;
 
     Chain(Holdings holdings, Retention retention, ChainHead certified, LogSummary summary, Sequences sequences) {
         this.holdings = holdings;
@@ -146,25 +144,7 @@ public final class Chain {
         return certified.partition() == Catalog.GOVERNANCE_PARTITION && !backed.isEmpty();
     }
 
-    /** A publisher waits for a checkpoint that has reached this time. One that is still to come by this replica's clock is ignored. */
-    public void wantCheckpoint(long timeMillis, long clockMillis) {
-        if (timeMillis <= Math.max(clockMillis, certified.timeMillis())) {
-            wantedMillis = Math.max(wantedMillis, timeMillis);
-        }
-    }
-
-    public long wantedMillis() {
-        return wantedMillis;
-    }
-
-    /** When the checkpoint that is wanted may be made, or {@link Long#MAX_VALUE} if none is. */
-    long wantedAtMillis() {
-        return wantedMillis > lastCheckpointMillis()
-                ? Math.max(wantedMillis, lastCheckpointMillis() + RowRemoval.GRACE_MILLIS)
-                : Long.MAX_VALUE;
-    }
-
-    long lastCheckpointMillis() {
+    public long lastCheckpointMillis() {
         return summary.lastCheckpointMillis();
     }
 

@@ -40,28 +40,14 @@ public final class Checkpoints {
         return timeFor(partition, clockMillis) > Math.max(clockMillis, partition.chain.lastCheckpointMillis());
     }
 
-    /** True if a publisher waits for a checkpoint to prove that its ID has expired, and that may be made now. */
-    public boolean isWanted(Partition partition, long clockMillis, long governanceHeight) {
-        return timeFor(partition, clockMillis) >= partition.chain.wantedAtMillis()
-                && takesRequests(partition, governanceHeight);
-    }
-
-    /** Not the governance log, which is kept for ever, nor a deleted topic. */
-    private static boolean takesRequests(Partition partition, long governanceHeight) {
+    /** Whether publishers may ask for checkpoints: not in the governance log, which is kept for ever, nor in a deleted topic. */
+    public static boolean takesRequests(Partition partition, long governanceHeight) {
         return partition.id != Catalog.GOVERNANCE_PARTITION && !partition.isDeletedAt(governanceHeight);
-    }
-
-    /** The same by any honest leader's clock, so that an app cannot have one blamed by asking between two clocks. */
-    private boolean isLongWanted(Partition partition, long clockMillis, long governanceHeight) {
-        long slowestMillis = clockMillis - 2 * toleranceMillis;
-        return isWanted(partition, slowestMillis, governanceHeight)
-                && slowestMillis >= partition.chain.tip().timeMillis();
     }
 
     /** Tells cheaply whether {@link #next} may find one. */
     public boolean mayBeDue(Partition partition, long clockMillis, long governanceHeight) {
         return timeFor(partition, clockMillis) >= partition.chain.checkpointDueAtMillis()
-                || isWanted(partition, clockMillis, governanceHeight)
                 || isCalledFor(partition, clockMillis, governanceHeight)
                 || partition.chain.sequences().hasEndedRows(governanceHeight);
     }
@@ -71,7 +57,6 @@ public final class Checkpoints {
         return (!hasRekeyCheckpoint(partition) && epochs.rekeyHeight() <= governanceHeight)
                 || placementsOf(partition).lastGrowthUpTo(governanceHeight) > partition.chain.checkpointedUnder()
                 || hasUnstatedRecovery(partition)
-                || isLongWanted(partition, clockMillis, governanceHeight)
                 || hasUnstatedTime(partition, clockMillis);
     }
 

@@ -10,6 +10,7 @@ import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Environment;
 import org.tallystick.consensus.env.Timings;
 import org.tallystick.consensus.message.CheckpointsWanted;
+import org.tallystick.ledger.log.RowRemoval;
 
 /** Finds the partitions whose checkpoint is due, so that their leader proposes it and their timer runs for it. */
 public final class CheckpointSchedule {
@@ -46,7 +47,7 @@ public final class CheckpointSchedule {
 
     public boolean mayPropose(Partition partition, long governanceHeight) {
         Chain chain = partition.chain;
-        return checkpoints.mayBeDue(partition, env.wallMillis(), governanceHeight)
+        return mayBeDue(partition, governanceHeight)
                 && checkpoints.timeFor(partition, env.wallMillis())
                         >= chain.tip().timeMillis()
                 && !chain.backsCheckpoint()
@@ -61,13 +62,27 @@ public final class CheckpointSchedule {
                 if (!isWanted(partition)) {
                     timeout.timesOf(partition).wantToldAt = env.now();
                 }
-                partition.chain.wantCheckpoint(entry.timeMillis(), env.wallMillis());
+                timeout.timesOf(partition).wantCheckpoint(entry.timeMillis(), env.wallMillis());
             });
         }
     }
 
+    /** True if a publisher waits for a checkpoint to prove that its ID has expired, and voters would take one with this time. */
+    private boolean isWantedAt(Partition partition, long timeMillis) {
+        long wantedMillis = timeout.timesOf(partition).wantedMillis;
+        long lastMillis = partition.chain.lastCheckpointMillis();
+        return wantedMillis > lastMillis
+                && timeMillis >= Math.max(wantedMillis, lastMillis + RowRemoval.GRACE_MILLIS)
+                && timeMillis >= partition.chain.tip().timeMillis()
+                && Checkpoints.takesRequests(partition, partitions.governanceHeightToPropose());
+    }
+
     private boolean isWanted(Partition partition) {
-        return checkpoints.isWanted(partition, env.wallMillis(), partitions.governanceHeightToPropose());
+        return isWantedAt(partition, env.wallMillis());
+    }
+
+    private boolean mayBeDue(Partition partition, long governanceHeight) {
+        return checkpoints.mayBeDue(partition, env.wallMillis(), governanceHeight) || isWanted(partition);
     }
 
     public void tick() {
@@ -77,7 +92,7 @@ public final class CheckpointSchedule {
             cursor = (cursor + 1) % all.size();
             Partition partition = all.get(cursor);
             PartitionTimes times = timeout.timesOf(partition);
-            boolean isDue = checkpoints.mayBeDue(partition, env.wallMillis(), partitions.governanceHeightToPropose());
+            boolean isDue = mayBeDue(partition, partitions.governanceHeightToPropose());
             boolean wasDue = times.checkpointDueSince != Clock.NEVER;
             if (isDue != wasDue) {
                 times.checkpointDueSince = isDue ? env.now() : Clock.NEVER;
@@ -90,7 +105,7 @@ public final class CheckpointSchedule {
             // complains alone.
             if (isDue && isWanted(partition) && env.since(times.wantToldAt) >= Timings.SILENCE_MICROS) {
                 times.wantToldAt = env.now();
-                wanted.add(new CheckpointsWanted.Entry(partition.id, partition.chain.wantedMillis()));
+                wanted.add(new CheckpointsWanted.Entry(partition.id, times.wantedMillis));
             }
         }
         if (!wanted.isEmpty()) {
@@ -112,7 +127,12 @@ public final class CheckpointSchedule {
 
     private long marginMicros(Partition partition) {
         long marginMicros = QUIET_MICROS + 4 * partition.chain.retention().clockSlackMillis() * 1000;
-        if (!checkpoints.isCalledFor(partition, env.wallMillis(), partitions.governanceHeightToPropose())) {
+        // A request is urgent only once every honest clock allows it, or an app could have a leader blamed between two
+        // clocks.
+        boolean isLongWanted =
+                isWantedAt(partition, env.wallMillis() - 2 * env.tuning().clockToleranceMillis());
+        if (!isLongWanted
+                && !checkpoints.isCalledFor(partition, env.wallMillis(), partitions.governanceHeightToPropose())) {
             return marginMicros;
         }
         // No clock says when it is due. Until it is made, retired keys count for something, or a topic or a

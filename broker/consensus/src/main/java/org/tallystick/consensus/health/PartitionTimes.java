@@ -29,6 +29,9 @@ public final class PartitionTimes {
     /** How long it may be due before it is owed. */
     long checkpointMarginMicros;
 
+    /** The latest expiry for which a publisher has asked for a checkpoint. It is not journalled, since the publisher keeps asking. */
+    long wantedMillis;
+
     /** When this replica last told its peers of the checkpoint that a publisher wants, or first heard of it from one. */
     long wantToldAt = Clock.NEVER;
 
@@ -51,6 +54,13 @@ public final class PartitionTimes {
 
     private long hurriedFromView = -1;
     private final TokenBucket hurryMicros = TokenBucket.ofTime(HURRIES_SAVED_UP * MICROS_PER_HURRY);
+
+    /** A publisher waits for a checkpoint that has reached this time. One that is still to come by this replica's clock is ignored. */
+    public void wantCheckpoint(long timeMillis, long clockMillis) {
+        if (timeMillis <= clockMillis) {
+            wantedMillis = Math.max(wantedMillis, timeMillis);
+        }
+    }
 
     /**
      * A planned change buys no time, or a leader could stall for ever by asking for one after another.

@@ -102,7 +102,7 @@ public final class Requests {
             if (isLocal(request) && isAllowed(partition, request)) {
                 // Its publisher can go on only with a proof of absence, and an idle partition would never make one
                 // (P8).
-                partition.chain.wantCheckpoint(header.publisher().expiresAtMillis(), env.wallMillis());
+                timeout.timesOf(partition).wantCheckpoint(header.publisher().expiresAtMillis(), env.wallMillis());
             }
             refuse(request, Refusal.ID_EXPIRED);
         } else if (isLocal(request) && !disk.space().takesSlicesFor(partition.id)) {
