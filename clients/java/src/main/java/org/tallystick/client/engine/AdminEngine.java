@@ -291,11 +291,16 @@ public final class AdminEngine {
                             + Courier.MAX_COMMAND_BYTES + "."));
             return;
         }
+        topics.denials.ifRoomFor(
+                command, scheduler.wallMillis(), () -> send(command, result, whenRead), result::completeExceptionally);
+    }
+
+    private void send(Encodable command, CompletableFuture<?> result, ObjLongConsumer<Catalog> whenRead) {
         if (commands == null) {
             commands = newPublisher.get();
         }
         commands.sendCommand(command).whenComplete((height, error) -> {
-            if (error instanceof ClientException refusal && refusal.failure() == Failure.OVER_QUOTA) {
+            if (error instanceof ClientException refusal && refusal.isDueTo(Failure.OVER_QUOTA)) {
                 topics.denials.explainQuota(command, refusal, result::completeExceptionally);
                 return;
             }

@@ -12,6 +12,7 @@ public final class ClientException extends RuntimeException {
 
     private final Failure failure;
     private final transient @Nullable Object proof;
+    private @Nullable Failure refusal;
 
     public ClientException(Failure failure, String message) {
         this(failure, message, null);
@@ -39,6 +40,18 @@ public final class ClientException extends RuntimeException {
                 Failure.OUTCOME_UNKNOWN,
                 why + ". The message may be in the log, or may get there later, at most once. Sending it as a new"
                         + " message could publish it twice.");
+    }
+
+    /** An unknown outcome, where members have refused a message that was sent, and one of them may have kept it. */
+    public static ClientException refusedWithoutProof(Failure refusal, String message) {
+        var error = new ClientException(Failure.OUTCOME_UNKNOWN, message);
+        error.refusal = refusal;
+        return error;
+    }
+
+    /** True if that is the failure, or is why the members have refused a message whose outcome is unknown. */
+    public boolean isDueTo(Failure reason) {
+        return failure == reason || refusal == reason;
     }
 
     public Failure failure() {

@@ -25,7 +25,7 @@ public enum Failure {
     BUFFER_FULL,
     /** The delivery timeout passed before the message was sent. It is not published and never will be. */
     TIMED_OUT,
-    /** The message was sent but not acknowledged in time. It may be in the log, or may get there later, at most once. */
+    /** The message was sent but not acknowledged in time, or refused without proof. It may be in the log, or may get there later, at most once. */
     OUTCOME_UNKNOWN,
     /** The log holds other bytes under that sequence number. The exception carries the proof. */
     SEQUENCE_CONFLICT,
@@ -34,8 +34,8 @@ public enum Failure {
     /** The log holds a message under that sequence number, but it has expired, and with it the receipt. Proven. */
     RECEIPT_EXPIRED,
     /**
-     * f+1 members say that the app or its member has used up its budget in the partition. That is no proof of absence: a
-     * member that has kept the message could still log it, at most once. It takes a liar, or a fault just as room comes back.
+     * The app or its member has used up a budget, so nothing was sent. If it is the members who refuse what has been sent, one of them
+     * could keep it until there is room. That failure is {@link #OUTCOME_UNKNOWN}, and {@link ClientException#isDueTo} tells why.
      */
     OVER_QUOTA,
     /** The publisher's fixed ID has expired. The message is not in the log and never will be. Proven. */

@@ -15,6 +15,7 @@ import org.tallystick.client.Register;
 import org.tallystick.client.Register.Version;
 import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
+import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.claim.ServingClaim;
@@ -79,7 +80,9 @@ final class TableWriter {
                         register.replace(found, GroupTable.following(found).encode()))
                 .thenCompose(own -> claim.confirmed().thenApply(_ -> new Held(own)))
                 .whenComplete((_, error) -> {
-                    if (KafkaErrors.is(Failure.OVER_QUOTA, error)) {
+                    if (error != null
+                            && KafkaErrors.causeOf(error) instanceof ClientException refusal
+                            && refusal.isDueTo(Failure.OVER_QUOTA)) {
                         // An answer about a group has no room for a reason.
                         LOG.warn(
                                 "Some groups of {} cannot be served. {}",

@@ -15,6 +15,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Identity;
@@ -152,7 +153,8 @@ final class ExpiringLoad implements AutoCloseable {
             renewing.add(publisher(
                     app,
                     options.withDeliveryTimeout(Duration.ofSeconds(4)),
-                    Set.of(Failure.TIMED_OUT, Failure.OUTCOME_UNKNOWN)::contains));
+                    error -> Set.of(Failure.TIMED_OUT, Failure.OUTCOME_UNKNOWN).contains(error.failure())
+                            && !error.isDueTo(Failure.OVER_QUOTA)));
         } else {
             renewing.add(publisher(app, options, _ -> false));
             patient.add(renewing.getLast());
@@ -163,11 +165,14 @@ final class ExpiringLoad implements AutoCloseable {
         long expiresAtMillis = System.currentTimeMillis() + random.nextInt(1_000, 8_000);
         PublisherOptions options = PublisherOptions.DEFAULT.withId(random.nextInt(1 << 28), expiresAtMillis);
         jobs.add(new Job(
-                publisher(jobRunner, options, Set.of(Failure.ID_EXPIRED, Failure.OVER_QUOTA)::contains),
+                publisher(
+                        jobRunner,
+                        options,
+                        error -> error.failure() == Failure.ID_EXPIRED || error.isDueTo(Failure.OVER_QUOTA)),
                 expiresAtMillis));
     }
 
-    private LabelledPublisher publisher(App app, PublisherOptions options, Predicate<Failure> allowed) {
+    private LabelledPublisher publisher(App app, PublisherOptions options, Predicate<ClientException> allowed) {
         return new LabelledPublisher(
                 recordedExchange,
                 app.identity(),

@@ -31,7 +31,7 @@ final class LabelledPublisher {
     private final RecordedExchange recordedExchange;
     private final Identity app;
     private final Publisher publisher;
-    private final Predicate<Failure> allowed;
+    private final Predicate<ClientException> allowed;
     private final Consumer<String> outcomes;
     private final int label = LABELS.incrementAndGet();
     private final Map<TopicPartition, Long> counts = new HashMap<>();
@@ -43,7 +43,7 @@ final class LabelledPublisher {
             RecordedExchange recordedExchange,
             Identity app,
             Publisher publisher,
-            Predicate<Failure> allowed,
+            Predicate<ClientException> allowed,
             Consumer<String> outcomes) {
         this.recordedExchange = recordedExchange;
         this.app = app;
@@ -106,7 +106,7 @@ final class LabelledPublisher {
     }
 
     private void failed(ObservedMessage observedMessage, Throwable error) {
-        if (error instanceof ClientException refusal && allowed.test(refusal.failure())) {
+        if (error instanceof ClientException refusal && allowed.test(refusal)) {
             recordedExchange.recorder.givenUp(observedMessage, refusal.failure() != Failure.OUTCOME_UNKNOWN);
             outcomes.accept(refusal.failure().name());
         } else {

@@ -128,21 +128,57 @@ public final class DenialChecker {
         governance.readAll(
                 GovernanceReader.Assurance.BEST_EFFORT,
                 (catalog, isConfirmed) -> {
-                    long roomAt = catalog.shares().roomAtMillis(app, GovernanceShares.costOf(command.encode()));
-                    failure.accept(roomAt <= catalog.head().timeMillis() ? refusal : usedUp(roomAt));
+                    long roomAt = roomAtMillis(catalog, command);
+                    failure.accept(
+                            roomAt <= catalog.head().timeMillis()
+                                    ? refusal
+                                    : ClientException.refusedWithoutProof(
+                                            Failure.OVER_QUOTA,
+                                            "The command was refused, though a member that has kept it may still log it, once: "
+                                                    + usedUp(roomAt)));
                 },
                 error -> failure.accept(refusal));
     }
 
-    private static ClientException usedUp(long roomAtMillis) {
-        return new ClientException(
-                Failure.OVER_QUOTA,
-                "Nothing was logged: this credential or its member has used up its share of the governance log. "
-                        + (roomAtMillis == Long.MAX_VALUE
-                                ? "The share is too small for this command. "
-                                : "It comes back gradually, and has room for this by "
-                                        + Instant.ofEpochMilli(roomAtMillis) + ". ")
-                        + "Revoking a credential gives its member back what it used, and a quorum can raise the limit 'governance-bytes'.");
+    /** Keeps back a command for which the log shows no room by that time. Only what was never sent is sure to stay out of the log. */
+    public void ifRoomFor(Encodable command, long timeMillis, Runnable send, Consumer<ClientException> failure) {
+        ifRoomFor(command, timeMillis, GovernanceReader.Assurance.ONE_MEMBER, send, failure);
+    }
+
+    private void ifRoomFor(
+            Encodable command,
+            long timeMillis,
+            GovernanceReader.Assurance assurance,
+            Runnable send,
+            Consumer<ClientException> failure) {
+        governance.readAll(
+                assurance,
+                (catalog, isConfirmed) -> {
+                    long roomAt = roomAtMillis(catalog, command);
+                    if (roomAt <= Math.max(timeMillis, catalog.head().timeMillis())) {
+                        send.run();
+                    } else if (assurance == GovernanceReader.Assurance.ONE_MEMBER) {
+                        // That one member may be hiding the decision that gives room.
+                        ifRoomFor(command, timeMillis, GovernanceReader.Assurance.QUORUM, send, failure);
+                    } else {
+                        failure.accept(
+                                new ClientException(Failure.OVER_QUOTA, "Nothing was logged: " + usedUp(roomAt)));
+                    }
+                },
+                failure);
+    }
+
+    private long roomAtMillis(Catalog catalog, Encodable command) {
+        return catalog.shares().roomAtMillis(app, GovernanceShares.costOf(command.encode()));
+    }
+
+    private static String usedUp(long roomAtMillis) {
+        return "this credential or its member has used up its share of the governance log. "
+                + (roomAtMillis == Long.MAX_VALUE
+                        ? "The share is too small for this command. "
+                        : "It comes back gradually, and has room for this by " + Instant.ofEpochMilli(roomAtMillis)
+                                + ". ")
+                + "Revoking a credential gives its member back what it used, and a quorum can raise the limit 'governance-bytes'.";
     }
 
     static String deleted(Topic topic) {

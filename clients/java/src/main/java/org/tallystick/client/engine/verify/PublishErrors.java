@@ -51,15 +51,15 @@ final class PublishErrors {
         return new ClientException(
                 Failure.SEQUENCE_GAP,
                 "Sequence number " + sequence + " skips numbers: the log expects " + expected
-                        + ". The message was not published. Send the missing ones first.");
+                        + ". Send the missing ones first, and then this one again under the same number.");
     }
 
     static ClientException overQuota(int partition) {
-        return new ClientException(
+        return ClientException.refusedWithoutProof(
                 Failure.OVER_QUOTA,
-                "This app or its member has used up its budget of publisher IDs in the partition"
+                "The members say that this app or its member has used up its budget of publisher IDs in the partition"
                         + (partition == Catalog.GOVERNANCE_PARTITION ? ", or its share of the governance log" : "")
-                        + ", so the message was not published. Only a member that has kept it could still log it, once."
+                        + ". A member that has kept the message may still log it, once, so sending it as a new message could publish it twice."
                         + " An expiring ID comes back within 2 minutes of its expiry, which by default is "
                         + PublisherOptions.DEFAULT_ID_LIFE.toMinutes()
                         + " minutes after its first use. A named ID comes back"

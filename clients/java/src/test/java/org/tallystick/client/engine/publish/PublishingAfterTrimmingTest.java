@@ -128,9 +128,13 @@ class PublishingAfterTrimmingTest {
         assertThat(exchange.await(publisher.send(text("a"))).offset()).isZero();
 
         exchange.nodes.forEach(node -> node.answersInstead = refuse);
-        assertThat(exchange.failureOf(publisher.send(text("b").withPartition(1)))
-                        .failure())
-                .isEqualTo(Failure.OVER_QUOTA);
+        assertIsRefusedForWantOfRoom(exchange.failureOf(publisher.send(text("b").withPartition(1))));
+    }
+
+    /** It has been sent, and a member may have kept it. */
+    private static void assertIsRefusedForWantOfRoom(ClientException error) {
+        assertThat(error.failure()).isEqualTo(Failure.OUTCOME_UNKNOWN);
+        assertThat(error.isDueTo(Failure.OVER_QUOTA)).isTrue();
     }
 
     @Test
@@ -155,6 +159,6 @@ class PublishingAfterTrimmingTest {
                 node -> node.answersInstead = slice -> ToClient.Refused.of(slice.header(), Refusal.OVER_QUOTA));
         exchange.nodes.subList(5, 7).forEach(node -> node.isFrozen = true);
 
-        assertThat(exchange.failureOf(publisher.send(text("a"))).failure()).isEqualTo(Failure.OVER_QUOTA);
+        assertIsRefusedForWantOfRoom(exchange.failureOf(publisher.send(text("a"))));
     }
 }
