@@ -3,6 +3,9 @@ package org.tallystick.serving;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.ReplicaStatus;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.governance.Catalog;
@@ -32,7 +35,7 @@ final class QueryHandler {
     void answer(ToNode.SequenceQuery query) {
         long id = query.id();
         int partition = query.partition();
-        answerFromLog(id, partition, isOwn(query.publisher()), true, (log, reach) -> {
+        answerFromLog(id, partition, () -> isOwn(query.publisher()), true, (log, reach) -> {
             ToClient found = log.latestOf(partition, query.publisher()).orElse(null);
             return new ToClient.Latest(
                     id,
@@ -46,7 +49,7 @@ final class QueryHandler {
     void answer(ToNode.FinalSequenceQuery query) {
         long id = query.id();
         int partition = query.partition();
-        answerFromLog(id, partition, isOwn(query.publisher()), false, (log, _) -> {
+        answerFromLog(id, partition, () -> isOwn(query.publisher()), false, (log, _) -> {
             boolean isToCome = log.awaitsCheckpoint(partition, query.publisher());
             return new ToClient.FinalSequence(id, partition, log.finalSequence(partition, query.publisher()), isToCome);
         });
@@ -79,7 +82,7 @@ final class QueryHandler {
         answerFromLog(
                 query.id(),
                 partition,
-                false,
+                () -> false,
                 true,
                 (log, reach) -> new ToClient.HeadProof(
                         query.id(),
@@ -99,7 +102,7 @@ final class QueryHandler {
     void answer(ToNode.Fetch fetch) {
         long id = fetch.id();
         int partition = fetch.partition();
-        QueryError error = session.isRevoked() ? QueryError.FORBIDDEN : session.errorForReading(partition);
+        QueryError error = errorForFetching(partition);
         if (error != null) {
             fail(id, partition, error);
         } else if (fetch.afterHeight() >= shard.heights.of(partition)) {
@@ -115,9 +118,15 @@ final class QueryHandler {
         }
     }
 
+    private @Nullable QueryError errorForFetching(int partition) {
+        return session.isRevoked() ? QueryError.FORBIDDEN : session.errorForReading(partition);
+    }
+
+    /** The right is checked again, because a client that stops reading its socket chooses when the disk is read. */
     private void onFetched(long id, int partition, ReadResult result) {
-        if (!shard.mayAnswer()) {
-            fail(id, partition, QueryError.UNAVAILABLE);
+        QueryError error = errorForFetching(partition);
+        if (error != null) {
+            fail(id, partition, error);
             return;
         }
         switch (result) {
@@ -195,20 +204,25 @@ final class QueryHandler {
 
     private void answerFromLog(long id, int partition, BiFunction<LogReader, SessionReads.Reach, ToClient> read) {
         // A topic's creation may have been acknowledged elsewhere just now, and its proof is asked for next.
-        answerFromLog(id, partition, false, partition == Catalog.GOVERNANCE_PARTITION, read);
+        answerFromLog(id, partition, () -> false, partition == Catalog.GOVERNANCE_PARTITION, read);
     }
 
     private void answerFromLog(
             long id,
             int partition,
-            boolean isAboutItself,
+            BooleanSupplier isAboutItself,
             boolean isForAQuorum,
             BiFunction<LogReader, SessionReads.Reach, ToClient> read) {
-        if (!isAboutItself && session.errorForReading(partition) == QueryError.FORBIDDEN) {
+        BooleanSupplier isForbidden =
+                () -> !isAboutItself.getAsBoolean() && session.errorForReading(partition) == QueryError.FORBIDDEN;
+        if (isForbidden.getAsBoolean()) {
             fail(id, partition, QueryError.FORBIDDEN);
             return;
         }
-        session.reads.lookUp(partition, isForAQuorum, read, session::send, error -> fail(id, partition, error));
+        // The right may have ended while the question waited.
+        Consumer<ToClient> send = answer -> session.send(
+                isForbidden.getAsBoolean() ? new ToClient.Failed(id, partition, QueryError.FORBIDDEN) : answer);
+        session.reads.lookUp(partition, isForAQuorum, read, send, error -> fail(id, partition, error));
     }
 
     private void fail(long id, int partition, QueryError error) {

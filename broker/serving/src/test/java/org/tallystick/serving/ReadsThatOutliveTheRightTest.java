@@ -1,0 +1,88 @@
+package org.tallystick.serving;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.tallystick.ledger.governance.AppSet;
+import org.tallystick.ledger.governance.Change;
+import org.tallystick.ledger.governance.Revoke;
+import org.tallystick.ledger.governance.Right;
+import org.tallystick.ledger.governance.SetAccess;
+import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
+
+/** A node reads nothing for a client that has stopped reading its socket. So the client chooses when its questions are answered. */
+class ReadsThatOutliveTheRightTest {
+    private static final String TOPIC = "member-0.secrets";
+    private static final int SECRETS = 9;
+    private static final String BEFORE = "published while it could read";
+    private static final String AFTER = "published after it lost the right";
+
+    private final FakeNode node = new FakeNode();
+    private final FakeClient reader = node.connect(node.customs);
+
+    ReadsThatOutliveTheRightTest() {
+        node.createTopic(TOPIC, 1);
+        node.certify(node.slice(node.bank, SECRETS, 0, BEFORE));
+        node.syncAndRun();
+    }
+
+    @Test
+    void anAppThatKeepsReadingGetsNothingNewOnceItIsOffTheList() {
+        fetchAround(new SetAccess(TOPIC, Right.READ, AppSet.of("member-0/bank")));
+
+        assertThat(fetched()).containsExactly(BEFORE);
+    }
+
+    @Test
+    void anAppThatStallsGetsNothingNewOnceItIsOffTheList() {
+        reader.setReading(false);
+        fetchAround(new SetAccess(TOPIC, Right.READ, AppSet.of("member-0/bank")));
+
+        assertThat(fetched()).doesNotContain(AFTER);
+    }
+
+    @Test
+    void anAppThatStallsGetsNothingNewOnceItIsRevoked() {
+        reader.setReading(false);
+        fetchAround(new Revoke("member-0", "customs", null));
+
+        assertThat(fetched()).doesNotContain(AFTER);
+    }
+
+    @Test
+    void norDoesItLearnHowFarTheLogHasComeSince() {
+        reader.setReading(false);
+        reader.ask(new ToNode.CheckpointQuery(2, SECRETS, 0));
+        reader.ask(new ToNode.LocateTime(3, SECRETS, 0));
+        reader.ask(new ToNode.SequenceQuery(4, node.bank.publisher(), SECRETS));
+        fetchAround(new SetAccess(TOPIC, Right.READ, AppSet.of("member-0/bank")));
+
+        assertThat(reader.received(ToClient.Answer.class)).hasSize(4).allMatch(ToClient.Failed.class::isInstance);
+    }
+
+    private void fetchAround(Change endOfTheRight) {
+        reader.ask(new ToNode.Fetch(1, SECRETS, 0, Retention.UNLIMITED, Integer.MAX_VALUE));
+        node.syncAndRun();
+        node.enact(endOfTheRight);
+        node.syncAndRun();
+        node.certify(node.slice(node.bank, SECRETS, 1, AFTER));
+        node.syncAndRun();
+        reader.setReading(true);
+        node.syncAndRun();
+    }
+
+    private List<String> fetched() {
+        return reader.received(ToClient.Fetched.class).stream()
+                .flatMap(answer -> Stream.ofNullable(answer.range()))
+                .flatMap(range -> range.batches().stream())
+                .flatMap(batch -> batch.slices().stream())
+                .flatMap(slice -> slice.records().toList().stream())
+                .map(record -> new String(record, StandardCharsets.UTF_8))
+                .toList();
+    }
+}

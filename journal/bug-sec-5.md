@@ -1,0 +1,13 @@
+# SEC-5: a Fetch that waited in the queue outlived the right to read
+
+**How it showed.** An app asked for ranges and stopped reading its socket. After it was taken off the topic's list, or revoked, it read on and got messages that had been published since.
+
+**Cause.** The right was checked when the question arrived. The disk is read only once the socket has room, so the client chose the moment.
+
+**Fix.** `QueryHandler` checks the right again when the answer is ready to be sent.
+
+**Siblings.** The same goes for every other question that reads the log: heads, checkpoints, offsets, times and others' sequence numbers. Subscriptions already ended with the right.
+
+**Test.** `ReadsThatOutliveTheRightTest`.
+
+**Cost.** None.
