@@ -7,6 +7,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Supplier;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Revocations;
+import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.governance.TopicHistory;
 import org.tallystick.ledger.roster.AppId;
@@ -35,7 +36,9 @@ final class Permissions {
                     catalog.historyOf(topic.firstPartition()).orElseThrow());
         }
         if (catalog.revisedAtHeight() > 0
-                || !created.stream().allMatch(topic -> topic.access().readers().isEveryone())) {
+                || !created.stream()
+                        .allMatch(topic -> topic.access().readers().isEveryone()
+                                && topic.access().of(Right.PUBLISH).isEveryone())) {
             isAllOpen = false;
         }
     }
@@ -54,8 +57,8 @@ final class Permissions {
     }
 
     /** For a hosted partition and an app that is not revoked. */
-    boolean mayRead(String member, AppId app, int partition) {
+    boolean has(Right right, String member, AppId app, int partition) {
         Map.Entry<Integer, TopicHistory> topic = isAllOpen ? null : byFirstPartition.floorEntry(partition);
-        return topic == null || topic.getValue().latest().access().readers().includes(member, app.name());
+        return topic == null || topic.getValue().latest().access().of(right).includes(member, app.name());
     }
 }

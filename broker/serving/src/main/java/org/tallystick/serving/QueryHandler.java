@@ -49,10 +49,14 @@ final class QueryHandler {
     void answer(ToNode.FinalSequenceQuery query) {
         long id = query.id();
         int partition = query.partition();
-        answerFromLog(id, partition, () -> isOwn(query.publisher()), false, (log, _) -> {
-            boolean isToCome = log.awaitsCheckpoint(partition, query.publisher());
-            return new ToClient.FinalSequence(id, partition, log.finalSequence(partition, query.publisher()), isToCome);
-        });
+        // The proof holds a checkpoint, and any app can make up an ID. So only the topic's publishers get it without
+        // the right to read.
+        answerFromLog(
+                id, partition, () -> isOwn(query.publisher()) && session.mayPublish(partition), false, (log, _) -> {
+                    boolean isToCome = log.awaitsCheckpoint(partition, query.publisher());
+                    return new ToClient.FinalSequence(
+                            id, partition, log.finalSequence(partition, query.publisher()), isToCome);
+                });
     }
 
     /** An app that may only publish still needs to know how far it has come. */

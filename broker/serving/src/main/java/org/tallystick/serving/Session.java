@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Revocations;
+import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.wire.QueryError;
@@ -192,7 +193,11 @@ public final class Session {
 
     boolean mayRead(int partition) {
         return partition == Catalog.GOVERNANCE_PARTITION
-                || (!isRevoked() && shard.permissions.mayRead(member, app, partition));
+                || (!isRevoked() && shard.permissions.has(Right.READ, member, app, partition));
+    }
+
+    boolean mayPublish(int partition) {
+        return !isRevoked() && shard.permissions.has(Right.PUBLISH, member, app, partition);
     }
 
     /** A revoked app gets the log as far as its revocation, so that it has proof. */
