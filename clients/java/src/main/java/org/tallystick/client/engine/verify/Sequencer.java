@@ -405,7 +405,7 @@ public final class Sequencer<M extends OutgoingRecord> {
             } else {
                 renumber(oldest);
             }
-            if (ownsNumbers) {
+            if (ownsNumbers || (ids.isSessionFixed() && last.session() > session)) {
                 fence(last.session(), last.nextSequence(), proof);
             }
         }
