@@ -80,8 +80,11 @@ public final class HedgeDelay {
         return patienceMicros;
     }
 
-    /** To a client that is short of CPU every member seems slow, and handshakes would take the little that it has. */
+    /**
+     * To a client that is short of CPU every member seems slow, and handshakes would take the little that it has. It is
+     * bounded, because one long pause of the process says nothing about the time after it.
+     */
     long ownDelayMicros() {
-        return TIMES_OWN_LATENESS * scheduler.lateMicros();
+        return Math.min(TIMES_OWN_LATENESS * scheduler.lateMicros(), MAX_PATIENCE_MICROS);
     }
 }
