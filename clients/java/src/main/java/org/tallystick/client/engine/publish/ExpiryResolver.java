@@ -65,10 +65,21 @@ final class ExpiryResolver {
             isAsking = true;
             var newest = new ProvenHead(trusted, sequencer.partition);
             QuorumQuery.run(route, newest, answers -> {
-                isAsking = false;
-                ids.onCertifiedTime(sequencer.partition, newest.head().timeMillis());
+                if (answers >= route.members.quorum()) {
+                    onTime(newest.head().timeMillis());
+                    return;
+                }
+                // An app that may not read is shown no head, but it is shown a checkpoint that has expired its ID.
+                var absence = new ProvenAbsence(trusted, publisher, sequencer.partition);
+                QuorumQuery.run(
+                        route, absence, any -> onTime(Math.max(newest.head().timeMillis(), absence.timeMillis())));
             });
         }
+    }
+
+    private void onTime(long certifiedMillis) {
+        isAsking = false;
+        ids.onCertifiedTime(sequencer.partition, certifiedMillis);
     }
 
     private void onAnswers(ProvenAbsence absence, int answers) {

@@ -283,7 +283,8 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
             denials.check(sequencer.partition, Right.PUBLISH, publisher, sequencer, sequencer::onForbidden);
         } else if (reason == Refusal.ID_EXPIRED && ids.mayHaveExpired(publisher, sequencer.partition)) {
             resolverOf(sequencer).ask();
-        } else if (reason == Refusal.ID_EXPIRED && route.uses(from)) {
+        } else if (reason == Refusal.ID_EXPIRED) {
+            // The member in use may be silent, and the time is proven whoever has prompted the question.
             resolverOf(sequencer).askForTime();
             // Any number of members' clocks may be wrong for a while, so their word ends no message.
             results.blame(trusted.memberName(from.member)

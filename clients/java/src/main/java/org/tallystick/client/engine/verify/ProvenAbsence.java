@@ -49,6 +49,11 @@ public final class ProvenAbsence implements Inquiry {
         return proof != null;
     }
 
+    /** The certified time of the proof's checkpoint, or 0 if none is shown. */
+    public long timeMillis() {
+        return proof == null ? 0 : proof.checkpoint().batch().header().timeMillis();
+    }
+
     /** How far the governance log must be read before the proof can be used. Call only if it {@link #isShown}. */
     public long governanceHeight() {
         return proof().checkpoint().batch().header().governanceHeight();
