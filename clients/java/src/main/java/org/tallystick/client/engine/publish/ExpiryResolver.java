@@ -80,6 +80,14 @@ final class ExpiryResolver {
     private void onTime(long certifiedMillis) {
         isAsking = false;
         ids.onCertifiedTime(sequencer.partition, certifiedMillis);
+        if (isCurrent()
+                && ids.isFarAhead(publisher, sequencer.partition)
+                && ids.isFarAheadOf(publisher, certifiedMillis)) {
+            // No proof of absence can come before the expiry, and whoever has kept a slice could log it shortly before
+            // then.
+            sequencer.giveUp(ClientException.outcomeUnknown(
+                    "It was signed while this machine's clock was far ahead, and the members refuse it for now"));
+        }
     }
 
     private void onAnswers(ProvenAbsence absence, int answers) {

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.Sequencer;
 import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.RowRemoval;
 import org.tallystick.ledger.roster.AppId;
@@ -49,10 +50,15 @@ final class PublisherIds implements Sequencer.Ids {
                         + scheduler.random().nextInt(SESSIONS_PER_MILLI);
     }
 
-    /** Renews at half the life, which leaves the other half for the messages that are still on their way. */
+    /**
+     * Renews at half the life, which leaves the other half for the messages that are still on their way. It also renews an ID
+     * that was drawn while the clock was so far ahead that no partition would take it now.
+     */
     PublisherId current() {
         long nowMillis = scheduler.wallMillis();
-        if (current == null || (areRenewed() && current.isExpiredAt(nowMillis + lifeMillis / 2))) {
+        if (current == null
+                || (areRenewed() && current.isExpiredAt(nowMillis + lifeMillis / 2))
+                || isFarAheadOf(current, nowMillis)) {
             current = newIdAt(nowMillis);
         }
         return current;
@@ -106,6 +112,17 @@ final class PublisherIds implements Sequencer.Ids {
     @Override
     public boolean hasSurelyExpired(PublisherId publisher, int partition) {
         return publisher.isExpiredAt(timeIn(partition, scheduler.wallMillis() - MARGIN_MILLIS));
+    }
+
+    @Override
+    public boolean isFarAhead(PublisherId publisher, int partition) {
+        return isFarAheadOf(publisher, timeIn(partition, scheduler.wallMillis()));
+    }
+
+    /** True for one of its own drawing that is not yet valid at that time, even allowing for clocks that differ. */
+    boolean isFarAheadOf(PublisherId publisher, long timeMillis) {
+        return areRenewed()
+                && publisher.expiresAtMillis() - timeMillis > Limits.MAX_PUBLISHER_ID_LIFE_MILLIS + MARGIN_MILLIS;
     }
 
     @Override

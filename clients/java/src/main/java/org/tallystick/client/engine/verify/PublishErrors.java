@@ -1,5 +1,6 @@
 package org.tallystick.client.engine.verify;
 
+import java.time.Instant;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.PublisherOptions;
@@ -17,7 +18,9 @@ final class PublishErrors {
         return new ClientException(
                 Failure.ID_EXPIRED,
                 "The publisher ID expired before the message was logged, so it is not published. It is safe to send"
-                        + " it again under a new ID.",
+                        + " it again under a new ID, which must expire after the partition's certified time. That had reached "
+                        + Instant.ofEpochMilli(
+                                proof.checkpoint().batch().header().timeMillis()) + ".",
                 proof);
     }
 

@@ -62,6 +62,11 @@ public final class Sequencer<M extends OutgoingRecord> {
 
         boolean hasSurelyExpired(PublisherId publisher, int partition);
 
+        /** True if a wrong clock dated the ID, so that its slices cannot be logged for a long time. Nothing waits for those. */
+        default boolean isFarAhead(PublisherId publisher, int partition) {
+            return false;
+        }
+
         long firstSession();
 
         /** Whether the application has chosen the session, which then must not overtake another. */
@@ -207,7 +212,9 @@ public final class Sequencer<M extends OutgoingRecord> {
 
     private boolean shouldRenew() {
         return !publisher.equals(ids.current(partition))
-                && (!hasLooseSlices || ids.hasSurelyExpired(publisher, partition));
+                && (!hasLooseSlices
+                        || ids.hasSurelyExpired(publisher, partition)
+                        || ids.isFarAhead(publisher, partition));
     }
 
     /**

@@ -1,0 +1,16 @@
+# KN-6: a publisher whose clock was ahead at its start never resumed
+
+Also found as CHK-5.
+
+**How it showed.** An app started before its machine had set its clock. With the clock right and all members well, nothing was acknowledged and no error came.
+
+**Cause.** `PublisherIds` renewed only an ID that was near its expiry, and never one that expired too far ahead to be taken.
+
+**Fix.** It renews that too. Slices that were already signed under it could be logged when its time comes, and no proof can exist before then. So once the members refuse them, and both the clock and the partition's certified time
+show the ID to be far ahead, they end with `OUTCOME_UNKNOWN` and the rest go on.
+
+**Not mended.** An ID that the app dates itself is still refused in a partition whose certified time has passed it, since P4 rests on that. It fails with a proven `ID_EXPIRED`, whose text now gives the certified time.
+
+**Test.** `PublisherClockCorrectedTest`.
+
+**Cost.** None.
