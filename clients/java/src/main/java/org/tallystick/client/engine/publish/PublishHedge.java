@@ -159,7 +159,7 @@ final class PublishHedge {
             return false;
         }
         Transmission oldest = oldest();
-        Transmission judged = fruitless != null ? oldest : youngestLate();
+        Transmission judged = fruitless == null ? youngestLate() : oldest.isRefusedByStandby ? nextInTurn() : oldest;
         // A member that answers may be blameless, so only two partitions go: one for P6, and one to judge by.
         boolean isOldestLate = now - oldest.sentAtMicros >= route.delay.patienceMicros();
         Predicate<Transmission> isChosen = sent -> route.isSilent()
@@ -167,7 +167,10 @@ final class PublishHedge {
                         && ((isOldestLate && sent.partition() == oldest.partition())
                                 || sent.partition() == judged.partition()));
         List<Transmission> chosen = unanswered.stream().filter(isChosen).toList();
-        chosen.forEach(sent -> sent.hedgedOn = standby);
+        for (Transmission sent : chosen) {
+            sent.hedgedOn = standby;
+            sent.hedgedAtMicros = now;
+        }
         // With nobody else to be had, the member in use gets them again, in case it has lost the first.
         Link target = standby != null ? standby : writer;
         transmit.accept(target, chosen);
@@ -187,6 +190,19 @@ final class PublishHedge {
         race = new Race(judged, target, waitedMicros, now + Math.min(allowedMicros, MAX_PATIENCE_MICROS));
         hedgedAtMicros = now;
         return true;
+    }
+
+    /** The late slice that has gone longest without a hedge. One that no member can log must not keep the others from theirs (P6). */
+    private Transmission nextInTurn() {
+        Transmission next = oldest();
+        for (Transmission sent : unanswered) {
+            if (sent.hedgedAtMicros <= next.hedgedAtMicros
+                    && (sent.hedgedAtMicros < next.hedgedAtMicros || next.equals(oldest()))
+                    && scheduler.now() - sent.sentAtMicros >= route.delay.patienceMicros()) {
+                next = sent;
+            }
+        }
+        return next;
     }
 
     /** In a queue the oldest slice is about to be acknowledged anyway, and would always seem to win. */

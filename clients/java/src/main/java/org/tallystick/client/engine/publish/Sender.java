@@ -272,8 +272,11 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
 
     private void onRefused(Link from, Sequencer<PendingMessage> sequencer, Transmission sent, Refusal reason) {
         PublisherId publisher = sent.slice.header.publisher();
-        if (from.equals(sent.hedgedOn)) {
+        // A standby that was sent the slice stands in for the member in use, which may never say a word.
+        boolean isStandby = from.equals(sent.hedgedOn);
+        if (isStandby) {
             sent.hedgedOn = null;
+            sent.isRefusedByStandby = true;
         }
         if (reason == Refusal.DISK_FULL && route.uses(from)) {
             route.suspect(this, MemberChange.Reason.DISK_FULL, "its disk is nearly full, so it takes no publishes");
@@ -301,13 +304,13 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
                             + " says that this app's member has filled its limit 'retained-bytes'. There is room again when its"
                             + " older messages expire, or once a quorum raises the limit, shortens a retention or deletes a topic");
         }
-        if (sequencer.onRefused(sent.slice, from.member, reason, route.uses(from))) {
+        if (sequencer.onRefused(sent.slice, from.member, reason, route.uses(from) || isStandby)) {
             heldUntilMicros = Long.MIN_VALUE;
             holdMicros = FIRST_PAUSE_MICROS;
             return;
         }
         if (sequencer.couldBeRefused(sent.slice, reason)) {
-            if (route.uses(from) && sent.isSent) {
+            if ((route.uses(from) && sent.isSent) || isStandby) {
                 askTheOthers(from, sent);
             }
             holdMicros = PATIENCE_MICROS;

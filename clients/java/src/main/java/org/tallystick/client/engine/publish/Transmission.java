@@ -27,6 +27,11 @@ final class Transmission {
     @Nullable
     Link hedgedOn;
 
+    /** Whether a standby has refused it. It may then be one that no member can log. */
+    boolean isRefusedByStandby;
+
+    long hedgedAtMicros = Long.MIN_VALUE;
+
     Transmission(InFlightSlice<PendingMessage> slice, long cutAtMicros, boolean isThin) {
         this.slice = slice;
         this.isThin = isThin;

@@ -480,7 +480,7 @@ public final class Sequencer<M extends OutgoingRecord> {
     /**
      * P6: a refusal is one member's word. It ends a slice only if enough members give it, and it never renumbers one.
      *
-     * @param isInUse whether the client publishes through this member
+     * @param isInUse whether the client publishes through this member, or has hedged with it
      * @return whether the slice has ended
      */
     public boolean onRefused(InFlightSlice<M> slice, int member, Refusal reason, boolean isInUse) {
