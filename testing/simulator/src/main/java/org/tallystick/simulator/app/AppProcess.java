@@ -77,6 +77,10 @@ public final class AppProcess {
         return clock.dateMillis();
     }
 
+    public SimulatedClock clock() {
+        return clock;
+    }
+
     /** Gives the engine an input. */
     public void use(Consumer<ClientEngine> input) {
         guard(() -> input.accept(engine));
