@@ -70,11 +70,13 @@ class ClosedTopicsCheckpointsTest {
 
     @Test
     void anAppThatMayOnlyPublishStillGetsItsProof() {
-        node.enact(new SetAccess(TOPIC, Right.PUBLISH, AppSet.of("member-0")));
+        node.createTopic("member-0.inbox", 1);
+        node.enact(new SetAccess("member-0.inbox", Right.READ, AppSet.of("member-0/bank")));
+        node.checkpoint(SECRETS + 1, 0);
         node.syncAndRun();
 
         var own = new PublisherId(node.customs.credential().app(), 0, SECOND_MILLIS);
-        stranger.ask(new ToNode.FinalSequenceQuery(1, own, SECRETS));
+        stranger.ask(new ToNode.FinalSequenceQuery(1, own, SECRETS + 1));
         node.syncAndRun();
 
         assertThat(stranger.received(ToClient.FinalSequence.class).getFirst().proof())
