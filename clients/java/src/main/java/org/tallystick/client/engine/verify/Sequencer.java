@@ -258,7 +258,9 @@ public final class Sequencer<M extends OutgoingRecord> {
             if (last == null || !last.sharesRunWith(next)) {
                 bytes += next.bytesInSlice();
                 boolean fits = bytes <= maxBytes && taken.size() + next.recordsInSlice() <= Limits.MAX_SLICE_RECORDS;
-                if (last != null && (!fits || next.isPinned() || last.isPinned())) {
+                // A slice of the governance log may hold only one long command, and an enactment must be alone.
+                boolean isCommand = partition == Catalog.GOVERNANCE_PARTITION;
+                if (last != null && (!fits || isCommand || next.isPinned() || last.isPinned())) {
                     break;
                 }
             }

@@ -70,6 +70,15 @@ class SequencerTest implements Sequencer.Results<OutgoingRecord>, Sequencer.List
     }
 
     @Test
+    void commandsThatGatherGetASliceEach() {
+        var commands = new Sequencer<>(Catalog.GOVERNANCE_PARTITION, trusted, new OneId(publisher), this, this);
+        commands.add(new OutgoingRecord(new byte[2 * Catalog.MAX_COMMAND_BYTES], null) {});
+        commands.add(new OutgoingRecord(new byte[2 * Catalog.MAX_COMMAND_BYTES], null) {});
+
+        assertThat(commands.cut(Limits.MIB, Limits.MIB).header.count()).isOne();
+    }
+
+    @Test
     void aMessageCanBeWithdrawnOnlyUntilItIsInASlice() {
         sequencer.add(message);
         assertThat(sequencer.withdraw(message)).isTrue();
