@@ -10,7 +10,8 @@ import org.tallystick.ledger.log.Retention;
 
 /**
  * Which checkpoint is due in a partition. That follows from the chain and the governance log, so a leader has no say in what is
- * trimmed. A partition with nothing to cover, trim or remove has none, but for one after each change of the group's keys.
+ * trimmed. A partition with nothing to cover, trim or remove has none, but for one after each change of the group's keys, and those that
+ * publishers ask for.
  */
 public final class Checkpoints {
     private final Partitions partitions;
@@ -37,6 +38,11 @@ public final class Checkpoints {
     /** A time that stands still makes no checkpoint due, and publishers need one to prove that their IDs have expired by it. */
     private boolean hasUnstatedTime(Partition partition, long clockMillis) {
         return timeFor(partition, clockMillis) > Math.max(clockMillis, partition.chain.lastCheckpointMillis());
+    }
+
+    /** Whether publishers may ask for checkpoints: not in the governance log, which is kept for ever, nor in a deleted topic. */
+    public static boolean takesRequests(Partition partition, long governanceHeight) {
+        return partition.id != Catalog.GOVERNANCE_PARTITION && !partition.isDeletedAt(governanceHeight);
     }
 
     /** Tells cheaply whether {@link #next} may find one. */
@@ -78,7 +84,8 @@ public final class Checkpoints {
                 ? Long.MAX_VALUE
                 : Math.max(epochs.beginningAt(governanceHeight), placements.lastGrowthUpTo(governanceHeight));
         Retention retention = partition.retentionAt(governanceHeight);
-        Checkpoint due = partition.chain.checkpointAt(timeMillis, governanceHeight, retention, dueSince);
+        Checkpoint due = partition.chain.checkpointAt(
+                timeMillis, governanceHeight, retention, dueSince, takesRequests(partition, governanceHeight));
         return due == null || partition.id != Catalog.GOVERNANCE_PARTITION
                 ? due
                 : placements.stateIn(due, governanceHeight).afterRecovery(lastRecovery());

@@ -133,8 +133,6 @@ public final class Partition {
     private long committedHeight;
     private Digest committedHash;
     private long inheritedHeight;
-    /** No attestation that it has forgotten lies above this. */
-    private long forgottenUpToHeight;
 
     private @Nullable ViewVotes viewVotes;
     private boolean isRestricted;
@@ -368,7 +366,6 @@ public final class Partition {
     /** Its view is above all that were entered before its loss, so no ask that it has forgotten lies above the limit (P7). */
     void rejoin() {
         raiseAskedView(askLimit());
-        forgottenUpToHeight = lockHeight;
         hasForgotten = false;
         markChanged();
     }
@@ -438,9 +435,6 @@ public final class Partition {
         chain.backOnly(path);
         stage = Stage.STARTED;
         inheritedHeight = last.height();
-        // What a view builds on extends all that was committed before, and a lock that it leaves out may never be
-        // certified.
-        forgottenUpToHeight = Math.min(forgottenUpToHeight, last.height());
         if (chain.holdsUncertified()) {
             Set<Digest> proven = provenBatches();
             chain.chargeBackedBeyond(proven, leader);
@@ -527,8 +521,8 @@ public final class Partition {
         if (!shared.eligibility.isDiskVouchedFor() || hasForgotten || lacksRecoveryBase) {
             return Long.MAX_VALUE;
         }
-        long attested = Math.max(committedHeight, forgottenUpToHeight);
-        return Math.max(Math.max(certifiedHeight(), attested), recovery().of(id).height());
+        return Math.max(
+                Math.max(certifiedHeight(), committedHeight), recovery().of(id).height());
     }
 
     /** When it last prepared anything, since this start. */

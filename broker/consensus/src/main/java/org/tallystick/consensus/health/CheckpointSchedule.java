@@ -1,5 +1,6 @@
 package org.tallystick.consensus.health;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.tallystick.consensus.core.Checkpoints;
 import org.tallystick.consensus.core.Partition;
@@ -7,12 +8,14 @@ import org.tallystick.consensus.core.Partitions;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Environment;
 import org.tallystick.consensus.env.Timings;
+import org.tallystick.consensus.message.CheckpointsWanted;
 import org.tallystick.consensus.rules.Chain;
+import org.tallystick.ledger.log.RowRemoval;
 
 /** Finds the partitions whose checkpoint is due, so that their leader proposes it and their timer runs for it. */
 public final class CheckpointSchedule {
 
-    private static final int LOOKED_AT_PER_TICK = 512;
+    private static final int LOOKED_AT_PER_TICK = CheckpointsWanted.MAX_ENTRIES;
     /** If a checkpoint is what brought the last leader down, as a bad clock could, records go first for this long, if any may. */
     private static final long QUIET_MICROS = 6 * Timings.LEAST_PERIOD_MICROS;
 
@@ -44,7 +47,7 @@ public final class CheckpointSchedule {
 
     public boolean mayPropose(Partition partition, long governanceHeight) {
         Chain chain = partition.chain;
-        return checkpoints.mayBeDue(partition, env.wallMillis(), governanceHeight)
+        return mayBeDue(partition, governanceHeight)
                 && checkpoints.timeFor(partition, env.wallMillis())
                         >= chain.tip().timeMillis()
                 && !chain.backsCheckpoint()
@@ -53,13 +56,43 @@ public final class CheckpointSchedule {
                                 >= timeout.timesOf(partition).backOff(QUIET_MICROS));
     }
 
+    public void onWanted(CheckpointsWanted wanted) {
+        for (CheckpointsWanted.Entry entry : wanted.entries()) {
+            partitions.ifHosted(entry.partition(), partition -> {
+                if (!isWanted(partition)) {
+                    timeout.timesOf(partition).wantToldAt = env.now();
+                }
+                timeout.timesOf(partition).wantCheckpoint(entry.timeMillis(), env.wallMillis());
+            });
+        }
+    }
+
+    /** True if a publisher waits for a checkpoint to prove that its ID has expired, and voters would take one with this time. */
+    private boolean isWantedAt(Partition partition, long timeMillis) {
+        long wantedMillis = timeout.timesOf(partition).wantedMillis;
+        long lastMillis = partition.chain.lastCheckpointMillis();
+        return wantedMillis > lastMillis
+                && timeMillis >= Math.max(wantedMillis, lastMillis + RowRemoval.GRACE_MILLIS)
+                && timeMillis >= partition.chain.tip().timeMillis()
+                && Checkpoints.takesRequests(partition, partitions.governanceHeightToPropose());
+    }
+
+    private boolean isWanted(Partition partition) {
+        return isWantedAt(partition, env.wallMillis());
+    }
+
+    private boolean mayBeDue(Partition partition, long governanceHeight) {
+        return checkpoints.mayBeDue(partition, env.wallMillis(), governanceHeight) || isWanted(partition);
+    }
+
     public void tick() {
         List<Partition> all = partitions.all();
+        var wanted = new ArrayList<CheckpointsWanted.Entry>(0);
         for (int i = 0; i < Math.min(LOOKED_AT_PER_TICK, all.size()); i++) {
             cursor = (cursor + 1) % all.size();
             Partition partition = all.get(cursor);
             PartitionTimes times = timeout.timesOf(partition);
-            boolean isDue = checkpoints.mayBeDue(partition, env.wallMillis(), partitions.governanceHeightToPropose());
+            boolean isDue = mayBeDue(partition, partitions.governanceHeightToPropose());
             boolean wasDue = times.checkpointDueSince != Clock.NEVER;
             if (isDue != wasDue) {
                 times.checkpointDueSince = isDue ? env.now() : Clock.NEVER;
@@ -68,6 +101,15 @@ public final class CheckpointSchedule {
             if (isDue != wasDue || (isDue && partition.mayPropose())) {
                 partition.markChanged();
             }
+            // Whoever times the leader for it tells everyone, so no honest leader lacks the request and nobody
+            // complains alone.
+            if (isDue && isWanted(partition) && env.since(times.wantToldAt) >= Timings.SILENCE_MICROS) {
+                times.wantToldAt = env.now();
+                wanted.add(new CheckpointsWanted.Entry(partition.id, times.wantedMillis));
+            }
+        }
+        if (!wanted.isEmpty()) {
+            env.effects().broadcast(new CheckpointsWanted(wanted));
         }
     }
 
@@ -85,7 +127,12 @@ public final class CheckpointSchedule {
 
     private long marginMicros(Partition partition) {
         long marginMicros = QUIET_MICROS + 4 * partition.chain.retention().clockSlackMillis() * 1000;
-        if (!checkpoints.isCalledFor(partition, env.wallMillis(), partitions.governanceHeightToPropose())) {
+        // A request is urgent only once every honest clock allows it, or an app could have a leader blamed between two
+        // clocks.
+        boolean isLongWanted =
+                isWantedAt(partition, env.wallMillis() - 2 * env.tuning().clockToleranceMillis());
+        if (!isLongWanted
+                && !checkpoints.isCalledFor(partition, env.wallMillis(), partitions.governanceHeightToPropose())) {
             return marginMicros;
         }
         // No clock says when it is due. Until it is made, retired keys count for something, or a topic or a

@@ -159,13 +159,19 @@ public final class Chain {
         return false;
     }
 
-    /** Null if none is due by that time. One is due at once if it removes rows, or if the last was judged under a governance height below {@code dueSince}. */
+    /**
+     * Null if none is due by that time. One is due at once if it removes rows, or if the last was judged under a governance height below {@code dueSince}.
+     *
+     * @param mayBeWanted whether to allow one a minute in any case. A voter cannot know whether a publisher has asked the leader for it
+     */
     @Nullable
-    public Checkpoint checkpointAt(long timeMillis, long governanceHeight, Retention inForce, long dueSince) {
+    public Checkpoint checkpointAt(
+            long timeMillis, long governanceHeight, Retention inForce, long dueSince, boolean mayBeWanted) {
         LogSummary atTip = summaryAtTip();
         RowRemoval removal = sequences.removalAt(atTip.lastRemoval(), timeMillis, governanceHeight);
         boolean isDue = atTip.checkpointedUnder() < dueSince
                 || timeMillis >= atTip.checkpointDueAtMillis(inForce)
+                || (mayBeWanted && timeMillis >= atTip.lastCheckpointMillis() + RowRemoval.GRACE_MILLIS)
                 || !removal.rows().isEmpty()
                 || sequences.isCheckpointDue(atTip.lastRemoval(), timeMillis);
         return isDue ? atTip.checkpointAt(timeMillis, tip(), sequences.tableAtTip(), inForce, removal) : null;

@@ -301,17 +301,16 @@ public final class AdminEngine {
                             + Courier.MAX_COMMAND_BYTES + "."));
             return;
         }
-        // A slice may hold only one long command, so each has a publisher to itself.
-        boolean isLong = record.length > maxBytes;
-        PublisherEngine publisher = isLong || commands == null ? newPublisher.get() : commands;
-        if (!isLong) {
-            commands = publisher;
+        topics.denials.ifRoomFor(
+                command, scheduler.wallMillis(), () -> send(command, result, whenRead), result::completeExceptionally);
+    }
+
+    private void send(Encodable command, CompletableFuture<?> result, ObjLongConsumer<Catalog> whenRead) {
+        if (commands == null) {
+            commands = newPublisher.get();
         }
-        publisher.sendCommand(command).whenComplete((height, error) -> {
-            if (isLong) {
-                publisher.close();
-            }
-            if (error instanceof ClientException refusal && refusal.failure() == Failure.OVER_QUOTA) {
+        commands.sendCommand(command).whenComplete((height, error) -> {
+            if (error instanceof ClientException refusal && refusal.isDueTo(Failure.OVER_QUOTA)) {
                 topics.denials.explainQuota(command, refusal, result::completeExceptionally);
                 return;
             }
