@@ -81,12 +81,16 @@ final class RandomFaults {
         return isLong || !drawn.isEmpty();
     }
 
+    /** P8 asks only that clocks are within 30 s of each other. These seeds leave them nearly so far apart, with room for a batch to travel. */
+    static boolean leavesClocksApart(World world) {
+        return world.seed() % 3 == 0;
+    }
+
     void end() {
         isRaging = false;
         world.trace("storm", () -> "ends");
         network.heal();
-        // P8 asks only that clocks are within 30 s of each other, which leaves some room for a batch to travel.
-        long clockErrorMillis = world.seed() % 3 == 0 ? 14_000 : 1_000;
+        long clockErrorMillis = leavesClocksApart(world) ? 14_000 : 1_000;
         for (SimulatedMachine machine : exchange.machines()) {
             machine.storage().cancelFailure();
             machine.storage().setSyncTime(World.MILLISECOND);

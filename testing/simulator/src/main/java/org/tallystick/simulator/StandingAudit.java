@@ -4,9 +4,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Proposal;
+import org.tallystick.ledger.log.Checkpoint;
+import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.simulator.invariant.Invariant;
 import org.tallystick.simulator.machine.SimulatedMachine;
@@ -29,7 +32,8 @@ final class StandingAudit {
     /** From the last look before a timeout until the heartbeat that tells of it. */
     private static final long ACCUSATION_DELAY_MICROS = 500 * World.MILLISECOND;
 
-    private record Proposed(SimulatedMachine leader, int partition, long view, long height, long atMicros) {
+    private record Proposed(
+            SimulatedMachine leader, int partition, long view, long height, long atMicros, boolean mayBeRefused) {
         /** True once its leader can no longer be timed out for it. */
         boolean isOver() {
             return !leader.isRunning()
@@ -72,15 +76,23 @@ final class StandingAudit {
                         entry.batch().partition(),
                         entry.view(),
                         entry.batch().height(),
-                        world.nowMicros()));
+                        world.nowMicros(),
+                        mayBeRefusedForItsDate(entry.batch().checkpoint())));
             }
         }
+    }
+
+    /** Clocks that stay further apart than a retention's slack are an accident that goes on, and no work of the liars. */
+    private boolean mayBeRefusedForItsDate(@Nullable Checkpoint checkpoint) {
+        return checkpoint != null
+                && RandomFaults.leavesClocksApart(world)
+                && checkpoint.retention().clockSlackMillis() < Retention.MAX_CLOCK_SLACK_MILLIS;
     }
 
     private void look() {
         uncertified.removeIf(Proposed::isOver);
         uncertified.stream()
-                .filter(batch -> batch.atMicros() <= changedAtMicros)
+                .filter(batch -> batch.atMicros() <= changedAtMicros || batch.mayBeRefused())
                 .forEach(batch -> leftoverSeenAtMicros.put(batch.leader(), world.nowMicros()));
         for (SimulatedMachine machine : group.honest()) {
             Invariant.LIARS_CANNOT_HARM_A_STANDING.require(
