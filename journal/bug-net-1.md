@@ -4,7 +4,7 @@
 
 **Cause.** A partition was fetched one range at a time, which is 1 MiB or 256 batches for each round trip, whatever the link carries. Readiness went by the standing alone, which must not wait for a target that moves (P8).
 
-**Fix.** Once a range has come full, `ReadAhead` asks all peers for the stripes that follow, three each and 32 in all, and hands them over in order. A peer that answers slowly, short or not at all loses its stripes. The query for the next range goes on
+**Fix.** Once a range has come full, `StripeFetcher` asks all peers for the stripes that follow, three each and 32 in all, and hands them over in order. A peer that answers slowly, short or not at all loses its stripes. The query for the next range goes on
 as before, so liars can only take the gain away. A peer is also no longer asked about more partitions than its replies have room for, which had left the other peers idle. A node is not ready while more than f peers are over 3 s ahead of it in any partition.
 
 There is still a ceiling, of about 16 MiB for each round trip. That is more than one TCP connection carries with Linux's usual buffers, and a partition's live traffic has only one.

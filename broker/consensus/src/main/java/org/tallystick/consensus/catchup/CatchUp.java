@@ -62,7 +62,7 @@ public final class CatchUp {
     private final DiskState disk;
     private final List<Source> sources;
     private final CatchUpThrottle throttle;
-    private final ReadAhead readAhead;
+    private final StripeFetcher stripes;
     private long lastQueryId;
     private int firstToAsk;
     private long bytesFetched;
@@ -73,7 +73,7 @@ public final class CatchUp {
         this.peers = peers;
         this.disk = disk;
         throttle = new CatchUpThrottle(env, peers);
-        readAhead = new ReadAhead(env, throttle, () -> ++lastQueryId);
+        stripes = new StripeFetcher(env, throttle, () -> ++lastQueryId);
         sources = IntStream.range(0, env.seat().size())
                 .mapToObj(_ -> new Source())
                 .toList();
@@ -101,13 +101,13 @@ public final class CatchUp {
 
     public void step() {
         throttle.setBehind(peers.standing() == Standing.CATCHING_UP);
-        readAhead.expire();
+        stripes.expire();
         takeStripes();
         fetch();
     }
 
     public void onReply(Peer peer, HistoryReply reply) {
-        if (readAhead.onReply(peer, reply)) {
+        if (stripes.onReply(peer, reply)) {
             takeStripes();
             askForStripes();
             return;
@@ -129,7 +129,7 @@ public final class CatchUp {
                 } else if (core.onRange(partition, range, starts.get(partition.id))) {
                     helped = true;
                     if (isAwaited) {
-                        readAhead.onSupplied(peer, partition, range, env.since(source.askedAt));
+                        stripes.onSupplied(peer, partition, range, env.since(source.askedAt));
                     }
                 }
                 bytesFetched += partition.certifiedHeight() > heightBefore ? range.sizeBytes() : 0;
@@ -162,7 +162,7 @@ public final class CatchUp {
         if (disk.isBehind()) {
             return;
         }
-        readAhead.drain((partition, range) -> {
+        stripes.drain((partition, range) -> {
             if (disk.space().mayStore(range.batches()) && core.onRange(partition, range, null)) {
                 bytesFetched += range.sizeBytes();
             }
@@ -172,7 +172,7 @@ public final class CatchUp {
     private void askForStripes() {
         for (Peer peer : peers.others()) {
             if (peers.isAlive(peer.member) && !disk.isBehind() && disk.space() != DiskSpace.EXHAUSTED) {
-                readAhead.ask(peer);
+                stripes.ask(peer);
             }
         }
     }

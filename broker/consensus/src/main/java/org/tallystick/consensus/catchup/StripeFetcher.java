@@ -26,7 +26,7 @@ import org.tallystick.ledger.proof.CertifiedRange;
  * meanwhile, so a distant replica would never catch up (P7). {@link CatchUp} goes on asking for the next range, so liars can make this
  * slower, and nothing worse.
  */
-final class ReadAhead {
+final class StripeFetcher {
     private static final int MAX_STRIPES_PER_PEER = 3;
     private static final int MAX_STRIPES = 32;
     private static final long MAX_HELD_BYTES = (long) MAX_STRIPES * HistoryServer.RANGE_BYTES;
@@ -85,7 +85,7 @@ final class ReadAhead {
     private final int[] open;
     private final long[] promptMicros;
 
-    ReadAhead(Environment env, CatchUpThrottle throttle, LongSupplier queryIds) {
+    StripeFetcher(Environment env, CatchUpThrottle throttle, LongSupplier queryIds) {
         this.env = env;
         this.throttle = throttle;
         this.queryIds = queryIds;
@@ -106,7 +106,8 @@ final class ReadAhead {
         }
         Run run = runs.computeIfAbsent(partition, Run::new);
         // A little overlap costs less than a gap, which takes another round trip.
-        run.strideBatches = range.batches().size() - range.batches().size() / 8;
+        long batches = range.batches().size();
+        run.strideBatches = batches - batches / 8;
         run.filledAt = env.now();
         // A slower answer shows that the link or the peer is the limit, and more stripes would only queue there.
         promptMicros[peer.member] =
