@@ -11,6 +11,6 @@ more than a pass writes, so freeing cannot starve either.
 **Siblings.** Moves, repairs and the scrub's check of directories take the same turns. A clean stop ends the freeing after the present turn.
 The sorting of one long journal gives way too: see [ST-6](bug-st-6.md).
 
-**Test.** `MassExpiryTest` counts the files that are freed while a pass, or a stop, waits. It replaces a reproducer that went by the clock.
+**Test.** `MassExpiryTest` counts the files that are freed while a pass, or a stop, waits. It replaces a reproducer that went by the clock, and that passed once on the fix.
 
 **Cost.** A pass can wait for 16 deletes, or for about 64 MiB to be moved.

@@ -7,6 +7,6 @@
 **Fix.** It grows in longs. That alone would move the limit to 2 GiB, which marks and open blocks can pass, so the state is no longer in one array at all:
 `StatePieces` writes and reads it in pieces with a checksum each, and an `ImmutableFile` may be longer than 2 GiB.
 
-**Tests.** `ByteWriterGrowthTest` and `LargeStateTest`. They replace a reproducer that needs 5 GB of heap.
+**Tests.** `ByteWriterGrowthTest` and `LargeStateTest`. They replace a reproducer that needs 5 GB of heap. That one, with 50,000 partitions, passed once on the fix.
 
 **Cost.** The folder's format is now 9.

@@ -7,6 +7,6 @@ block, and it was aligned to 4 KiB.
 
 **Fix.** The buffers are aligned to their own size, 256 KiB. `FileDisk` also checks the address, and makes an ordinary write and sync if anything does not fit.
 
-**Test.** `LargeFileSystemBlocksTest` has `statvfs` report 64 and 128 KiB to a store in a process of its own. The fix has not been run on real XFS or ZFS.
+**Test.** `LargeFileSystemBlocksTest` has `statvfs` report 64 and 128 KiB to a store in a process of its own. A store also ran and restarted on real XFS with blocks of 64 KiB. Whole nodes were not run there, and ZFS was not tried.
 
 **Cost.** 252 KiB more memory for each file that is written at once.

@@ -16,4 +16,6 @@ An idle node also looks at its files again when time has passed or space has bec
 
 **Tests.** `LengthenedRetentionTest`, `DeletedTopicSpaceTest`, and `WastefulSegmentsTest`, which holds what the two seeds found, since a seed means something else after any change. At the commit where 7935 failed, it passes with that one change.
 
+`RoomForEveryoneTest` still passes on real processes.
+
 **Cost.** On a full disk, deleting a small topic can rewrite much history for little gain, until there is room. A disk that is short of time now copies kept segments that are under half full.

@@ -7,6 +7,6 @@
 **Fix.** A move of more than two files' worth is split into files of the usual size, and gives way to archive passes between them. It begins only if it leaves room for three passes;
 a short one needs room for one more file. A block that already has a readable copy in a newer file is not copied again, so a move that a crash or a stop cut short goes on where it was.
 
-**Test.** `SortOfLongJournalTest`, with small files in place of a reproducer that writes 3.5 GB.
+**Test.** `SortOfLongJournalTest`, with small files in place of a reproducer that writes 3.5 GB. That one, at the default sizes, passed once on the fix.
 
 **Cost.** One more look at the index for each block that is moved.

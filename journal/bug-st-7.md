@@ -8,6 +8,6 @@ And a store did not start with 10 MB free, although a draft of 60 MB was there t
 **Fix.** The store adds up that growth as frames come. What the next pass will write beyond the reserve's allowance, its state file included, no longer counts as free. A start deletes drafts first, and unpacks the library
 into the temporary folder if the data folder has no room for it. With no room at all the index still cannot open; storage.md now says so, as node.md did.
 
-**Tests.** `ReserveAndSmallMessagesTest` and `RestartOnAFullDiskTest`. The simulator's disk that is `LOW` had exactly the reserve free, which can now be `EXHAUSTED`, so it has the most that is still `LOW`.
+**Tests.** `ReserveAndSmallMessagesTest` and `RestartOnAFullDiskTest`. On a real tmpfs, a store started when it was full but for a draft, and with 1 MB free. The simulator's disk that is `LOW` had exactly the reserve free, which can now be `EXHAUSTED`, so it has the most that is still `LOW`.
 
 **Cost.** Under such traffic a node calls its disk low or exhausted somewhat sooner.
