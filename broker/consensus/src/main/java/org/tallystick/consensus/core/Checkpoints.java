@@ -10,7 +10,8 @@ import org.tallystick.ledger.log.Retention;
 
 /**
  * Which checkpoint is due in a partition. That follows from the chain and the governance log, so a leader has no say in what is
- * trimmed. A partition with nothing to cover, trim or remove has none, but for one after each change of the group's keys.
+ * trimmed. A partition with nothing to cover, trim or remove has none, but for one after each change of the group's keys, and those that
+ * publishers ask for.
  */
 public final class Checkpoints {
     private final Partitions partitions;
@@ -39,6 +40,11 @@ public final class Checkpoints {
         return timeFor(partition, clockMillis) > Math.max(clockMillis, partition.chain.lastCheckpointMillis());
     }
 
+    /** Whether publishers may ask for checkpoints: not in the governance log, which is kept for ever, nor in a deleted topic. */
+    public static boolean takesRequests(Partition partition, long governanceHeight) {
+        return partition.id != Catalog.GOVERNANCE_PARTITION && !partition.isDeletedAt(governanceHeight);
+    }
+
     /** Tells cheaply whether {@link #next} may find one. */
     public boolean mayBeDue(Partition partition, long clockMillis, long governanceHeight) {
         return timeFor(partition, clockMillis) >= partition.chain.checkpointDueAtMillis()
@@ -50,15 +56,20 @@ public final class Checkpoints {
     public boolean isCalledFor(Partition partition, long clockMillis, long governanceHeight) {
         return (!hasRekeyCheckpoint(partition) && epochs.rekeyHeight() <= governanceHeight)
                 || placementsOf(partition).lastGrowthUpTo(governanceHeight) > partition.chain.checkpointedUnder()
-                || hasUnstatedRecovery(partition)
+                || isResuming(partition)
                 || hasUnstatedTime(partition, clockMillis);
     }
 
     /**
-     * True for the governance log from a recovery until a certified checkpoint states it. The log takes no slice meanwhile,
-     * because a new topic would get the partition IDs of any that the recovery has lost.
+     * True for the governance log, which then takes no slice, until it has stated the last recovery and has every height that a base
+     * names. A new topic would get a lost one's partition IDs, and a new roster would put such a base in the wrong epoch (P8, P10).
      */
-    public boolean hasUnstatedRecovery(Partition partition) {
+    public boolean isResuming(Partition partition) {
+        long missing = eligibility.recovery().enacted().governanceHeight() - partitions.governanceHeight();
+        return hasUnstatedRecovery(partition) || (partition.id == Catalog.GOVERNANCE_PARTITION && missing > 0);
+    }
+
+    private boolean hasUnstatedRecovery(Partition partition) {
         return partition.id == Catalog.GOVERNANCE_PARTITION
                 && partitions.catalog().recovery() < lastRecovery();
     }
@@ -69,11 +80,12 @@ public final class Checkpoints {
      */
     public @Nullable Checkpoint next(Partition partition, long timeMillis, long clockMillis, long governanceHeight) {
         Placements placements = placementsOf(partition);
-        long dueSince = hasUnstatedRecovery(partition) || hasUnstatedTime(partition, clockMillis)
+        long dueSince = isResuming(partition) || hasUnstatedTime(partition, clockMillis)
                 ? Long.MAX_VALUE
                 : Math.max(epochs.beginningAt(governanceHeight), placements.lastGrowthUpTo(governanceHeight));
         Retention retention = partition.retentionAt(governanceHeight);
-        Checkpoint due = partition.chain.checkpointAt(timeMillis, governanceHeight, retention, dueSince);
+        Checkpoint due = partition.chain.checkpointAt(
+                timeMillis, governanceHeight, retention, dueSince, takesRequests(partition, governanceHeight));
         return due == null || partition.id != Catalog.GOVERNANCE_PARTITION
                 ? due
                 : placements.stateIn(due, governanceHeight).afterRecovery(lastRecovery());

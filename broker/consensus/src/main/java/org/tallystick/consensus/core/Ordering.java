@@ -9,6 +9,7 @@ import org.tallystick.consensus.env.Effects;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Statement;
+import org.tallystick.consensus.rules.Chain;
 import org.tallystick.consensus.rules.Holdings;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
@@ -305,6 +306,9 @@ final class Ordering {
             partition.attest(slot);
         }
         if (isCertified) {
+            // A leader can see to it that its large batches are certified only as ancestors. They are charged all the
+            // same.
+            certification.noteLiveBatches(partition, path.subList(0, path.size() - 1));
             shared.listener().onLiveBatch(slot.proposer(), slot.batch);
             certification.certify(partition, path, slot.leaf, proofs.add(Phase.ATTEST, slot.index));
             rounds.close(slot);

@@ -17,6 +17,7 @@ import org.tallystick.consensus.message.LockChain;
 import org.tallystick.consensus.message.NewView;
 import org.tallystick.consensus.message.RecoveryBases;
 import org.tallystick.consensus.message.Statement;
+import org.tallystick.consensus.rules.Chain;
 import org.tallystick.consensus.rules.Holdings;
 import org.tallystick.consensus.rules.Sequences;
 import org.tallystick.ledger.crypto.Digest;
@@ -132,8 +133,6 @@ public final class Partition {
     private long committedHeight;
     private Digest committedHash;
     private long inheritedHeight;
-    /** No attestation that it has forgotten lies above this. */
-    private long forgottenUpToHeight;
 
     private @Nullable ViewVotes viewVotes;
     private boolean isRestricted;
@@ -149,12 +148,13 @@ public final class Partition {
         this.createdAt = topic == null ? 0 : topic.latest().createdAtHeight();
         this.placedAt = placedAt;
         ChainHead genesis = ChainHead.genesis(shared.seat.roster().exchange(), id);
+        LogSummary summary = Objects.requireNonNullElse(stored.summary(), LogSummary.empty(genesis));
         chain = new Chain(
                 shared.holdings,
                 retentionAt(Long.MAX_VALUE),
                 Objects.requireNonNullElse(stored.certified(), genesis),
-                Objects.requireNonNullElse(stored.summary(), LogSummary.empty(genesis)),
-                new Sequences(catalog, topic, stored.sequences().entries()));
+                summary,
+                new Sequences(catalog, topic, stored.sequences().entries(), summary.lastRemoval()));
         view = stored.view();
         askedView = stored.askedView();
         leader = leaderOf(view);
@@ -366,7 +366,6 @@ public final class Partition {
     /** Its view is above all that were entered before its loss, so no ask that it has forgotten lies above the limit (P7). */
     void rejoin() {
         raiseAskedView(askLimit());
-        forgottenUpToHeight = lockHeight;
         hasForgotten = false;
         markChanged();
     }
@@ -436,9 +435,6 @@ public final class Partition {
         chain.backOnly(path);
         stage = Stage.STARTED;
         inheritedHeight = last.height();
-        // What a view builds on extends all that was committed before, and a lock that it leaves out may never be
-        // certified.
-        forgottenUpToHeight = Math.min(forgottenUpToHeight, last.height());
         if (chain.holdsUncertified()) {
             Set<Digest> proven = provenBatches();
             chain.chargeBackedBeyond(proven, leader);
@@ -525,8 +521,8 @@ public final class Partition {
         if (!shared.eligibility.isDiskVouchedFor() || hasForgotten || lacksRecoveryBase) {
             return Long.MAX_VALUE;
         }
-        long attested = Math.max(committedHeight, forgottenUpToHeight);
-        return Math.max(Math.max(certifiedHeight(), attested), recovery().of(id).height());
+        return Math.max(
+                Math.max(certifiedHeight(), committedHeight), recovery().of(id).height());
     }
 
     /** When it last prepared anything, since this start. */

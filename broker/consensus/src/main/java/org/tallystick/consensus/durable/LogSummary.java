@@ -57,7 +57,7 @@ public final class LogSummary implements Encodable {
     /** The rows at the last checkpoint, and one for each ID's first slice since. */
     private long rows;
 
-    /** The times of the last checkpoint's removal, without its rows. */
+    /** The last checkpoint's removal, without its rows. */
     private RowRemoval lastRemoval = RowRemoval.NONE;
 
     private LogSummary(Accumulator history, TrimPoints trimPoints, RetainedBytes retained, long totalBytes) {

@@ -49,6 +49,11 @@ public final class ProvenAbsence implements Inquiry {
         return proof != null;
     }
 
+    /** The certified time of the proof's checkpoint, or 0 if none is shown. */
+    public long timeMillis() {
+        return proof == null ? 0 : proof.checkpoint().batch().header().timeMillis();
+    }
+
     /** How far the governance log must be read before the proof can be used. Call only if it {@link #isShown}. */
     public long governanceHeight() {
         return proof().checkpoint().batch().header().governanceHeight();
@@ -56,7 +61,7 @@ public final class ProvenAbsence implements Inquiry {
 
     /**
      * P4: ending an ID or deleting a topic removes rows early, and the checkpoint would then show a logged message as absent. So
-     * it counts only beside a governance log that reaches the checkpoint and has done neither.
+     * it counts only beside a governance log that reaches the checkpoint and has done neither, and not if a recovery has lost such a decision.
      */
     boolean holdsFor(PublisherId asker, int askersPartition, Catalog catalog) {
         return isShown()
@@ -64,6 +69,7 @@ public final class ProvenAbsence implements Inquiry {
                 && askersPartition == partition
                 && catalog.head().height() >= governanceHeight()
                 && catalog.publisherRules().endedAt(publisher.rowKey()) == PublisherRules.NEVER
+                && !proof().checkpoint().checkpoint().removal().bars(publisher.rowKey(), catalog)
                 && catalog.topicOf(partition).filter(Topic::isDeleted).isEmpty();
     }
 
