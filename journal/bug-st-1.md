@@ -13,4 +13,6 @@ The sorting of one long journal gives way too: see [ST-6](bug-st-6.md).
 
 **Test.** `MassExpiryTest` counts the files that are freed while a pass, or a stop, waits. It replaces a reproducer that went by the clock, and that passed once on the fix.
 
+On four real nodes, with passes of 1 MiB and 29 ms for each delete, about 1,200 files of a deleted topic were freed while a publisher of another waited 192 ms at most.
+
 **Cost.** A pass can wait for 16 deletes, or for about 64 MiB to be moved.

@@ -7,7 +7,7 @@
 **Fix.** It now refuses a range that the enacted recovery gives up, or that is of a later recovery, as the replica does. It also refuses one that contradicts
 the node's own chain: the head, a readable batch at the range's last height, or the start of a block that holds that height or the next.
 
-**What it rests on.** A range that ends inside a damaged block meets no hash of the node's own. There the certificate and the recovery's bases decide.
+**What it rests on.** A range that ends inside a damaged block meets no hash of the node's own. There the certificate and the recovery's bases decide, so by reading, a liar who had a quorum of retired keys could still place a forged range there. Demanding a hash of its own would leave a lost file beyond repair.
 
 **Test.** `RepairOfAnotherBranchTest`, in the store. It has not been run with a lying peer on real processes.
 
