@@ -8,11 +8,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * A child process that cannot outlive this one. A small shell beside it reads signal names from a pipe, and kills the
  * child when the pipe closes. That works even if this process dies by kill -9 while the child is paused.
+ *
+ * <p>Nothing here uses {@link Process#onExit}. It completes on the common pool, whose threads may all be waiting for the caller.
  */
 public final class ChildProcess {
     /** Holds the child back until its keeper is running. {@code exec} keeps the process ID. */
@@ -23,6 +25,7 @@ public final class ChildProcess {
 
     private final Process process;
     private final Process keeper;
+    private final CompletableFuture<Void> bothEnded = new CompletableFuture<>();
 
     private ChildProcess(Process process, Process keeper) {
         this.process = process;
@@ -41,14 +44,26 @@ public final class ChildProcess {
             Process keeper = new ProcessBuilder("/bin/sh", "-c", KEEPER, "keeper", Long.toString(process.pid()))
                     .redirectError(ProcessBuilder.Redirect.DISCARD)
                     .start();
-            // The ID may be given to another process afterwards, which the keeper must not kill.
-            process.onExit().thenRun(keeper::destroyForcibly);
+            var child = new ChildProcess(process, keeper);
+            Thread.ofPlatform().daemon().name("keeper-of-" + process.pid()).start(child::endKeeperWithChild);
             process.getOutputStream().write('\n');
             process.getOutputStream().flush();
-            return new ChildProcess(process, keeper);
+            return child;
         } catch (IOException e) {
             process.destroyForcibly();
             throw e;
+        }
+    }
+
+    /** Once the child has ended, its ID may be given to another process, which the keeper must not kill. */
+    private void endKeeperWithChild() {
+        try {
+            process.waitFor();
+            keeper.toHandle().destroyForcibly();
+            keeper.waitFor();
+            bothEnded.complete(null);
+        } catch (InterruptedException e) {
+            bothEnded.completeExceptionally(e);
         }
     }
 
@@ -65,9 +80,10 @@ public final class ChildProcess {
         signal("CONT");
     }
 
-    /** SIGKILL. Returns once it is gone. */
+    /** SIGKILL. Returns once it and its keeper are gone. */
     public void kill() {
-        process.destroyForcibly().onExit().join();
+        process.destroyForcibly();
+        bothEnded.join();
     }
 
     /** SIGTERM. Returns at once. */
@@ -78,14 +94,19 @@ public final class ChildProcess {
 
     /** Returns the exit code, killing the process if it has not ended in time. */
     public int awaitExit(Duration patience) {
-        process.onExit()
-                .completeOnTimeout(process, patience.toMillis(), TimeUnit.MILLISECONDS)
-                .join();
+        try {
+            process.waitFor(patience);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
         kill();
         return process.exitValue();
     }
 
     private synchronized void signal(String name) {
+        if (!process.isAlive()) {
+            return;
+        }
         try {
             BufferedWriter commands = keeper.outputWriter();
             commands.write(name + "\n");

@@ -24,7 +24,8 @@ final class NodeCounters {
     }
 
     synchronized BenchNodes.Counters read() {
-        CompletableFuture.delayedExecutor(ASK_AFTER_MILLIS, TimeUnit.MILLISECONDS)
+        // Asking for the process ID waits while the node is being killed, so it stays off the common pool.
+        CompletableFuture.delayedExecutor(ASK_AFTER_MILLIS, TimeUnit.MILLISECONDS, Thread::startVirtualThread)
                 .execute(() -> {
                     OptionalLong asked = pid.get();
                     if (asked.isPresent()) {
