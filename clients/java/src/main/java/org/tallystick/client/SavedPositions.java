@@ -2,9 +2,14 @@ package org.tallystick.client;
 
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Bookmarks;
@@ -22,6 +27,7 @@ import org.tallystick.ledger.governance.Topic;
  * from the one that was written last.
  */
 public final class SavedPositions implements AutoCloseable {
+    private final TallyClient client;
     private final String group;
     private final Register register;
     private final Register table;
@@ -30,6 +36,7 @@ public final class SavedPositions implements AutoCloseable {
     private @Nullable CompletableFuture<Bookmarks> latest;
 
     SavedPositions(TallyClient client, String group) {
+        this.client = client;
         this.group = group;
         this.register = client.register("group/" + group);
         this.table = client.register(GroupTable.registerName(GroupTable.indexOf(group)));
@@ -62,15 +69,53 @@ public final class SavedPositions implements AutoCloseable {
         return saved.map(Bookmarks::decode).orElse(Bookmarks.NONE);
     }
 
-    /** Reads every partition of a topic from where it was saved, or else from {@code otherwise}. */
+    /**
+     * Reads every partition of a topic from where it was saved, or else from {@code otherwise}, and saves that start. If it did not,
+     * a partition that stays quiet would start at a later end next time, and skip what came between.
+     */
     public CompletableFuture<Void> resume(Subscriber subscriber, Topic topic, Start otherwise) {
-        return load().thenCompose(saved -> CompletableFuture.allOf(IntStream.range(0, topic.partitionCount())
+        List<TopicPartition> partitions = IntStream.range(0, topic.partitionCount())
                 .mapToObj(index -> new TopicPartition(topic.name(), index))
-                .map(partition -> {
+                .toList();
+        return load().thenCompose(saved -> forAll(partitions, partition -> {
                     Bookmark bookmark = saved.byPartition().get(partition);
                     return subscriber.seek(partition, bookmark == null ? otherwise : bookmark.startIn(partition));
                 })
-                .toArray(CompletableFuture<?>[]::new)));
+                .thenCompose(sought -> saveStarts(
+                        subscriber,
+                        partitions.stream()
+                                .filter(partition -> !saved.byPartition().containsKey(partition))
+                                .collect(Collectors.toSet()),
+                        otherwise)));
+    }
+
+    private CompletableFuture<Void> saveStarts(Subscriber subscriber, Set<TopicPartition> partitions, Start start) {
+        // The oldest message moves only past what has expired, so that start skips nothing.
+        if (partitions.isEmpty() || start == Start.Landmark.EARLIEST) {
+            return CompletableFuture.completedFuture(null);
+        }
+        var bookmarks = new ConcurrentHashMap<TopicPartition, Bookmark>();
+        if (start instanceof Start.Offset offset) {
+            partitions.forEach(partition -> bookmarks.put(partition, new Bookmark(offset.offset(), null, "")));
+            return save(bookmarks);
+        }
+        if (start instanceof Start.Time time) {
+            return forAll(
+                            partitions,
+                            partition -> client.offsetAt(partition, time.timeMillis())
+                                    .thenAccept(offset -> bookmarks.put(partition, new Bookmark(offset, null, ""))))
+                    .thenCompose(found -> save(bookmarks));
+        }
+        return subscriber
+                .starts()
+                .thenCompose(starts -> save(starts.stream()
+                        .filter(at -> partitions.contains(at.topicPartition()))
+                        .toList()));
+    }
+
+    private static CompletableFuture<Void> forAll(
+            Collection<TopicPartition> partitions, Function<TopicPartition, CompletableFuture<Void>> step) {
+        return CompletableFuture.allOf(partitions.stream().map(step).toArray(CompletableFuture<?>[]::new));
     }
 
     /** Completes once they are certified. Other partitions keep theirs. */

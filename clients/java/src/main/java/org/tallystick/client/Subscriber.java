@@ -102,6 +102,11 @@ public final class Subscriber implements AutoCloseable {
         }
     }
 
+    /** Where each partition that was sought to a position, or to its end, began, however far it has been read since. */
+    CompletableFuture<List<Position>> starts() {
+        return client.call(() -> CompletableFuture.completedFuture(engine().starts()));
+    }
+
     private boolean isSeeking(TopicPartition partition) {
         return !seeking.isEmpty() && seeking.stream().anyMatch(partitions -> partitions.test(partition));
     }

@@ -1,0 +1,76 @@
+package org.tallystick.acceptance.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A reader of a group misses nothing that is published while it is away, in whichever partition. */
+class GroupGoesOnTest {
+    @TempDir
+    static Path folder;
+
+    @SuppressWarnings("NullAway.Init")
+    private static CommandRig rig;
+
+    @BeforeAll
+    static void startExchange() {
+        rig = CommandRig.started(folder);
+        rig.tally("topic create customs.registers --partitions 8 --readers customs")
+                .succeeded();
+    }
+
+    @AfterAll
+    static void stopExchange() {
+        rig.close();
+    }
+
+    @Test
+    void aGroupThatBeganAtTheEndMissesNothingInPartitionsThatWereQuiet() {
+        assertThat(readAfterAPause("releases", "")).containsExactlyInAnyOrder("away-0", "away-1");
+    }
+
+    @Test
+    void aGroupThatBeganAtATimeMissesNothingInPartitionsThatWereQuiet() {
+        assertThat(readAfterAPause("payments", " --since 15m")).containsExactlyInAnyOrder("away-0", "away-1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"end, ''", "beginning, ' --from-beginning'"})
+    void aGroupWhoseFirstRunPrintedNothingMissesNothing(String topic, String start) {
+        rig.tally("topic create " + topic).succeeded();
+        String subscribe = "subscribe " + topic + " --group desk-" + topic;
+        rig.tally(subscribe + start + " --max 0").succeeded();
+
+        rig.shell("echo away | tally publish " + topic).succeeded();
+
+        assertThat(rig.tally(subscribe + " --max 1 --idle 10").lines()).containsExactly("away");
+    }
+
+    @Test
+    void aNameThatIsTooLongIsRefusedInWords() {
+        rig.tally("subscribe releases --group " + "g".repeat(70_000)).failedSaying("A group's name may have at most");
+    }
+
+    private static List<String> readAfterAPause(String topic, String start) {
+        rig.tally("topic create " + topic + " --partitions 2").succeeded();
+        String subscribe = "subscribe " + topic + " --group desk-" + topic;
+        try (TallyProcess reader = rig.start(subscribe + start + " --max 1")) {
+            if (start.isEmpty()) {
+                reader.awaitOutput("Waiting for new messages");
+            }
+            rig.shell("echo first | tally publish " + topic + " --partition 0").succeeded();
+            assertThat(reader.finish().succeeded().lines()).containsExactly("first");
+        }
+
+        rig.shell("echo away-0 | tally publish " + topic + " --partition 0").succeeded();
+        rig.shell("echo away-1 | tally publish " + topic + " --partition 1").succeeded();
+        return rig.tally(subscribe + " --max 2 --idle 10").lines();
+    }
+}
