@@ -1,5 +1,7 @@
 package org.tallystick.node.local;
 
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -84,7 +86,7 @@ public final class Founding {
         return member < USUAL_NAMES.size() ? USUAL_NAMES.get(member) : "member-" + member;
     }
 
-    /** @throws ConfigException if the folder already holds an exchange, or cannot be written */
+    /** @throws ConfigException if the folder already holds an exchange or a part of one, or cannot be written */
     public static ExchangeFolder found(Path folder, String name, int diskGib, List<Site> sites) {
         if (ExchangeFolder.exists(folder)) {
             throw new ConfigException(folder + " already holds an exchange. Choose another folder.");
@@ -95,6 +97,7 @@ public final class Founding {
         Roster roster = MemberFile.assemble(
                 name, diskGib, founders.stream().map(Founder::file).toList());
         var exchange = new ExchangeFolder(folder, roster);
+        requireRoom(exchange);
         var signatures = new ArrayList<RosterSignature>();
         for (int member = 0; member < founders.size(); member++) {
             Founder founder = founders.get(member);
@@ -113,6 +116,27 @@ public final class Founding {
         // Last, so that a folder with a roster is complete.
         new RosterFile(roster, signatures).write(exchange.rosterFile());
         return exchange;
+    }
+
+    /** A missing roster does not show that the keys beside it are unused, and they could not be made again. */
+    private static void requireRoom(ExchangeFolder exchange) {
+        var files = new ArrayList<>(List.of(exchange.profileFile()));
+        for (int node = 0; node < exchange.nodeCount(); node++) {
+            int member = exchange.memberOf(node);
+            int group = exchange.groupOf(node);
+            files.addAll(List.of(
+                    exchange.authorityFile(member),
+                    exchange.keyFile(member, group),
+                    exchange.configFile(member, group),
+                    exchange.dataFolder(member, group)));
+        }
+        for (Path file : files) {
+            if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
+                throw new ConfigException("No exchange was founded, because " + file + " already exists. If it is an"
+                        + " exchange's, put that one's roster back as " + exchange.rosterFile() + ". Otherwise, and"
+                        + " after a founding that was interrupted, choose an empty folder.");
+            }
+        }
     }
 
     /** Nodes on one machine share its disk. */
