@@ -48,7 +48,7 @@ function Console({ live, error }: { live: Live; error?: string }) {
   const governance = usePolled<Governance>("console/governance", GOVERNANCE_POLL_MILLIS, live.governanceHeight);
   const { topics = [], proposals = [], proposalCount = 0 } = governance.value ?? {};
   const roster = useRoster(live);
-  const [drops, add] = useDrops(() => (location.hash = "#/verify"));
+  const [drops, add] = useDrops(true, () => (location.hash = "#/verify"));
   const badges: Record<string, number> = {
     governance: proposals.filter((proposal) => proposal.state === "OPEN" || proposal.state === "APPROVED").length,
     evidence: live.cases,

@@ -5,7 +5,7 @@ import { Logo } from "./logo.js";
 import { useDrops, Verify } from "./verify.js";
 
 function Page() {
-  const [drops, add] = useDrops();
+  const [drops, add] = useDrops(false);
   return (
     <>
       <header>

@@ -1,7 +1,7 @@
 // The verifier's page, both in the console and as a file of its own. Dropped files never leave the browser.
 
 import type { ComponentChildren } from "preact";
-import { useEffect, useMemo, useState } from "preact/hooks";
+import { useEffect, useMemo, useRef, useState } from "preact/hooks";
 import { examine, type Examination, Invalid, readRoster, type Roster } from "../../verifier-js/src/index.js";
 import { visible } from "./payload.js";
 import { VerdictCard } from "./verdict.js";
@@ -19,14 +19,17 @@ interface Proof {
   bytes: Uint8Array;
 }
 
-/** What the last drop brought. A roster stays until another is dropped. */
+/** What the last drop brought. A roster stays until another is chosen. */
 export interface Drops {
   roster?: KnownRoster;
   proofs: Proof[];
   problems: string[];
 }
 
-async function read(files: File[]): Promise<Drops> {
+/** Files to check, or else one that the user gives as the roster. */
+export type Add = (files: File[], isRoster?: boolean) => void;
+
+async function read(files: File[], isRoster: boolean): Promise<Drops> {
   const drops: Drops = { proofs: [], problems: [] };
   if (files.length > MOST_FILES || files.reduce((sum, file) => sum + file.size, 0) > MOST_BYTES) {
     drops.problems.push(
@@ -37,9 +40,9 @@ async function read(files: File[]): Promise<Drops> {
   for (const file of files) {
     try {
       const bytes = new Uint8Array(await file.arrayBuffer());
-      const start = new TextDecoder().decode(bytes.subarray(0, 256));
-      if (!/^\s*(\{|\/\/)/.test(start)) drops.proofs.push({ name: file.name, bytes });
-      else drops.roster = { roster: readRoster(new TextDecoder().decode(bytes)), origin: visible(file.name) };
+      if (isRoster) drops.roster = { roster: readRoster(new TextDecoder().decode(bytes)), origin: visible(file.name) };
+      else if (!isJson(file)) drops.proofs.push({ name: file.name, bytes });
+      else drops.problems.push(`${visible(file.name)} was ignored. To use it as the roster, choose it below.`);
     } catch (error) {
       const problem = error instanceof Invalid ? `is not a roster: ${error.message}` : "cannot be read";
       drops.problems.push(`${visible(file.name)} ${problem}.`);
@@ -48,16 +51,22 @@ async function read(files: File[]): Promise<Drops> {
   return drops;
 }
 
-/** Takes files that are dropped anywhere on the page, or given to the function that it returns. */
-export function useDrops(onDrop?: () => void): [Drops, (files: File[]) => void] {
+const isJson = (file: File) => /\.json$/i.test(file.name);
+
+/**
+ * Takes files that are dropped anywhere on the page, or given to the function that it returns. The files to check come from a
+ * rival, so none of them may become the roster. A drop gives the roster only to a page without one, and only as a lone JSON file.
+ */
+export function useDrops(hasUsualRoster: boolean, onDrop?: () => void): [Drops, Add] {
   const [drops, setDrops] = useState<Drops>({ proofs: [], problems: [] });
-  const add = async (files: File[]) => {
-    const next = await read(files);
-    const isOnlyRoster = next.roster && next.proofs.length === 0;
+  const hasRoster = useRef(hasUsualRoster);
+  const add = async (files: File[], isRoster = !hasRoster.current && files.length === 1 && isJson(files[0]!)) => {
+    const next = await read(files, isRoster);
+    hasRoster.current ||= next.roster !== undefined;
     setDrops((old) => ({
       ...next,
       roster: next.roster ?? old.roster,
-      proofs: isOnlyRoster ? old.proofs : next.proofs,
+      proofs: isRoster ? old.proofs : next.proofs,
     }));
   };
   useEffect(() => {
@@ -101,8 +110,8 @@ function RosterCard({ roster, origin }: KnownRoster) {
 
 export function Verify(props: {
   drops: Drops;
-  add: (files: File[]) => void;
-  /** Used until another is dropped. */
+  add: Add;
+  /** Used until another is chosen. */
   usual?: KnownRoster;
   children?: ComponentChildren;
 }) {
@@ -113,25 +122,32 @@ export function Verify(props: {
     () => (roster ? proofs.map((proof) => examine(proof.bytes, roster)) : []),
     [proofs, roster],
   );
-  const choose = ({ currentTarget }: { currentTarget: HTMLInputElement }) => {
-    props.add([...currentTarget.files!]);
-    currentTarget.value = "";
+  const choose = (input: HTMLInputElement, isRoster?: true) => {
+    props.add([...input.files!], isRoster);
+    input.value = "";
   };
   return (
     <div class="narrow">
       <label class="dropzone">
-        <strong>Drop a receipt, an export or evidence here{known ? "" : ", and the exchange's roster.json"}</strong>
+        <strong>
+          Drop a receipt, an export or evidence here{known ? "" : ", and the exchange's roster.json by itself"}
+        </strong>
         <span class="faint">or click to choose. It is checked in this browser, and sent nowhere.</span>
-        <input type="file" multiple onChange={choose} />
+        <input type="file" multiple onChange={(event) => choose(event.currentTarget)} />
       </label>
       {problems.map((problem) => (
         <p class="notice bad">{problem}</p>
       ))}
-      {!known && proofs.length > 0 && <p class="notice warn">Now drop the roster. Nothing is checked without it.</p>}
+      {!known && proofs.length > 0 && (
+        <p class="notice warn">Now drop the roster, by itself. Nothing is checked without it.</p>
+      )}
       {examinations.map((examination, i) => (
         <VerdictCard file={proofs[i]!.name} examination={examination} />
       ))}
       {known && <RosterCard {...known} />}
+      <label class="faint">
+        Choose a roster that you trust: <input type="file" onChange={(event) => choose(event.currentTarget, true)} />
+      </label>
       {props.children}
     </div>
   );

@@ -113,9 +113,9 @@ async function theSavedVerifierWorksOffline(page: Page) {
     return join(FOLDER, name);
   };
   const saved = await open(browser, pathToFileURL(await save("verifier as one file", "saved.html")).href);
-  await saved.locator("input[type=file]").setInputFiles(join(FOLDER, "hostile.receipt"));
+  await saved.locator(".dropzone input").setInputFiles(join(FOLDER, "hostile.receipt"));
   await sees(saved, "Now drop the roster");
-  await saved.locator("input[type=file]").setInputFiles(await save("roster", "saved.json"));
+  await saved.locator(".dropzone input").setInputFiles(await save("roster", "saved.json"));
   await sees(saved, "Valid receipt", ".verdict.good");
   assert.equal(await saved.locator(".fingerprint").textContent(), FINGERPRINT);
 
@@ -128,7 +128,8 @@ async function theSavedVerifierWorksOffline(page: Page) {
     const { roster } = vectors[0]!;
     const some = vectors.filter((it) => it.roster === roster).slice(0, 40);
     vectors = vectors.filter((it) => !some.includes(it));
-    await drop(saved, Object.fromEntries([roster, ...some.map((it) => it.file)].map((name) => [name, vector(name)])));
+    await saved.getByLabel("Choose a roster").setInputFiles(join(ROOT, "docs/vectors", roster));
+    await drop(saved, Object.fromEntries(some.map(({ file }) => [file, vector(file)])));
     const expected = some.map(({ file, verdict: { valid, kind, conclusive } }) => {
       return `${valid ? `✓ Valid ${kind}${conclusive ? "" : ", but not conclusive"}` : "✗ Not valid"} ${file}`;
     });

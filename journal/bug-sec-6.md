@@ -1,0 +1,13 @@
+# SEC-6: in the browser's verifier, the files being checked could replace the roster
+
+**How it showed.** One of a rival's "receipts" was a made-up roster, and beside it a forged receipt showed as valid.
+
+**Cause.** Any dropped file that began with `{` was taken as the roster.
+
+**Fix.** The roster has a field of its own. A drop gives it only to the saved page while that has none, and only as a lone `.json` file. Any other
+`.json` file is ignored with a notice.
+
+**Test.** `SmuggledRosterTest`, in Chromium, drops the made-up roster alone and beside the forgery, under both kinds of name. The console's tour
+dropped each vector's roster together with its files. It now chooses the roster in the field, and expects the same verdicts.
+
+**Cost.** The roster cannot be dropped together with the files.
