@@ -11,6 +11,13 @@ java_major_version() {
     sed -n 's/^JAVA_VERSION="\([0-9]*\).*/\1/p' "$1/release" 2>/dev/null || true
 }
 
+# Java decodes its arguments by the locale. Without one, as under cron or in a bare container, it would lose all but ASCII.
+prefer_utf8() {
+    if [ "$(locale charmap 2>/dev/null)" = ANSI_X3.4-1968 ]; then
+        { export LC_ALL=C.UTF-8; } 2>/dev/null
+    fi
+}
+
 jdk_candidates() {
     echo "${JAVA_HOME:-}"
     if command -v "$java_tool" >/dev/null; then

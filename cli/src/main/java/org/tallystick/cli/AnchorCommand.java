@@ -40,11 +40,11 @@ final class AnchorCommand implements Callable<Integer> {
                             file,
                             anchored.encode(),
                             PosixFilePermissions.toString(Files.getPosixFilePermissions(file)));
-                    System.out.println(
-                            "Anchored " + file + " in epoch " + client.roster().epoch() + ".");
+                    System.out.println("Anchored " + SafeText.printable(file) + " in epoch "
+                            + client.roster().epoch() + ".");
                 } catch (InvalidProofException | CompletionException e) {
                     failures++;
-                    System.err.println("tally: " + file + " was left as it is: "
+                    System.err.println("tally: " + SafeText.printable(file) + " was left as it is: "
                             + Tally.unwrap(e).getMessage());
                 }
             }

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.tallystick.client.model.MemberChange;
 import org.tallystick.client.model.MemberListener;
 import org.tallystick.ledger.evidence.ProvenOffence;
@@ -13,11 +14,16 @@ import org.tallystick.ledger.wire.Standing;
 
 /** Tells the user about members' troubles, each only once while the client goes round and round. */
 final class MemberNotices implements MemberListener {
-    private final Roster roster;
+    private volatile Supplier<Roster> roster;
     private final Set<String> told = new HashSet<>();
 
     MemberNotices(Roster roster) {
-        this.roster = roster;
+        this.roster = () -> roster;
+    }
+
+    /** Evidence may be of keys or a group that the profile's roster does not know. */
+    void follow(Supplier<Roster> latest) {
+        roster = latest;
     }
 
     @Override
@@ -30,11 +36,12 @@ final class MemberNotices implements MemberListener {
         if (standing == Standing.CUT_OFF) {
             tellOnce(
                     "cut off",
-                    "Using " + roster.memberName(member) + ", which cannot reach a quorum. What it serves is verified"
+                    "Using " + roster.get().memberName(member)
+                            + ", which cannot reach a quorum. What it serves is verified"
                             + " but possibly stale, and nothing can be published.");
         } else if (standing == Standing.CURRENT && !told.isEmpty()) {
             told.clear();
-            System.err.println("Using " + roster.memberName(member) + ".");
+            System.err.println("Using " + roster.get().memberName(member) + ".");
         }
     }
 
@@ -43,7 +50,7 @@ final class MemberNotices implements MemberListener {
     public void onEvidence(ProvenOffence found) {
         System.err.println("Evidence: " + found.charge() + ". The members are being told.");
         try {
-            Path file = Files.write(Path.of(found.fileName()), found.toFile(roster));
+            Path file = Files.write(Path.of(found.fileName()), found.toFile(roster.get()));
             System.err.println("Check it with: tally verify " + file + " --roster FILE");
         } catch (IOException e) {
             System.err.println("It could not be saved here: " + CommandException.describe(e));

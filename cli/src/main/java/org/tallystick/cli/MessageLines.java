@@ -33,7 +33,7 @@ final class MessageLines {
         return line.toByteArray();
     }
 
-    static byte[] json(Message message) {
+    static byte[] json(Message message, boolean isTerminal) {
         ObjectNode json = JsonNodeFactory.instance
                 .objectNode()
                 .put("topic", message.topic())
@@ -57,7 +57,8 @@ final class MessageLines {
             json.put("undecodableBase64", message.record());
         }
         json.put("chainHash", message.chainHash().toString()).put("possiblyStale", message.possiblyStale());
-        return json.toString().getBytes(StandardCharsets.UTF_8);
+        // JSON escapes only the controls of ASCII.
+        return (isTerminal ? SafeText.printable(json.toString()) : json.toString()).getBytes(StandardCharsets.UTF_8);
     }
 
     private static void putBytes(ObjectNode json, String name, byte @Nullable [] bytes) {

@@ -3,6 +3,7 @@ package org.tallystick.cli;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientOptions;
@@ -35,6 +36,10 @@ final class ProfileOptions {
         return timeout;
     }
 
+    Optional<String> onlyMember() {
+        return Optional.ofNullable(onlyMember);
+    }
+
     boolean isGiven() {
         return file != null && !file.toString().isEmpty();
     }
@@ -59,13 +64,16 @@ final class ProfileOptions {
     /** The client reports on stderr whenever it leaves a member, and when reads may be stale. */
     TallyClient connect(ClientProfile profile) {
         Roster roster = profile.roster();
+        var notices = new MemberNotices(roster);
         ClientOptions options =
-                ClientOptions.DEFAULT.withRequestTimeout(timeout).withListener(new MemberNotices(roster));
+                ClientOptions.DEFAULT.withRequestTimeout(timeout).withListener(notices);
 
         if (onlyMember != null) {
             options = options.withOnlyMember(memberNamed(roster, onlyMember));
         }
-        return TallyClient.connect(profile, options);
+        TallyClient client = TallyClient.connect(profile, options);
+        notices.follow(client::roster);
+        return client;
     }
 
     static int memberNamed(Roster roster, String name) {

@@ -1,5 +1,9 @@
 package org.tallystick.cli;
 
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -8,6 +12,10 @@ import java.util.function.DoubleSupplier;
 /** On stderr. A terminal gets one line that is redrawn; a log gets a line now and then, and none for a short task. */
 final class ProgressBar implements AutoCloseable {
     private static final int WIDTH = 40;
+
+    /** {@link SafeOutput} would spell the carriage return out. */
+    private static final PrintStream RAW_ERROR =
+            new PrintStream(new FileOutputStream(FileDescriptor.err), true, StandardCharsets.UTF_8);
 
     private final boolean isTerminal = Terminal.find().isPresent();
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor();
@@ -30,7 +38,7 @@ final class ProgressBar implements AutoCloseable {
     private void draw() {
         isShown = true;
         String line = line(label, fraction.getAsDouble());
-        System.err.print(isTerminal ? "\r" + line : line + "\n");
+        RAW_ERROR.print(isTerminal ? "\r" + line : line + "\n");
     }
 
     @Override

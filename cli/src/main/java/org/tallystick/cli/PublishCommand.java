@@ -5,12 +5,13 @@ import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -49,12 +50,12 @@ final class PublishCommand implements Callable<Integer> {
     private @Nullable String key;
 
     @Option(names = "--header", paramLabel = "NAME=VALUE", description = "A header for every message. May be repeated.")
-    private Map<String, String> headers = new LinkedHashMap<>();
+    private List<String> headers = new ArrayList<>();
 
     @Option(
             names = "--receipts",
             paramLabel = "DIR",
-            description = "Save each message's receipt as DIR/TOPIC-PARTITION-OFFSET.receipt.")
+            description = "Save each message's receipt as DIR/TOPIC-PARTITION-OFFSET.receipt. None is ever replaced.")
     private @Nullable Path receipts;
 
     @Option(names = "--whole", description = "Publish all of stdin as one message, byte for byte.")
@@ -85,6 +86,9 @@ final class PublishCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         if (instance != null && (instance < 0 || instance >= PublisherId.INSTANCES)) {
             throw new CommandException("An instance is a number from 0 to 2^62 - 1.");
+        }
+        if (!headers.stream().allMatch(header -> header.contains("="))) {
+            throw new CommandException("Nothing was published: write each header as NAME=VALUE.");
         }
         Input input = openInput();
         if (receipts != null) {
@@ -149,8 +153,9 @@ final class PublishCommand implements Callable<Integer> {
         if (key != null) {
             message = message.withKey(key.getBytes(StandardCharsets.UTF_8));
         }
-        for (Map.Entry<String, String> header : headers.entrySet()) {
-            message = message.withHeader(Header.of(header.getKey(), header.getValue()));
+        for (String header : headers) {
+            int equals = header.indexOf('=');
+            message = message.withHeader(Header.of(header.substring(0, equals), header.substring(equals + 1)));
         }
         return message;
     }
@@ -182,11 +187,22 @@ final class PublishCommand implements Callable<Integer> {
     private void save(Receipt receipt) throws IOException {
         if (receipts != null) {
             // A topic's name may be as long as a file's.
-            String name = topicName.substring(0, Math.min(topicName.length(), 200));
-
-            Files.write(
-                    receipts.resolve(name + "-" + receipt.partition() + "-" + receipt.offset() + ".receipt"),
-                    receipt.encode());
+            String name = topicName.substring(0, Math.min(topicName.length(), 200)) + "-" + receipt.partition() + "-"
+                    + receipt.offset();
+            // A receipt in the way may be all that proves a lost message, or another exchange's. Both are kept.
+            for (int copy = 1; ; copy++) {
+                Path file = receipts.resolve(name + (copy == 1 ? "" : "." + copy) + ".receipt");
+                try {
+                    Files.write(file, receipt.encode(), StandardOpenOption.CREATE_NEW);
+                    if (copy > 1) {
+                        System.err.println(name + ".receipt was there already, and was left alone. The new receipt is "
+                                + file + ". If both are of this exchange, it has lost the earlier message.");
+                    }
+                    return;
+                } catch (FileAlreadyExistsException taken) {
+                    // The next number is tried.
+                }
+            }
         }
     }
 }

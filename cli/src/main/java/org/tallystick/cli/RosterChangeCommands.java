@@ -115,12 +115,16 @@ final class RosterChangeCommands {
             RosterFile old = RosterFile.readDraft(file);
             try (TallyClient client = governance.connect()) {
                 long answers = askAll(client);
+                var foreign = new CommandException(
+                        file + " was left alone: it is not the roster of the exchange that answered.");
+                if (!old.roster().exchange().equals(client.roster().exchange())) {
+                    throw foreign;
+                }
                 Roster latest;
                 try {
                     latest = EpochProof.extend(old.roster(), EpochProof.chainOf(client.roster()));
                 } catch (InvalidProofException e) {
-                    throw new CommandException(
-                            file + " was left alone: it is not the roster of the exchange that answered.");
+                    throw foreign;
                 }
                 if (latest.epoch() > old.roster().epoch()) {
                     new RosterFile(latest, old.signatures()).write(file);

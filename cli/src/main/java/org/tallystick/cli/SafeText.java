@@ -3,6 +3,7 @@ package org.tallystick.cli;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -29,13 +30,16 @@ final class SafeText {
 
     /** Escapes what could start a new line, steer a terminal or reverse the text, and so pass for other output. */
     static String printable(String text) {
+        return printableLines(text).replace("\n", "\\n");
+    }
+
+    /** Like {@link #printable(String)}, but line feeds stay. */
+    static String printableLines(String text) {
         var shown = new StringBuilder(text.length());
         for (int i = 0; i < text.length(); i++) {
             char c = text.charAt(i);
             boolean isDirectional = (c >= 0x202a && c <= 0x202e) || (c >= 0x2066 && c <= 0x2069);
-            if (c == '\n') {
-                shown.append("\\n");
-            } else if ((Character.isISOControl(c) && c != '\t') || isDirectional) {
+            if ((Character.isISOControl(c) && c != '\t' && c != '\n') || isDirectional) {
                 shown.append("\\u").append(HexFormat.of().toHexDigits(c));
             } else {
                 shown.append(c);
@@ -46,6 +50,11 @@ final class SafeText {
 
     static String printable(byte @Nullable [] bytes) {
         return bytes == null ? "" : printable(new String(bytes, StandardCharsets.UTF_8));
+    }
+
+    /** Whoever sends a file chooses its name. */
+    static String printable(Path file) {
+        return printable(file.toString());
     }
 
     static String count(long count, String noun) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -54,11 +55,21 @@ final class StatusCommand implements Callable<Integer> {
                 nodes = ask(client);
             }
             Roster roster = client.roster();
+            Optional<String> only = profile.onlyMember();
+            if (only.isPresent()) {
+                nodes = nodes.stream()
+                        .filter(node -> node.memberName().equals(only.get()))
+                        .toList();
+            }
             if (json) {
                 System.out.println(
                         new ObjectMapper().writerWithDefaultPrettyPrinter().writeValueAsString(nodes));
             } else {
                 printTable(roster, nodes);
+            }
+            if (only.isPresent()) {
+                throw new CommandException("Only " + only.get() + " was asked, which cannot show whether a group"
+                        + " certifies. Leave out --only-member for that.");
             }
             for (int group = 0; group < roster.groups().size(); group++) {
                 GroupHealth health = healthOf(roster, group, nodes);
@@ -132,7 +143,8 @@ final class StatusCommand implements Callable<Integer> {
         for (MemberStatus node : nodes) {
             Address address = roster.group(node.group()).node(node.member()).clientAddress();
             NodeStatus status = node.status();
-            String conduct = opinionsOf(roster, node, nodes).conduct();
+            boolean hasWitnesses = nodes.stream().anyMatch(other -> other.member() != node.member());
+            String conduct = hasWitnesses ? opinionsOf(roster, node, nodes).conduct() : "?";
             if (status == null) {
                 table.add(node.memberName(), node.group(), address, "no answer", conduct);
                 continue;

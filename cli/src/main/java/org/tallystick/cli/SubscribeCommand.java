@@ -27,6 +27,9 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "subscribe", description = "Print each verified message on a line.")
 final class SubscribeCommand implements Callable<Integer> {
+    /** The name is stored with a length of 16 bits, at up to three bytes a character. */
+    private static final int MAX_GROUP_CHARACTERS = 10_000;
+
     @Parameters(paramLabel = "TOPIC")
     private String topicName = "";
 
@@ -103,8 +106,7 @@ final class SubscribeCommand implements Callable<Integer> {
             print(subscriber, saved);
             return 0;
         } catch (IOException e) {
-            // As in `tally subscribe | head`, the reader has seen all that it wants.
-            if ("Broken pipe".equals(e.getMessage())) {
+            if (SafeOutput.isReaderGone(e)) {
                 return 0;
             }
             throw new CommandException("The output could not be written: " + CommandException.describe(e));
@@ -124,6 +126,9 @@ final class SubscribeCommand implements Callable<Integer> {
         if (group != null && partition != null) {
             throw new CommandException("A group reads every partition. Leave out --group or --partition.");
         }
+        if (group != null && group.length() > MAX_GROUP_CHARACTERS) {
+            throw new CommandException("A group's name may have at most " + MAX_GROUP_CHARACTERS + " characters.");
+        }
         if (sinceMillis != null) {
             return Start.time(sinceMillis);
         }
@@ -136,7 +141,7 @@ final class SubscribeCommand implements Callable<Integer> {
     private void print(Subscriber subscriber, @Nullable SavedPositions saved) throws IOException {
         // System.out would swallow write errors.
         OutputStream out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 64 * 1024);
-        boolean isTerminal = Terminal.find().isPresent();
+        boolean isTerminal = Terminal.showsOutput();
         long printed = 0;
         while (printed < max) {
             List<Message> messages = poll(subscriber);
@@ -164,7 +169,7 @@ final class SubscribeCommand implements Callable<Integer> {
             out.write(value);
             return;
         }
-        byte[] line = json ? MessageLines.json(message) : MessageLines.plain(message, isTerminal);
+        byte[] line = json ? MessageLines.json(message, isTerminal) : MessageLines.plain(message, isTerminal);
         if (!json && !isTerminal && line.length != value.length && !hasWarnedOfLineFeeds) {
             hasWarnedOfLineFeeds = true;
             System.err.println(

@@ -14,7 +14,10 @@ final class Table {
 
     /** A row may have fewer cells than there are headings. */
     void add(Object... cells) {
-        rows.add(Arrays.stream(cells).map(String::valueOf).toList());
+        rows.add(Arrays.stream(cells)
+                .map(String::valueOf)
+                .map(SafeText::printable)
+                .toList());
     }
 
     void print() {

@@ -1,9 +1,11 @@
 package org.tallystick.cli;
 
+import java.io.FileDescriptor;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.concurrent.CompletionException;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.config.ConfigException;
@@ -74,7 +76,29 @@ public final class Tally {
     private Tally() {}
 
     public static void main(String[] args) {
-        System.exit(new CommandLine(new Tally())
+        String command = args.length == 0 ? "" : args[0];
+        var out = new SafeOutput(FileDescriptor.out);
+        System.setOut(out.printer());
+        System.setErr(new SafeOutput(FileDescriptor.err).printer());
+        int exitCode = execute(args);
+        // To call a publish failed that was acknowledged would have its messages sent twice.
+        if (out.failure().isPresent() && !command.equals("publish")) {
+            System.err.println("tally: The command ran, but its output could not be written: "
+                    + CommandException.describe(out.failure().get()));
+            exitCode = Math.max(exitCode, 1);
+        }
+        System.exit(exitCode);
+    }
+
+    private static int execute(String[] args) {
+        // Java puts this character for bytes that it cannot decode. Signing that would log what nobody wrote.
+        if (Arrays.stream(args).anyMatch(argument -> argument.indexOf('\ufffd') >= 0)) {
+            System.err.println("tally: Nothing was done, because an argument is not text in this locale's encoding."
+                    + " Write it in UTF-8, and set LC_ALL to a UTF-8 locale that `locale -a` lists.");
+            return CommandLine.ExitCode.USAGE;
+        }
+        return new CommandLine(new Tally())
+                .setColorScheme(CommandLine.Help.defaultColorScheme(CommandLine.Help.Ansi.OFF))
                 // A key or a file name may start with @.
                 .setExpandAtFiles(false)
                 .registerConverter(Duration.class, new SecondsConverter())
@@ -82,15 +106,18 @@ public final class Tally {
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setUsageHelpWidth(100)
                 .setExecutionExceptionHandler((failure, command, _) -> report(failure, command.getErr()))
-                .execute(args));
+                .execute(args);
     }
 
     private static int report(Throwable failure, PrintWriter err) {
         Throwable cause = unwrap(failure);
         switch (cause) {
-            case CommandException _, ClientException _, ConfigException _, ServedElsewhereException _ ->
-                err.println("tally: " + cause.getMessage());
-            case MalformedException _ -> err.println("tally: Nothing was done, because " + cause.getMessage() + ".");
+            case CommandException _ -> err.println("tally: " + cause.getMessage());
+            // These may quote a rival's file, or a member's answer.
+            case ClientException _, ConfigException _, ServedElsewhereException _ ->
+                err.println(SafeText.printable("tally: " + cause.getMessage()));
+            case MalformedException _ ->
+                err.println(SafeText.printable("tally: Nothing was done, because " + cause.getMessage() + "."));
             case IOException io -> err.println("tally: " + CommandException.describe(io));
             case UncheckedIOException io -> err.println("tally: " + CommandException.describe(io.getCause()));
             default -> {

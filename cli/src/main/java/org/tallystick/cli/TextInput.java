@@ -3,6 +3,7 @@ package org.tallystick.cli;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.channels.FileChannel;
@@ -37,9 +38,8 @@ final class TextInput extends InputStream {
         }
         // A terminal may have a position, but it has no size.
         if (file.size() > start) {
-            var check = new TextInput(in);
-            check.skipNBytes(file.size() - start);
-            check.requireText(new byte[0], 0, 0, true);
+            // To its end, and not to its size, which the files in /sys overstate.
+            new TextInput(in).transferTo(OutputStream.nullOutputStream());
             file.position(start);
         }
         return new TextInput(in);

@@ -23,13 +23,19 @@ final class TopicCommand {
         try (TallyClient client = profile.connect()) {
             TopicCreation creation = client.createTopic(request).join();
             Topic topic = creation.topic();
+            int groups = topic.groups().size();
+            int groupsAsked = Math.min(
+                    Math.min(request.spread(), request.partitionCount()),
+                    client.roster().groups().size());
             String shape = SafeText.count(topic.partitionCount(), "partition") + " and retention "
                     + describe(topic.retention()) + (topic.checksSignatures() ? " (all signatures checked)" : "")
+                    + (groups > 1 || request.spread() > 1 ? ", in " + SafeText.count(groups, "group") : "")
                     + (topic.access().equals(Access.OPEN)
                             ? ""
                             : ", for the publishers " + topic.access().publishers() + " and the readers "
                                     + topic.access().readers());
             if (topic.partitionCount() != request.partitionCount()
+                    || (creation.alreadyExisted() && groups != groupsAsked)
                     || !topic.retention().equals(request.retention())
                     || topic.checksSignatures() != request.checksSignatures()
                     || !topic.access().equals(request.accessFor(topic.owner()))) {

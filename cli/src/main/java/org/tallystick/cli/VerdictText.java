@@ -43,18 +43,19 @@ final class VerdictText {
         try {
             verdict = check(file, roster);
         } catch (IOException e) {
-            System.err.println("tally: " + file + " cannot be read: " + CommandException.describe(e));
+            System.err.println(
+                    "tally: " + SafeText.printable(file) + " cannot be read: " + CommandException.describe(e));
             return false;
         }
         if (asJson) {
             System.out.println(verdict.toJson());
             return !(verdict instanceof FileVerdict.Invalid);
         }
-        String valid = "VALID  " + file + "\n";
+        String valid = "VALID  " + SafeText.printable(file) + "\n";
         System.out.println(
                 switch (verdict) {
                     case FileVerdict.Invalid(String reason) ->
-                        "INVALID  " + file + ": " + SafeText.printable(reason) + ".";
+                        "INVALID  " + SafeText.printable(file) + ": " + SafeText.printable(reason) + ".";
                     case FileVerdict.OfReceipt of ->
                         valid
                                 + describe(of.receipt(), of.roster())
