@@ -5,8 +5,7 @@
 **Cause.** Only partitions that had printed something were saved. The next run started the others at the new end.
 
 **Fix.** `SavedPositions.resume` saves the start of every partition that has no bookmark before it completes, so apps are mended as well as the
-command. An end or a checkpoint is saved as the position that the subscriber fixed, a time as its offset, and an offset as it is. `Start.earliest()`
-is not saved, as it skips nothing that is kept.
+command. An end or a checkpoint is saved as the position that the subscriber fixed, and any other start as its offset.
 
 **Siblings.** A first run that prints nothing, and a first run `--from-beginning` followed by one without. A group's name of 70,000 characters is
 refused in words.

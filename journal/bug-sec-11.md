@@ -8,6 +8,6 @@ unknown setting in `roster assemble`.
 **Fix.** Standard output and error pass through `SafeOutput`, which spells out every control but the line feed and the tab. Line feeds are spelled out
 in file names, in the cells of tables, and in errors that may quote a file or a member.
 
-**Test.** `RivalsTextTest`. The reproducer's two tests of an address are left out, since an address may no longer hold such characters (SEC-8).
+**Test.** `RivalsTextTest`.
 
 **Cost.** `--help` has no colours.

@@ -106,8 +106,7 @@ public final class SavedPositions implements AutoCloseable {
     }
 
     private CompletableFuture<Void> saveStarts(Subscriber subscriber, Set<TopicPartition> partitions, Start start) {
-        // The oldest message moves only past what has expired, so that start skips nothing.
-        if (partitions.isEmpty() || start == Start.Landmark.EARLIEST) {
+        if (partitions.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
         var bookmarks = new ConcurrentHashMap<TopicPartition, Bookmark>();
@@ -115,10 +114,11 @@ public final class SavedPositions implements AutoCloseable {
             partitions.forEach(partition -> bookmarks.put(partition, new Bookmark(offset.offset(), null, "")));
             return save(bookmarks);
         }
-        if (start instanceof Start.Time time) {
+        if (start instanceof Start.Time || start == Start.Landmark.EARLIEST) {
+            long timeMillis = start instanceof Start.Time time ? time.timeMillis() : 0;
             return forAll(
                             partitions,
-                            partition -> client.offsetAt(partition, time.timeMillis())
+                            partition -> client.offsetAt(partition, timeMillis)
                                     .thenAccept(offset -> bookmarks.put(partition, new Bookmark(offset, null, ""))))
                     .thenCompose(found -> save(bookmarks));
         }

@@ -10,6 +10,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.tallystick.client.SavedPositions;
+import org.tallystick.client.Subscriber;
+import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.Start;
+import org.tallystick.config.ClientProfile;
 
 /** A reader of a group misses nothing that is published while it is away, in whichever partition. */
 class GroupGoesOnTest {
@@ -51,6 +57,23 @@ class GroupGoesOnTest {
         rig.shell("echo away | tally publish " + topic).succeeded();
 
         assertThat(rig.tally(subscribe + " --max 1 --idle 10").lines()).containsExactly("away");
+    }
+
+    @Test
+    void aGroupThatAnAppBeganAtTheEarliestMissesNothingWhenTheCommandGoesOn() {
+        rig.tally("topic create earliest").succeeded();
+        try (TallyClient client =
+                        TallyClient.connect(ClientProfile.read(rig.files().profileFile()), ClientOptions.DEFAULT);
+                Subscriber subscriber = client.newSubscriber();
+                SavedPositions saved = client.savedPositions("app")) {
+            saved.resume(subscriber, client.topic("earliest").join(), Start.earliest())
+                    .join();
+        }
+
+        rig.shell("echo away | tally publish earliest").succeeded();
+
+        assertThat(rig.tally("subscribe earliest --group app --max 1 --idle 10").lines())
+                .containsExactly("away");
     }
 
     @Test

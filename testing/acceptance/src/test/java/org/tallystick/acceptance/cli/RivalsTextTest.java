@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.acceptance.cli.TallyProcess.Result;
+import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.Founding;
 
 /** No text that another organization has chosen may start a line of a command's output, or steer the terminal. */
@@ -24,6 +25,19 @@ class RivalsTextTest {
     @BeforeAll
     static void found() {
         Founding.onLoopback(folder.resolve("exchange"), 4);
+    }
+
+    /** Whether the roster is refused or shown. */
+    @Test
+    void inspectAndStatusEscapeAMembersAddress() throws IOException {
+        ExchangeFolder files = Founding.onLoopback(folder.resolve("hostile"), 4);
+        String address = files.roster().group(0).node(3).clientAddress().toString();
+        Files.writeString(
+                files.rosterFile(),
+                Files.readString(files.rosterFile()).replace(address, "node\\u001b[1A\\r\\nWrote:7200"));
+
+        assertHarmless(tally("roster", "inspect", "hostile/roster.json"));
+        assertHarmless(tally("status", "--profile", "hostile/client.profile", "--timeout", "1"));
     }
 
     @Test
