@@ -10,6 +10,14 @@ public interface Acceptor {
         return Runtime.getRuntime().maxMemory() / 16;
     }
 
+    /**
+     * How much may wait behind the full sockets of one member's node and apps together. Of a connection's frames, it counts only
+     * those that keep it writable: whoever sends more must bound that.
+     */
+    default long backlogBudgetBytes(int member) {
+        return Long.MAX_VALUE;
+    }
+
     /** The loop that a connection should live on, which may be another transport's. */
     default Loop loopFor(RemoteIdentity peer, int lane, Loop present) {
         return present;

@@ -47,6 +47,10 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
     private boolean hasBegunHandshake;
     private boolean awaitsTurn;
     private @Nullable Future<?> deadline;
+    private @Nullable Future<?> recordWatch;
+
+    /** How often reading has gone on after being held back. Meanwhile no record could be finished. */
+    private long resumptions;
 
     ChannelDriver(Connection connection, SSLEngine engine, ConnectionSetup setup) {
         this.connection = connection;
@@ -123,11 +127,34 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
             if (records.hasEnded()) {
                 connection.channel.close();
             }
+            watchUnfinishedRecord();
         } catch (TransportException e) {
             refuse(e);
         } catch (SSLException | RuntimeException e) {
             failOn(e);
         }
+    }
+
+    /**
+     * A record's length is not checked until the record is whole. If it has been damaged, the frames that follow vanish into that
+     * record, which on a quiet connection may never fill. So one that stays unfinished for four handshakes' time ends the connection.
+     */
+    private void watchUnfinishedRecord() {
+        if (recordWatch != null || !records.isWithinRecord() || connection.closeCause() != null) {
+            return;
+        }
+        long progress = records.recordsOpened() + resumptions;
+        Runnable look = () -> {
+            recordWatch = null;
+            if (unread == null && records.recordsOpened() + resumptions == progress) {
+                connection.fail(new TransportException(Reason.TIMED_OUT, "a TLS record was left unfinished"));
+            } else {
+                watchUnfinishedRecord();
+            }
+        };
+        recordWatch = connection
+                .loop()
+                .schedule(look, 4 * connection.limits.handshakeTimeout().toMillis() * 1000);
     }
 
     /** Returns false if some of it must wait. */
@@ -189,6 +216,7 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
         }
         if (waiting.isEmpty()) {
             unread = null;
+            resumptions++;
             connection.channel.config().setAutoRead(true);
             connection.loop().stayAwake();
         } else {
@@ -262,16 +290,23 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
         context.close(closed);
     }
 
+    /** An open connection ends as MALFORMED only for bytes that its peer has authenticated, since the peer is blamed for that. */
     private void failOn(Throwable cause) {
-        if (cause instanceof SSLException) {
+        boolean hasOpened = connection.handler() != null;
+        if (cause instanceof SSLException && hasOpened) {
+            connection.fail(new TransportException(
+                    Reason.UNREACHABLE, "the connection broke: a TLS record failed its check", cause));
+        } else if (cause instanceof SSLException) {
             connection.fail(new TransportException(
                     Reason.MALFORMED, "the other end does not speak this protocol's TLS", cause));
         } else if (cause instanceof IOException) {
             connection.fail(TransportException.brokenBy(cause));
         } else {
             LOG.error("Closing the connection with {} after an unexpected error", connection.remoteAddress(), cause);
-            connection.fail(
-                    new TransportException(Reason.MALFORMED, "handling the connection failed: " + cause, cause));
+            connection.fail(new TransportException(
+                    hasOpened ? Reason.UNREACHABLE : Reason.MALFORMED,
+                    "handling the connection failed: " + cause,
+                    cause));
         }
     }
 
@@ -297,6 +332,9 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
 
     private void onClosed() {
         cancelDeadline();
+        if (recordWatch != null) {
+            recordWatch.cancel(false);
+        }
         if (unread != null) {
             unread.forEach(ChannelDriver::release);
             unread = null;

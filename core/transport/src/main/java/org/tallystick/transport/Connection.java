@@ -16,6 +16,11 @@ public final class Connection {
 
     final Channel channel;
     final LinkLimits limits;
+
+    /** Only an accepted connection has them. */
+    @Nullable
+    BacklogBudgets backlogBudgets;
+
     private volatile Loop loop;
     private volatile long queuedBytes;
     private @Nullable FrameWriter writer;
@@ -211,7 +216,7 @@ public final class Connection {
         closeFor(new TransportException(Reason.CLOSED, "closed by this end"));
     }
 
-    private void closeFor(TransportException cause) {
+    void closeFor(TransportException cause) {
         isOpen = false;
         Loop present = loop;
         present.execute(() -> {

@@ -14,9 +14,12 @@ final class FrameBudgets {
     }
 
     AtomicLong of(RemoteIdentity peer) {
-        int member = peer instanceof RemoteIdentity.App app
+        return byMember.computeIfAbsent(memberOf(peer), ignored -> new AtomicLong(bytesEach));
+    }
+
+    static int memberOf(RemoteIdentity peer) {
+        return peer instanceof RemoteIdentity.App app
                 ? app.credential().app().member()
                 : ((RemoteIdentity.Node) peer).member();
-        return byMember.computeIfAbsent(member, ignored -> new AtomicLong(bytesEach));
     }
 }

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class FrameWriter {
     private static final ByteBuffer NOTHING = ByteBuffer.allocate(0);
 
+    /** What a waiting frame takes on the heap besides its bytes, which matters for tiny ones. */
+    private static final int FRAME_OVERHEAD_BYTES = 64;
+
     /** The place of this connection's latest frame in its loop's {@link SendQueue}. */
     int lastQueued = SendQueue.NONE;
 
@@ -29,6 +32,15 @@ final class FrameWriter {
     private final @Nullable Socket socket;
 
     private int unfinishedWrites;
+
+    /** The direct memory of those writes. */
+    private long unfinishedBytes;
+
+    /** The budget that this connection's backlog is charged to. Null until it has had one. */
+    private BacklogBudgets.@Nullable Budget budget;
+
+    private boolean isCharged;
+    private boolean hasMoved;
     private boolean isBroken;
     private @Nullable ArrayDeque<WireFrame> backlog;
 
@@ -57,6 +69,23 @@ final class FrameWriter {
     void finish(SharedBuffers bench) {
         encrypt(bench);
         transmit(bench);
+        charge();
+    }
+
+    /** Costs nothing while the socket takes all that it is given. */
+    private void charge() {
+        boolean holds = unfinishedWrites > 0 && !isBroken;
+        if (holds && budget == null && connection.backlogBudgets != null && connection.isOpen()) {
+            budget = connection.backlogBudgets.of(connection.peer());
+        }
+        if (budget != null && (holds || isCharged)) {
+            long bytes = unfinishedBytes
+                    + Math.min(connection.queuedBytes(), connection.limits.writableBytes())
+                    + (backlog == null ? 0 : (long) FRAME_OVERHEAD_BYTES * backlog.size());
+            budget.set(connection, holds ? bytes : 0, hasMoved);
+            isCharged = holds;
+            hasMoved = false;
+        }
     }
 
     /** Sends what TLS itself has to say: a step of the handshake, an alert, or the notice of closing. */
@@ -88,6 +117,7 @@ final class FrameWriter {
     void abandon() {
         isBroken = true;
         backlog = null;
+        charge();
     }
 
     /** Returns false if the socket filled up before all of the frame was taken. */
@@ -164,19 +194,23 @@ final class FrameWriter {
 
     private void transmitLater(ByteBuffer encrypted, int frameBytes) {
         Channel channel = connection.channel;
-        var written = channel.writeAndFlush(
-                channel.alloc().directBuffer(encrypted.remaining()).writeBytes(encrypted));
+        int bytes = encrypted.remaining();
+        var written = channel.writeAndFlush(channel.alloc().directBuffer(bytes).writeBytes(encrypted));
         if (written.isSuccess()) {
             connection.onWritten(frameBytes);
             return;
         }
         unfinishedWrites++;
+        unfinishedBytes += bytes;
         connection.loop().stayAwake();
         written.addListener(done -> connection.loop().execute(() -> {
             unfinishedWrites--;
+            unfinishedBytes -= bytes;
             if (done.isSuccess()) {
                 connection.onWritten(frameBytes);
+                hasMoved = true;
                 writeBacklog();
+                charge();
             } else {
                 breakOn(done.cause());
             }

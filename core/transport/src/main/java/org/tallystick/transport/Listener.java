@@ -38,7 +38,7 @@ public final class Listener implements AutoCloseable {
 
     /** A node that listens at this address is likely to call from there too. */
     public void expectCallsFrom(Address address, Loop loop) {
-        loop.execute(() -> Resolver.resolve(address, loop, resolved -> {
+        loop.execute(() -> Resolver.SYSTEM.resolve(address, loop, resolved -> {
             if (!resolved.isUnresolved()) {
                 expect(address, SourceAddress.of(resolved));
             }

@@ -2,27 +2,108 @@ package org.tallystick.transport;
 
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.roster.Address;
 
-/** Looks host names up away from the network threads, because a slow name server would stall every connection. */
+/**
+ * Looks host names up away from the network threads, because a slow name server would stall every connection. Each member runs
+ * its own name servers, so no host's lookup ever waits behind another's: each has at most one, on a thread of its own.
+ *
+ * <p>A host whose lookup fails or is slow keeps its last address. That is safe, since only the handshake says who is there.
+ */
 final class Resolver {
-    private static final Executor LOOKUPS = Executors.newFixedThreadPool(4, new DefaultThreadFactory("resolver", true));
+    static final Resolver SYSTEM = new Resolver(host -> new InetSocketAddress(host, 0).getAddress());
 
-    private Resolver() {}
+    private static final Executor THREADS = Executors.newCachedThreadPool(new DefaultThreadFactory("resolver", true));
+
+    /** Well within the time for a handshake. */
+    private static final long KNOWN_HOST_WAIT_MICROS = TimeUnit.SECONDS.toMicros(1);
+
+    /** It bounds how many callers pile up behind a lookup that never ends. */
+    private static final long NEW_HOST_WAIT_MICROS = TimeUnit.SECONDS.toMicros(60);
+
+    private final Function<String, @Nullable InetAddress> lookUp;
+
+    /** Only the hosts of rosters come here. */
+    private final Map<String, Host> hosts = new ConcurrentHashMap<>();
+
+    /** @param lookUp it blocks, and gives null for an unknown host */
+    Resolver(Function<String, @Nullable InetAddress> lookUp) {
+        this.lookUp = lookUp;
+    }
 
     /** Called on the loop, as is {@code next}. An unknown host gives an unresolved address, to which connecting fails. */
-    static void resolve(Address address, Loop loop, Consumer<InetSocketAddress> next) {
+    void resolve(Address address, Loop loop, Consumer<InetSocketAddress> next) {
         if (NetUtil.isValidIpV4Address(address.host()) || NetUtil.isValidIpV6Address(address.host())) {
             next.accept(new InetSocketAddress(address.host(), address.port()));
             return;
         }
-        LOOKUPS.execute(() -> {
-            var resolved = new InetSocketAddress(address.host(), address.port());
-            loop.execute(() -> next.accept(resolved));
-        });
+        Host host = hosts.computeIfAbsent(address.host(), Host::new);
+        var over = new CompletableFuture<Boolean>();
+        Future<?> timer = loop.schedule(
+                () -> over.complete(true), host.last == null ? NEW_HOST_WAIT_MICROS : KNOWN_HOST_WAIT_MICROS);
+        host.await(over);
+        over.thenRunAsync(
+                () -> {
+                    timer.cancel(false);
+                    InetAddress found = host.last;
+                    next.accept(
+                            found == null
+                                    ? InetSocketAddress.createUnresolved(address.host(), address.port())
+                                    : new InetSocketAddress(found, address.port()));
+                },
+                loop);
+    }
+
+    private final class Host {
+        private final String name;
+        private final ArrayDeque<CompletableFuture<Boolean>> waiting = new ArrayDeque<>();
+        private boolean isLookingUp;
+        private volatile @Nullable InetAddress last;
+
+        Host(String name) {
+            this.name = name;
+        }
+
+        synchronized void await(CompletableFuture<Boolean> over) {
+            if (!isLookingUp) {
+                THREADS.execute(this::lookUp);
+                isLookingUp = true;
+            }
+            while (!waiting.isEmpty() && waiting.element().isDone()) {
+                waiting.remove();
+            }
+            waiting.add(over);
+        }
+
+        private void lookUp() {
+            InetAddress found = null;
+            try {
+                found = lookUp.apply(name);
+            } finally {
+                finish(found);
+            }
+        }
+
+        private synchronized void finish(@Nullable InetAddress found) {
+            if (found != null) {
+                last = found;
+            }
+            isLookingUp = false;
+            waiting.forEach(over -> over.complete(true));
+            waiting.clear();
+        }
     }
 }

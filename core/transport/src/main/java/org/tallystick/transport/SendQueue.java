@@ -20,6 +20,9 @@ final class SendQueue {
 
     private static final int MAX_KEPT_BYTES = 4 * Limits.MIB;
 
+    /** One turn may answer thousands of connections. What it has queued leaves early once there are so many frames. */
+    private static final int MAX_FRAMES = 65_536;
+
     private final Loop loop;
     private final Runnable flush = this::flush;
     private @Nullable WireFrame[] frames = new WireFrame[64];
@@ -46,6 +49,9 @@ final class SendQueue {
     }
 
     void add(FrameWriter writer, WireFrame frame) {
+        if (size == MAX_FRAMES) {
+            flush();
+        }
         if (size == 0) {
             loop.execute(flush);
         } else if (size == frames.length) {

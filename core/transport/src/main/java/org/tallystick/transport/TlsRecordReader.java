@@ -21,6 +21,7 @@ final class TlsRecordReader {
     private byte @Nullable [] unopened;
     private boolean isShakingHands = true;
     private boolean hasEnded;
+    private long recordsOpened;
 
     TlsRecordReader(SSLEngine engine, FrameWriter writer) {
         this.engine = engine;
@@ -29,6 +30,15 @@ final class TlsRecordReader {
 
     boolean isShakingHands() {
         return isShakingHands;
+    }
+
+    /** Whether a part of a record waits for the rest. */
+    boolean isWithinRecord() {
+        return unopened != null && !isShakingHands;
+    }
+
+    long recordsOpened() {
+        return recordsOpened;
     }
 
     /** Whether the other end has said that nothing more will come. */
@@ -54,6 +64,11 @@ final class TlsRecordReader {
             plain.put(bench.recordIn.flip());
             isShakingHands &= result.getHandshakeStatus() != HandshakeStatus.FINISHED;
             hasEnded = result.getStatus() == SSLEngineResult.Status.CLOSED;
+            recordsOpened += result.bytesConsumed() > 0 ? 1 : 0;
+            if (!isShakingHands && !hasEnded && result.getHandshakeStatus() == HandshakeStatus.NEED_WRAP) {
+                // BoringSSL reports a damaged record only thus: its engine asks for nothing, and the wrap throws.
+                answer(bench);
+            }
             boolean hasSpoken = (isShakingHands || result.getHandshakeStatus() != HandshakeStatus.NOT_HANDSHAKING)
                     && !hasEnded
                     && continueHandshake(bench);
@@ -82,6 +97,14 @@ final class TlsRecordReader {
         rest.get(unopened);
     }
 
+    private void answer(SharedBuffers bench) throws SSLException {
+        if (writer.isBlocked() && !isShakingHands) {
+            // Otherwise answers to requests for new keys could pile up without bound.
+            throw new SSLException("the other end asks for answers, but does not read them");
+        }
+        writer.writeControl(bench);
+    }
+
     /** Does all that needs no more input, and returns whether there was any such thing. */
     boolean continueHandshake(SharedBuffers bench) throws SSLException {
         for (int steps = 0; ; steps++) {
@@ -89,11 +112,10 @@ final class TlsRecordReader {
             if (status == HandshakeStatus.NEED_TASK) {
                 engine.getDelegatedTask().run();
             } else if (status == HandshakeStatus.NEED_WRAP) {
-                if (steps > MAX_STEPS || (writer.isBlocked() && !isShakingHands)) {
-                    // Otherwise answers to requests for new keys could pile up without bound.
-                    throw new SSLException("the other end asks for answers, but does not read them");
+                if (steps > MAX_STEPS) {
+                    throw new SSLException("the handshake does not end");
                 }
-                writer.writeControl(bench);
+                answer(bench);
             } else {
                 isShakingHands &= status == HandshakeStatus.NEED_UNWRAP;
                 return steps > 0;

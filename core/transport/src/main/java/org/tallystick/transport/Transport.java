@@ -48,6 +48,9 @@ public final class Transport implements AutoCloseable {
     /** After a long outage TCP would wait minutes to try again. A new connection is quicker. */
     private static final int STALL_MILLIS = 10_000;
 
+    private static final int IDLE_SECONDS = 120;
+    private static final int IDLE_PROBES = 6;
+
     /** Room for a failed member's share of clients. A longer queue would only hold callers that have given up. */
     private static final int ACCEPT_BACKLOG = 512;
 
@@ -153,7 +156,7 @@ public final class Transport implements AutoCloseable {
                             engine,
                             new ConnectionSetup(greeting.rosters(), greeting, unlimited, () -> tls.forget(engine)))
                     .start();
-            Resolver.resolve(
+            Resolver.SYSTEM.resolve(
                     address,
                     loop,
                     resolved -> channel.connect(resolved).addListener(attempt -> {
@@ -174,6 +177,7 @@ public final class Transport implements AutoCloseable {
         var listener = new Listener(maxConnections);
         var greeting = new Greeting.Callee(acceptor, listener);
         var frameBudgets = new FrameBudgets(acceptor.frameBudgetBytes());
+        var backlogBudgets = new BacklogBudgets(acceptor::backlogBudgetBytes);
         ChannelFuture binding = new ServerBootstrap()
                 .group(group)
                 .channel(usesEpoll ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
@@ -184,8 +188,12 @@ public final class Transport implements AutoCloseable {
                     @Override
                     protected void initChannel(SocketChannel channel) {
                         configure(channel);
+                        if (usesEpoll) {
+                            probeWhenIdle(channel);
+                        }
                         var connection = new Connection(
                                 channel, Objects.requireNonNull(loopsByThread.get(channel.eventLoop())), limits);
+                        connection.backlogBudgets = backlogBudgets;
                         listener.arrive(connection);
                         channel.closeFuture().addListener(closed -> listener.leave(connection));
                         new ChannelDriver(
@@ -222,6 +230,13 @@ public final class Transport implements AutoCloseable {
                 .setConnectTimeoutMillis(0)
                 .setAllocator(PooledByteBufAllocator.DEFAULT)
                 .setRecvByteBufAllocator(SharedBuffers.READS);
+    }
+
+    /** By itself the kernel takes two hours to notice that an idle caller has vanished, and its share stays taken meanwhile. */
+    private static void probeWhenIdle(SocketChannel channel) {
+        channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, IDLE_SECONDS);
+        channel.config().setOption(EpollChannelOption.TCP_KEEPINTVL, IDLE_SECONDS / IDLE_PROBES);
+        channel.config().setOption(EpollChannelOption.TCP_KEEPCNT, IDLE_PROBES);
     }
 
     private static TransportException unreachable(Address address, Throwable cause) {

@@ -41,6 +41,7 @@ public final class ClientPort implements Acceptor {
     final RejectedConnections dropped;
     final Counter bytesSent;
     final Counter bytesReceived;
+    private final int ownMember;
     private final int maxConnections;
     private final Transport transport;
     private final Serving serving;
@@ -55,6 +56,7 @@ public final class ClientPort implements Acceptor {
             ClientInterceptors interceptors,
             MeterRegistry meters) {
         this.maxConnections = maxClients + ConnectionQuotas.reserved(seat.size());
+        this.ownMember = seat.member();
         this.shares = new ConnectionQuotas(seat, maxClients, meters);
         this.transport = transport;
         this.serving = serving;
@@ -74,6 +76,12 @@ public final class ClientPort implements Acceptor {
     /** @param handshakes threads that serve nobody, so that a crowd of newcomers does not hold up those who are here */
     public Listener listen(Transport handshakes, InetSocketAddress address, LocalIdentity self) throws IOException {
         return handshakes.listen(address, self, LIMITS, maxConnections, this);
+    }
+
+    /** Most of a node's clients are its own member's, so they have the larger part. */
+    @Override
+    public long backlogBudgetBytes(int member) {
+        return Runtime.getRuntime().maxMemory() / (member == ownMember ? 8 : 32);
     }
 
     @Override

@@ -1,0 +1,72 @@
+package org.tallystick.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.tallystick.ledger.roster.Address;
+
+/** P8: a member's name servers can keep nobody from reaching another member. */
+class ResolverTest {
+    private static final InetAddress HOME = InetAddress.getLoopbackAddress();
+
+    private final Transport transport = new Transport("test", 1);
+    private final Semaphore silence = new Semaphore(0);
+    private final AtomicInteger lookups = new AtomicInteger();
+
+    @AfterEach
+    void close() {
+        silence.release(1000);
+        transport.close();
+    }
+
+    @Test
+    void silentHostsHaveOneLookupEachAndHoldUpNoOther() throws Exception {
+        var resolver = new Resolver(host -> host.equals("up.test") ? HOME : silent());
+        for (int attempt = 0; attempt < 100; attempt++) {
+            var unused = ask(resolver, "gone-" + attempt % 10 + ".test");
+        }
+
+        assertThat(addressOf(resolver, "up.test")).isEqualTo(HOME);
+        assertThat(lookups.get()).isLessThanOrEqualTo(10);
+    }
+
+    @Test
+    void aHostKeepsItsLastAddressWhenItsLookupsFailAndWhenTheyHang() throws Exception {
+        var turn = new AtomicInteger();
+        var resolver = new Resolver(host -> switch (turn.getAndIncrement()) {
+            case 0, 2 -> null;
+            case 1 -> HOME;
+            default -> silent();
+        });
+
+        assertThat(addressOf(resolver, "member.test")).isNull();
+        for (int i = 0; i < 3; i++) {
+            assertThat(addressOf(resolver, "member.test")).isEqualTo(HOME);
+        }
+    }
+
+    private @Nullable InetAddress silent() {
+        lookups.incrementAndGet();
+        silence.acquireUninterruptibly();
+        return null;
+    }
+
+    private @Nullable InetAddress addressOf(Resolver resolver, String host) throws Exception {
+        return ask(resolver, host).get(30, TimeUnit.SECONDS).getAddress();
+    }
+
+    private CompletableFuture<InetSocketAddress> ask(Resolver resolver, String host) {
+        var answer = new CompletableFuture<InetSocketAddress>();
+        Loop loop = transport.nextLoop();
+        loop.execute(() -> resolver.resolve(new Address(host, 7100), loop, answer::complete));
+        return answer;
+    }
+}
