@@ -445,6 +445,29 @@ tests:
     alert_rule_test:
       - {eval_time: 45m, alertname: TallystickOpenFilesRunningOut, exp_alerts: []}
 
+  - name: TallystickConnectionsRunningOut fires
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_shares_connections_used{member="a",group="0",peer="a"}', values: 700x60}
+      - {series: 'tallystick_shares_connections_limit{member="a",group="0",peer="a"}', values: 1000x60}
+      - {series: 'tallystick_shares_connections_used{member="a",group="0",peer="b"}', values: 150x60}
+      - {series: 'tallystick_shares_connections_limit{member="a",group="0",peer="b"}', values: 250x60}
+    alert_rule_test:
+      - eval_time: 45m
+        alertname: TallystickConnectionsRunningOut
+        exp_alerts:
+          - exp_labels: {severity: warning, member: a, group: "0"}
+            exp_annotations: {summary: "The node of a will soon turn apps away.", runbook: "docs/guides/operations.md#tallystickconnectionsrunningout"}
+  - name: TallystickConnectionsRunningOut stays quiet
+    interval: 1m
+    input_series:
+      - {series: 'tallystick_shares_connections_used{member="a",group="0",peer="a"}', values: 600x60}
+      - {series: 'tallystick_shares_connections_limit{member="a",group="0",peer="a"}', values: 1000x60}
+      - {series: 'tallystick_shares_connections_used{member="a",group="0",peer="b"}', values: 150x60}
+      - {series: 'tallystick_shares_connections_limit{member="a",group="0",peer="b"}', values: 250x60}
+    alert_rule_test:
+      - {eval_time: 45m, alertname: TallystickConnectionsRunningOut, exp_alerts: []}
+
   - name: TallystickClockWrong fires
     interval: 1m
     input_series:

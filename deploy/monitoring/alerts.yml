@@ -162,6 +162,17 @@ groups:
           summary: "The node of {{ $labels.member }} is near its limit on open files."
           runbook: docs/guides/operations.md#tallystickopenfilesrunningout
 
+      # The limit of the node's own member is that of all apps together.
+      - alert: TallystickConnectionsRunningOut
+        expr: >
+          max without (peer) (tallystick_shares_connections_used / tallystick_shares_connections_limit) > 0.8
+          or sum without (peer) (tallystick_shares_connections_used) / max without (peer) (tallystick_shares_connections_limit) > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The node of {{ $labels.member }} will soon turn apps away."
+          runbook: docs/guides/operations.md#tallystickconnectionsrunningout
+
       - alert: TallystickClockWrong
         expr: abs(tallystick_clock_seconds - timestamp(tallystick_clock_seconds)) > 5
         for: 5m

@@ -164,7 +164,7 @@ public final class Replica {
         var shortage = new Shortage(env, strain, disk, usual);
         peers = new Peers(env, timeout, usual, lateness, shortage);
         var heights = new HeightTable();
-        heartbeats = new Heartbeats(env, core, heights, peers, strain);
+        heartbeats = new Heartbeats(env, core, heights, peers, strain, disk);
         lag = new Lag(env, heights, peers, shortage);
 
         var backlogs = new PerPartition<>(Backlog::new);
@@ -450,7 +450,7 @@ public final class Replica {
                 partitions.governanceHeight(),
                 IntStream.range(0, led.length).mapToObj(peers::isAlive).toList(),
                 Arrays.stream(led).boxed().toList(),
-                IntStream.range(0, led.length).mapToObj(peers::isVoting).toList(),
+                heartbeats.voters(),
                 requests.longestWaitMicros() / 1000);
     }
 

@@ -13,7 +13,7 @@ import org.tallystick.ledger.wire.Standing;
  * @param leaderChanges since this start; a new view under the same leader does not count
  * @param alive by member
  * @param ledBy by member, how many partitions it leads
- * @param voting by member, whether it is heard and says that it is current and remembers its votes
+ * @param voting by member, whether it is heard and says that it is current, remembers its votes, has room and agrees on the time
  * @param longestWaitMillis how long the oldest slice that is next in line has waited for its certificate, or 0
  */
 public record ReplicaStatus(

@@ -1,9 +1,12 @@
 package org.tallystick.consensus.health;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.tallystick.consensus.core.Core;
 import org.tallystick.consensus.core.Partition;
+import org.tallystick.consensus.env.DiskSpace;
 import org.tallystick.consensus.env.Environment;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.Height;
@@ -17,17 +20,19 @@ public final class Heartbeats {
     private final HeightTable certified;
     private final Peers peers;
     private final Strain strain;
+    private final DiskState disk;
 
     private long number;
     private boolean saidFit;
     private long saidAccused;
 
-    public Heartbeats(Environment env, Core core, HeightTable certified, Peers peers, Strain strain) {
+    public Heartbeats(Environment env, Core core, HeightTable certified, Peers peers, Strain strain, DiskState disk) {
         this.env = env;
         this.core = core;
         this.certified = certified;
         this.peers = peers;
         this.strain = strain;
+        this.disk = disk;
     }
 
     public void announce(Partition partition) {
@@ -52,6 +57,7 @@ public final class Heartbeats {
         saidFit = isFit;
         saidAccused = accused;
         number++;
+        var fitness = new Heartbeat.Fitness(hasRoom(), env.wallMillis());
         List<Height> changed = PackedHeights.of(certified.takeUnannounced());
         for (Peer peer : peers.others()) {
             var survey = peer.wantsSurvey ? core.amnesia().surveyFor(peer.member, peer.boot) : null;
@@ -59,10 +65,35 @@ public final class Heartbeats {
             boolean wantsSurvey = !peer.isSurveyed || !peers.isAlive(peer.member);
             peer.wantsSurvey = false;
             var opinion = new Heartbeat.Opinion(
-                    accused, peers.isLeaving, strain.micros(), env.now(), env.now() + peer.clockOffsetMicros);
+                    accused, peers.isLeaving, strain.micros(), env.now(), env.now() + peer.clockOffsetMicros, fitness);
             env.effects()
                     .send(peer.member, new Heartbeat(env.boot(), number, isFit, wantsSurvey, survey, opinion, heights));
         }
+    }
+
+    private boolean hasRoom() {
+        return disk.space() == DiskSpace.ENOUGH;
+    }
+
+    /**
+     * By member, the most that could vote for one leader's batch, by their own word: they are current, remember their votes, have
+     * room and agree on the time. It is for operators. The protocol goes by {@link Peers#isVoting}.
+     */
+    public List<Boolean> voters() {
+        List<Integer> able = IntStream.range(0, env.seat().size())
+                .filter(member ->
+                        peers.isVoting(member) && (member == env.self() ? hasRoom() : peers.get(member).hasRoom))
+                .boxed()
+                .toList();
+        List<Integer> most = able.stream()
+                .map(leader -> able.stream()
+                        .filter(member ->
+                                Math.abs(peers.get(member).wallAheadMillis - peers.get(leader).wallAheadMillis)
+                                        <= env.tuning().clockToleranceMillis())
+                        .toList())
+                .max(Comparator.comparingInt(List::size))
+                .orElse(List.of());
+        return IntStream.range(0, env.seat().size()).mapToObj(most::contains).toList();
     }
 
     public void receive(Peer peer, Heartbeat heartbeat) {
@@ -77,6 +108,10 @@ public final class Heartbeats {
         peer.missesThisNode = heartbeat.wantsSurvey() && (heartbeat.opinion().accused() >> env.self() & 1) != 0;
         peers.onSaidFit(peer, heartbeat.fitToLead());
         peer.hear(heartbeat.opinion(), env.now());
+        Heartbeat.Fitness fitness = heartbeat.opinion().fitness();
+        peer.hasRoom = fitness.hasRoom();
+        peer.wallAheadMillis =
+                fitness.wallMillis() <= 0 ? 0 : Math.min(fitness.wallMillis(), 1L << 61) - env.wallMillis();
         // Heights are listed by partition, so that of the governance log comes first if at all.
         List<Height> heights = heartbeat.heights();
         if (!heights.isEmpty() && heights.getFirst().partition() == Catalog.GOVERNANCE_PARTITION) {

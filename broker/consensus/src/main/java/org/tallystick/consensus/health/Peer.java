@@ -43,6 +43,8 @@ public final class Peer {
     private boolean isLeaving;
     long strainMicros;
     long clockOffsetMicros;
+    boolean hasRoom = true;
+    long wallAheadMillis;
 
     /** Both nodes' queues are in it, so an overloaded peer counts as a distant one. */
     private long lastRoundTripMicros;

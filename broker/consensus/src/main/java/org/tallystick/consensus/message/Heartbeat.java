@@ -62,22 +62,37 @@ public record Heartbeat(
      * @param strainMicros how much the sender's own disk and processor delay a slice at present
      * @param clockMicros the sender's monotonic time
      * @param echoMicros the receiver's last such time, plus how long the sender has had it, which shows the round trip
+     * @param fitness only for what operators are shown
      */
-    public record Opinion(long accused, boolean isStopping, long strainMicros, long clockMicros, long echoMicros)
+    public record Opinion(
+            long accused, boolean isStopping, long strainMicros, long clockMicros, long echoMicros, Fitness fitness)
             implements Encodable {
         public Opinion {
             requireU64(strainMicros);
         }
 
+        /** From a node that says nothing of its disk and its clock. */
+        public Opinion(long accused, boolean isStopping, long strainMicros, long clockMicros, long echoMicros) {
+            this(accused, isStopping, strainMicros, clockMicros, echoMicros, new Fitness(true, 0));
+        }
+
         static Opinion read(ByteReader in) {
-            return new Opinion(in.i64(), in.bool(), in.u64(), in.i64(), in.i64());
+            return new Opinion(in.i64(), in.bool(), in.u64(), in.i64(), in.i64(), new Fitness(in.bool(), in.i64()));
         }
 
         @Override
         public void write(ByteWriter out) {
             out.i64(accused).bool(isStopping).i64(strainMicros).i64(clockMicros).i64(echoMicros);
+            out.bool(fitness.hasRoom).i64(fitness.wallMillis);
         }
     }
+
+    /**
+     * What else a node needs to vote for a batch.
+     *
+     * @param wallMillis its time of day, or 0 if it does not say
+     */
+    public record Fitness(boolean hasRoom, long wallMillis) {}
 
     public Heartbeat {
         requireU64(number);

@@ -30,10 +30,11 @@ public final class Doctor {
         Optional<RunningNode> running = RunningNode.find(config);
         var findings = new ArrayList<>(keys(config, configFile));
         running.map(RunningNode::finding).ifPresent(findings::add);
-        findings.addAll(PortChecks.ofOwn(config, running.isPresent()));
+        MemberChecks.Outcome members = MemberChecks.run(config, profile);
+        findings.addAll(PortChecks.ofOwn(config, running.isPresent(), members.ownNodeAnswers()));
         findings.addAll(PortChecks.ofPeers(config.seat()));
         findings.add(ClockChecks.ofKernel());
-        findings.addAll(MemberChecks.run(config, profile));
+        findings.addAll(members.findings());
         findings.addAll(DiskChecks.run(config.dataFolder()));
         findings.add(openFiles(
                 running.isPresent() ? "The node" : "A node started from this shell",

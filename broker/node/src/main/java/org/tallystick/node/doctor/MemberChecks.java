@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -23,15 +24,20 @@ final class MemberChecks {
     /** @param aheadMillis the least by which its clock is ahead of this machine's: it was read between the question and the answer */
     private record Answer(NodeStatus status, long aheadMillis) {}
 
+    /** @param ownNodeAnswers empty if it could not be asked */
+    record Outcome(List<Finding> findings, Optional<Boolean> ownNodeAnswers) {}
+
     private MemberChecks() {}
 
-    static List<Finding> run(NodeConfig config, @Nullable ClientProfile profile) {
+    static Outcome run(NodeConfig config, @Nullable ClientProfile profile) {
         Seat seat = config.seat();
         if (profile == null || !profile.roster().exchange().equals(seat.roster().exchange())) {
-            return List.of(Finding.skipped(
-                    "members",
-                    "The other nodes' keys and clocks were not checked.",
-                    "Pass --profile with the profile of any app of this exchange."));
+            return new Outcome(
+                    List.of(Finding.skipped(
+                            "members",
+                            "The other nodes' keys and clocks were not checked.",
+                            "Pass --profile with the profile of any app of this exchange.")),
+                    Optional.empty());
         }
         var findings = new ArrayList<Finding>();
         var aheadMillis = new LinkedHashMap<String, Long>();
@@ -75,7 +81,7 @@ final class MemberChecks {
         if (isRunning) {
             findings.add(findingOf(new GroupHealth(seat.roster().group(seat.groupId()), statuses)));
         }
-        return findings;
+        return new Outcome(findings, Optional.of(isRunning));
     }
 
     private static Finding findingOf(GroupHealth health) {

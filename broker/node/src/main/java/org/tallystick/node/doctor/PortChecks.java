@@ -7,6 +7,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.tallystick.ledger.roster.Address;
@@ -20,12 +21,18 @@ final class PortChecks {
 
     private PortChecks() {}
 
-    static List<Finding> ofOwn(NodeConfig config, boolean isRunning) {
+    /** @param answersApps whether the node answered on its client port. Empty if it could not be asked */
+    static List<Finding> ofOwn(NodeConfig config, boolean isRunning, Optional<Boolean> answersApps) {
         var findings = new ArrayList<Finding>();
         Address http = config.httpListen();
         // A running node is known by its answer there.
         boolean mayBeRunning = !isRunning && isTaken(config.peerListen()) && isTaken(config.clientListen());
-        if (mayBeRunning) {
+        if (mayBeRunning && !answersApps.orElse(http == null)) {
+            findings.add(Finding.problem(
+                    SUBJECT,
+                    "Both of the node's ports are in use, but it does not answer. It is frozen, or another program holds them.",
+                    "Find out which: ss -ltnp. If it is only its \"httpListen\" that is taken, --profile shows that."));
+        } else if (mayBeRunning) {
             findings.add(
                     Finding.warning(
                             SUBJECT,

@@ -12,7 +12,7 @@ import org.tallystick.ledger.roster.Seat;
 import org.tallystick.node.NodeConfig;
 
 /** What the configured node says at {@code /ready}. */
-record RunningNode(boolean isReady, boolean isHalted, String problem, long openFileLimit) {
+record RunningNode(boolean isReady, boolean isHealthy, boolean isHalted, String problem, long openFileLimit) {
     private static final int PATIENCE_MILLIS = 5000;
     private static final int MAX_ANSWER_BYTES = 4096;
 
@@ -31,6 +31,7 @@ record RunningNode(boolean isReady, boolean isHalted, String problem, long openF
                     && answer.path("group").asInt() == seat.groupId();
             var node = new RunningNode(
                     answer.path("ok").asBoolean(),
+                    answer.path("healthy").asBoolean(),
                     answer.path("halted").asBoolean(),
                     answer.path("problem").asText(),
                     answer.path("openFileLimit").asLong());
@@ -41,6 +42,10 @@ record RunningNode(boolean isReady, boolean isHalted, String problem, long openF
     }
 
     Finding finding() {
+        if (!isHealthy) {
+            return Finding.problem(
+                    "node", "It is running, but stuck. " + problem, "See its log and its disk, and restart it.");
+        }
         if (isHalted) {
             return Finding.problem(
                     "node",

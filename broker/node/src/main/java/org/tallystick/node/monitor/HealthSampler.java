@@ -137,7 +137,8 @@ public final class HealthSampler {
         }
         if (status.voters() < quorum) {
             return Optional.of("Only " + status.voters() + " of " + members + " members can vote, and publishing needs "
-                    + quorum + ". " + GroupHealth.IF_DISKS_ARE_LOST);
+                    + quorum + ". The others are down, behind, out of room or have wrong clocks. "
+                    + GroupHealth.IF_DISKS_ARE_LOST);
         }
         if (status.longestWaitMillis() >= GroupHealth.HALTED_MILLIS) {
             return Optional.of("A publish has waited " + status.longestWaitMillis() / 1000 + " s for its certificate.");
@@ -145,7 +146,7 @@ public final class HealthSampler {
         return Optional.empty();
     }
 
-    /** Empty if the node does its full part in a group that certifies, so that another member's may be stopped. */
+    /** Empty if the node does its full part in a group that certifies and has a member to spare, so that another member's may be stopped. */
     public Optional<String> whyNotReady() {
         return whyUnhealthy().or(() -> whyNotReady(status()));
     }
@@ -167,6 +168,10 @@ public final class HealthSampler {
         }
         if (meters.find("disk.refusing").gauges().stream().anyMatch(refusing -> refusing.value() != 0)) {
             return Optional.of("Its disk is nearly full.");
+        }
+        if (status.voters() <= quorum) {
+            return Optional.of(
+                    "Its group has no member to spare: " + status.voters() + " of " + members + " can vote.");
         }
         return Optional.empty();
     }

@@ -51,6 +51,7 @@ public final class Monitoring {
                 .objectNode()
                 .put("ok", problem.isEmpty())
                 .put("problem", problem.orElse(null))
+                .put("healthy", healthSampler.whyUnhealthy().isEmpty())
                 .put("halted", healthSampler.whyHalted().isPresent())
                 .put("exchange", seat.roster().exchange().toString())
                 .put("member", seat.roster().memberName(seat.member()))

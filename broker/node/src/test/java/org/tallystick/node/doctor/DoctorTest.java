@@ -44,6 +44,18 @@ class DoctorTest {
         assertThat(Doctor.openFiles("It", 131_072, 50_000, 7).verdict()).isEqualTo(OK);
     }
 
+    @Test
+    void aNodeThatSaysThatItIsStuckIsAProblem() {
+        assertThat(new RunningNode(false, false, false, "A write has waited.", 0)
+                        .finding()
+                        .verdict())
+                .isEqualTo(PROBLEM);
+        assertThat(new RunningNode(false, true, false, "It is catching up.", 0)
+                        .finding()
+                        .verdict())
+                .isEqualTo(WARNING);
+    }
+
     private static Finding clocks(long... aheadMillis) {
         var byMember = new TreeMap<String, Long>();
         for (long ahead : aheadMillis) {

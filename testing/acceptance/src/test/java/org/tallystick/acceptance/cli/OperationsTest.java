@@ -138,8 +138,9 @@ class OperationsTest {
         await(prometheus, "ALERTS{alertname='TallystickPeerDown', member='customs', peer='shipping-line'}");
         await(prometheus, "ALERTS{alertname='TallystickNoMemberToSpare', member='customs'}");
         await(
-                "it is ready without the liar",
-                () -> Prometheus.get(node, "/ready").statusCode() == 200);
+                "it is well without the liar, but no other member may stop",
+                () -> Prometheus.get(node, "/ready").body().contains("no member to spare: 3 of 4"));
+        assertThat(Prometheus.get(node, "/ready").body()).contains("\"ok\":false", "\"halted\":false");
 
         exchange.begin(Fault.CRASH, 2);
         await(prometheus, "ALERTS{alertname='TallystickNodeCutOff', member='customs'}");
