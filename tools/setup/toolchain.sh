@@ -18,6 +18,14 @@ prefer_utf8() {
     fi
 }
 
+# A node's options start it with 1,344 MiB of heap, and Java refuses a smaller -Xmx beside that. This adds to $options.
+fit_small_heap() {
+    local small='-Xmx(1[gG]|1?[0-9]{1,3}[mM])( |$)'
+    if [[ ${TALLY_JAVA_OPTS:-} =~ $small && $TALLY_JAVA_OPTS != *-Xms* ]]; then
+        options+=(-Xms128m -XX:NewSize=64m -XX:MaxNewSize=128m)
+    fi
+}
+
 jdk_candidates() {
     echo "${JAVA_HOME:-}"
     if command -v "$java_tool" >/dev/null; then

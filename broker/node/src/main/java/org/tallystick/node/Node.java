@@ -3,6 +3,9 @@ package org.tallystick.node;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Objects;
@@ -98,7 +101,11 @@ public final class Node implements AutoCloseable {
     private void assemble(NodeConfig config, Interceptors interceptors, Thread.UncaughtExceptionHandler onFailure) {
         Seat seat = config.seat();
         PrometheusMeterRegistry meters = Metrics.newRegistry(seat);
+        boolean isFolderNew = !Files.exists(config.dataFolder());
         var platform = new RealPlatform(config, rosterStore.latest(), interceptors, meters, parts, onFailure);
+        if (isFolderNew) {
+            closeToOthers(config.dataFolder());
+        }
         var settings = new NodeAssembly.Settings(
                 seat,
                 config.keys(),
@@ -168,6 +175,15 @@ public final class Node implements AutoCloseable {
             }
             parts.add(new HttpPort(config.httpListen(), routes), HttpPort::close)
                     .start();
+        }
+    }
+
+    /** It holds every message, also of closed topics. A folder that the operator has made keeps its permissions. */
+    private static void closeToOthers(Path folder) {
+        try {
+            Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
+        } catch (IOException | UnsupportedOperationException e) {
+            LOG.warn("Other users of this machine may be able to read {}: {}", folder, e.toString());
         }
     }
 

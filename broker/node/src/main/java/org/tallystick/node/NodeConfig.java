@@ -33,6 +33,7 @@ import org.tallystick.storage.archive.KeepPolicy;
  * @param diskMibPerSecond what the disk can keep up for this node. Sorting history waits while it would take more
  * @param handOverLimit how long after SIGTERM it may stay up for its peers' and clients' sake
  * @param maxClients lowered at start if the limit on open files demands it
+ * @param acceptsSmallHeap whether it starts with less heap than liars could fill under the founding limits
  */
 public record NodeConfig(
         Seat seat,
@@ -43,6 +44,7 @@ public record NodeConfig(
         @Nullable Address httpListen,
         ConsoleAccess console,
         int maxClients,
+        boolean acceptsSmallHeap,
         int diskMibPerSecond,
         Duration handOverLimit,
         Threads threads,
@@ -75,6 +77,14 @@ public record NodeConfig(
     /** @throws ConfigException if this file, or one that it names, is missing or wrong */
     public static NodeConfig read(Path file) {
         return JsonFile.read(file, "node configuration", NodeConfig::parse);
+    }
+
+    private static boolean parseHeap(JsonSection in) {
+        return switch (in.has("heap") ? in.text("heap") : "safe") {
+            case "safe" -> false;
+            case "any" -> true;
+            default -> throw in.wrong("heap", "must be \"safe\" or \"any\"");
+        };
     }
 
     private static NodeConfig parse(JsonSection in) {
@@ -116,6 +126,7 @@ public record NodeConfig(
                 httpListen,
                 parseConsole(in),
                 in.integer("maxClients", 1, 1_000_000, 50_000),
+                parseHeap(in),
                 in.integer("diskMibPerSecond", 1, 100_000, KeepPolicy.DEFAULT_DISK_MIB_PER_SECOND),
                 Duration.ofSeconds(in.integer("handOverSeconds", 0, 600, 15)),
                 in.has("threads") ? in.section("threads", threads::overriddenBy) : threads,

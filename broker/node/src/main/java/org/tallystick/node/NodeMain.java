@@ -16,7 +16,7 @@ public final class NodeMain {
     /** The node had to stop: its disk failed or is full, or it has a bug. */
     public static final int EXIT_FAILED = 1;
 
-    /** The node did not start, because of its configuration or ports. */
+    /** The node did not start, because of its configuration, its ports, or too little heap or too few files. */
     public static final int EXIT_MISCONFIGURED = 2;
 
     private static final Logger LOG = LoggerFactory.getLogger(NodeMain.class);
@@ -40,6 +40,8 @@ public final class NodeMain {
                 // Once the node's keys are retired, this finds the next ones or says why it cannot go on.
                 NodeConfig config = NodeConfig.read(configFile);
                 LogLines.nameNode(config.seat());
+                Preflight.requireResources(config);
+                Preflight.awaitAddresses(config);
                 Node node = Node.start(config, interceptors.apply(config), NodeMain::onFailure);
                 runUntilRetired(node, config);
             }

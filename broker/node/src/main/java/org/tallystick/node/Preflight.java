@@ -5,12 +5,22 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.tallystick.config.ConfigException;
+import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.Seat;
+import org.tallystick.node.clients.OpenFiles;
 
 /** Checks a configuration against this machine, without touching the node's ports or data. */
 public final class Preflight {
+    private static final Logger LOG = LoggerFactory.getLogger(Preflight.class);
+
+    /** What docs/guides/sizing.md works out for two liars beside 6,000 honest partitions. */
+    static final long MIN_HEAP_BYTES = 4_000_000_000L;
+
     private Preflight() {}
 
     /**
@@ -22,6 +32,7 @@ public final class Preflight {
         requireOwn("peerListen", config.peerListen());
         requireOwn("clientListen", config.clientListen());
         requireWritable(config.dataFolder());
+        requireResources(config);
         Seat seat = config.seat();
         return """
                 The configuration is good.
@@ -38,6 +49,46 @@ public final class Preflight {
                         config.clientListen(),
                         config.dataFolder(),
                         Files.exists(config.dataFolder()) ? "exists" : "will be made");
+    }
+
+    /** @throws ConfigException if others could make this process run out of heap or of files */
+    static void requireResources(NodeConfig config) {
+        requireHeap(config, Runtime.getRuntime().maxMemory());
+        OpenFiles.requireEnough(OpenFiles.limit(), config.seat().size());
+    }
+
+    /** A group whose nodes all have one host is one party's, so nobody in it has a rival to fear. */
+    static void requireHeap(NodeConfig config, long heapBytes) {
+        long hosts = config.seat().group().nodes().stream()
+                .map(node -> node.peerAddress().host())
+                .distinct()
+                .count();
+        if (heapBytes < MIN_HEAP_BYTES && hosts > 1 && !config.acceptsSmallHeap()) {
+            throw new ConfigException(
+                    "This node has a heap of " + heapBytes / Limits.MIB + " MiB, and under the founding"
+                            + " limits lying members could make it run out of that. No data was changed. Give it a machine of 8 GiB,"
+                            + " or TALLY_JAVA_OPTS=-Xmx4g. If a quorum lowers the limits to fit, as docs/guides/sizing.md says,"
+                            + " set \"heap\": \"any\" in its configuration.");
+        }
+    }
+
+    /**
+     * Returns once this machine has the addresses to listen on. After a power cut a node may start before its name server or its
+     * network does, and one that gave up would stay down.
+     */
+    static void awaitAddresses(NodeConfig config) throws InterruptedException {
+        for (long attempt = 0; ; attempt++) {
+            try {
+                requireOwn("peerListen", config.peerListen());
+                requireOwn("clientListen", config.clientListen());
+                return;
+            } catch (ConfigException notYet) {
+                if (attempt % 60 == 0) {
+                    LOG.warn("The node has not started, and keeps trying. {}", notYet.getMessage());
+                }
+                Thread.sleep(Duration.ofSeconds(1));
+            }
+        }
     }
 
     /** On any free port, since the node itself may be holding its own. */

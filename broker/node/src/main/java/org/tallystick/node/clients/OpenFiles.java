@@ -4,6 +4,7 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.tallystick.config.ConfigException;
 import org.tallystick.node.peers.InboundPeers;
 import org.tallystick.transport.Listener;
 
@@ -31,10 +32,21 @@ public final class OpenFiles {
                 + 2L * Listener.SPARE_SOCKETS;
     }
 
+    /** @throws ConfigException if the sockets that anybody may open could take the files that the node's data needs */
+    public static void requireEnough(long limit, int members) {
+        if (limit <= besidesClients(members)) {
+            throw new ConfigException(
+                    "This process may open " + limit + " files, and its data and peers alone may need "
+                            + besidesClients(members)
+                            + ". No data was changed. Raise the limit, with LimitNOFILE in its service"
+                            + " or with `ulimit -n`. `tally doctor` says how far.");
+        }
+    }
+
     /** How many clients this process has room for, {@code wanted} at most. */
     public static int roomForClients(int wanted, int members) {
         long limit = limit();
-        long room = Math.max(limit - besidesClients(members), limit / 8);
+        long room = Math.max(limit - besidesClients(members), 1);
         if (room >= wanted) {
             return wanted;
         }

@@ -1,7 +1,11 @@
 package org.tallystick.node.console;
 
-import java.util.Comparator;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.History;
 import org.tallystick.ledger.governance.Catalog;
@@ -65,13 +69,25 @@ final class GovernanceView {
         return new Summary(
                 catalog.head().height(),
                 catalog.topics().stream().map(this::rowOf).toList(),
-                decisions.reversed().stream()
-                        .sorted(Comparator.comparing(
-                                decision -> !decision.stateAt(nowMillis).isPending()))
-                        .limit(MAX_PROPOSALS_SHOWN)
+                shown(decisions, decision -> decision.stateAt(nowMillis).isPending(), Decision::proposer)
                         .map(decision -> rowOf(decision, nowMillis))
                         .toList(),
                 decisions.size());
+    }
+
+    /** Each member has its own room for pending proposals, so that a liar's cannot hide another's. */
+    static <T> Stream<T> shown(List<T> oldestFirst, Predicate<T> isPending, Function<T, String> proposer) {
+        var pending = new ArrayList<T>();
+        var counts = new HashMap<String, Integer>();
+        for (T proposal : oldestFirst.reversed()) {
+            if (isPending.test(proposal)
+                    && counts.merge(proposer.apply(proposal), 1, Integer::sum) <= MAX_PROPOSALS_SHOWN) {
+                pending.add(proposal);
+            }
+        }
+        return Stream.concat(
+                pending.stream(),
+                oldestFirst.reversed().stream().filter(isPending.negate()).limit(MAX_PROPOSALS_SHOWN));
     }
 
     /** By the latest rules that the store holds. */

@@ -155,6 +155,7 @@ public final class Founding {
                         .put("data", JsonFile.relative(file, exchange.dataFolder(member, group)))
                         .put("httpListen", FreePorts.next().toString())
                         .put("console", "messages")
+                        .put("heap", "any")
                         .put("diskMibPerSecond", Math.max(1, KeepPolicy.DEFAULT_DISK_MIB_PER_SECOND / nodesOnMachine)));
     }
 }

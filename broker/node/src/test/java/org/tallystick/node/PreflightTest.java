@@ -1,0 +1,41 @@
+package org.tallystick.node;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.node.clients.OpenFiles;
+import org.tallystick.node.local.ExchangeFolder;
+import org.tallystick.node.local.Founding;
+
+/** P9: a node does not start with resources that others could use up. */
+class PreflightTest {
+    private static final long SMALL_HEAP_BYTES = 1L << 30;
+
+    @Test
+    void aSmallHeapIsRefusedAmongRivalsUnlessThatIsWaived(@TempDir Path folder) throws IOException {
+        ExchangeFolder files = Founding.onLoopback(folder, 4);
+        Path config = files.configFile(0);
+        String waived = Files.readString(config);
+        Files.writeString(config, waived.replace("\"any\"", "\"safe\""));
+        Preflight.requireHeap(NodeConfig.read(config), SMALL_HEAP_BYTES);
+
+        Files.writeString(
+                files.rosterFile(), Files.readString(files.rosterFile()).replaceFirst("127.0.0.1", "rival.test"));
+        assertThatThrownBy(() -> Preflight.requireHeap(NodeConfig.read(config), SMALL_HEAP_BYTES))
+                .hasMessageContaining("a heap of 1024 MiB");
+        Preflight.requireHeap(NodeConfig.read(config), Preflight.MIN_HEAP_BYTES);
+
+        Files.writeString(config, waived);
+        Preflight.requireHeap(NodeConfig.read(config), SMALL_HEAP_BYTES);
+    }
+
+    @Test
+    void aLimitOnFilesThatOutsidersCouldReachIsRefused() {
+        assertThatThrownBy(() -> OpenFiles.requireEnough(1024, 7)).hasMessageContaining("may open 1024 files");
+        OpenFiles.requireEnough(4096, 7);
+    }
+}

@@ -1,0 +1,14 @@
+# NEW-COMMANDS-1: a node started with a heap that two liars could fill
+
+**How it showed.** The threat model admitted that a node on a machine under 8 GiB only warns, and can be made to run out of memory. That was
+calculated, and not run.
+
+**Cause.** The founding limits do not depend on the members' memory, and nothing compared the two.
+
+**Fix.** A node refuses to start with a heap under 4 GB, and so does `tally node --check`. A group on one host is exempt, being one party's. `"heap":
+"any"` in `node.json` waives the rule, for members that vote lower limits, and `tally dev` sets it. The 12 GiB that a full group needs are still only
+warned of: partitions come while the node runs, and stopping it then would cause the outage that the rule is there to prevent.
+
+**Test.** `PreflightTest`, and `NameNotYetKnownTest#aNodeRefusesAHeapThatRivalsCouldFill`.
+
+**Cost.** A small machine needs one more setting.
