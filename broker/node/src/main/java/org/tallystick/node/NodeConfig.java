@@ -79,6 +79,14 @@ public record NodeConfig(
         return JsonFile.read(file, "node configuration", NodeConfig::parse);
     }
 
+    /**
+     * Call it once the store has the data folder. A node that was set up with a later roster never learns of those changes, and an
+     * auditor with the founding roster needs their proofs.
+     */
+    public void keepRosterInDataFolder() {
+        RosterStore.keepIfLater(seat().roster(), dataFolder());
+    }
+
     private static boolean parseHeap(JsonSection in) {
         return switch (in.has("heap") ? in.text("heap") : "safe") {
             case "safe" -> false;

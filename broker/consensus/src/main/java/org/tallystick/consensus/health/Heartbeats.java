@@ -21,18 +21,27 @@ public final class Heartbeats {
     private final Peers peers;
     private final Strain strain;
     private final DiskState disk;
+    private final LaneQueues lanes;
 
     private long number;
     private boolean saidFit;
     private long saidAccused;
 
-    public Heartbeats(Environment env, Core core, HeightTable certified, Peers peers, Strain strain, DiskState disk) {
+    public Heartbeats(
+            Environment env,
+            Core core,
+            HeightTable certified,
+            Peers peers,
+            Strain strain,
+            LaneQueues lanes,
+            DiskState disk) {
         this.env = env;
         this.core = core;
         this.certified = certified;
         this.peers = peers;
         this.strain = strain;
         this.disk = disk;
+        this.lanes = lanes;
     }
 
     public void announce(Partition partition) {
@@ -58,6 +67,9 @@ public final class Heartbeats {
         saidAccused = accused;
         number++;
         var fitness = new Heartbeat.Fitness(hasRoom(), env.wallMillis());
+        core.onSendingHeartbeat(number);
+        // A slice is queued twice, as a relay and in a proposal.
+        long strainMicros = strain.micros() + 2 * lanes.sharedMicros();
         List<Height> changed = PackedHeights.of(certified.takeUnannounced());
         for (Peer peer : peers.others()) {
             var survey = peer.wantsSurvey ? core.amnesia().surveyFor(peer.member, peer.boot) : null;
@@ -65,7 +77,13 @@ public final class Heartbeats {
             boolean wantsSurvey = !peer.isSurveyed || !peers.isAlive(peer.member);
             peer.wantsSurvey = false;
             var opinion = new Heartbeat.Opinion(
-                    accused, peers.isLeaving, strain.micros(), env.now(), env.now() + peer.clockOffsetMicros, fitness);
+                    accused,
+                    peers.isLeaving,
+                    strainMicros,
+                    env.now(),
+                    env.now() + peer.clockOffsetMicros,
+                    peer.boot + peer.heartbeatNumber,
+                    fitness);
             env.effects()
                     .send(peer.member, new Heartbeat(env.boot(), number, isFit, wantsSurvey, survey, opinion, heights));
         }
