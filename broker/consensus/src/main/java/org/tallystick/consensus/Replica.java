@@ -169,7 +169,7 @@ public final class Replica {
         peers = new Peers(env, timeout, usual, lateness, shortage);
         var heights = new HeightTable();
         lanes = new LaneQueues(env, usual, peers);
-        heartbeats = new Heartbeats(env, core, heights, peers, strain, lanes);
+        heartbeats = new Heartbeats(env, core, heights, peers, strain, lanes, disk);
         lag = new Lag(env, heights, peers, shortage, core.partitions().catalog());
 
         var backlogs = new PerPartition<>(Backlog::new);
@@ -459,7 +459,7 @@ public final class Replica {
                 partitions.governanceHeight(),
                 IntStream.range(0, led.length).mapToObj(peers::isAlive).toList(),
                 Arrays.stream(led).boxed().toList(),
-                IntStream.range(0, led.length).mapToObj(peers::isVoting).toList(),
+                heartbeats.voters(),
                 requests.longestWaitMicros() / 1000);
     }
 
