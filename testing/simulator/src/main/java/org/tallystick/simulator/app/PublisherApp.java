@@ -22,6 +22,7 @@ import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.simulator.invariant.AppAudit;
+import org.tallystick.simulator.invariant.Invariant;
 import org.tallystick.simulator.machine.GroupContext;
 import org.tallystick.simulator.world.Accident;
 import org.tallystick.simulator.world.SimulatedMembers;
@@ -100,12 +101,21 @@ public final class PublisherApp implements SimulatedApp {
 
     /** Asks for the next sequence number in a partition. */
     public void askForSequence(Topic topic, int partitionIndex, LongConsumer answer) {
+        long acknowledged = byPartition.getOrDefault(topic.partitionId(partitionIndex), List.of()).stream()
+                .filter(Publication::isAcknowledged)
+                .mapToLong(publication -> publication.receipt().sequence() + 1)
+                .max()
+                .orElse(0);
         process.use(client -> {
             PublisherEngine publisher = engineOf(client);
             process.whenDone(
                     publisher.nextSequence(new TopicPartition(topic.name(), partitionIndex)),
                     next -> {
                         audit.onNextSequence(publisher.id(), topic.partitionId(partitionIndex), next);
+                        Invariant.NO_QUORUM_DENIES_AN_ACKNOWLEDGEMENT.require(
+                                next >= acknowledged,
+                                () -> "number " + next + " is said to be next, after " + acknowledged
+                                        + " were acknowledged");
                         answer.accept(next);
                     },
                     process::onUnexpected);

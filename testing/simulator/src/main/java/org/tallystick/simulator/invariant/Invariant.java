@@ -25,6 +25,8 @@ public enum Invariant {
     SIGNED_WHERE_PROMISED,
     /** Only a bad signature that an app really sent brings suspicion on its member. */
     NO_APP_IS_FRAMED,
+    /** A question that a quorum answers shows all that was acknowledged before it was asked. */
+    NO_QUORUM_DENIES_AN_ACKNOWLEDGEMENT,
     /** An honest publisher's message fails only for a true reason. */
     P6_NO_FALSE_FAILURE,
     /** A node answers nothing about the log until it has what its peers had when it started. */
