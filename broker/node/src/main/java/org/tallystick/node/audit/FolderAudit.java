@@ -16,6 +16,7 @@ import org.tallystick.ledger.audit.AuditReport;
 import org.tallystick.ledger.audit.AuditedLog;
 import org.tallystick.ledger.audit.ChainAudit;
 import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.ChainHead;
@@ -122,6 +123,7 @@ public final class FolderAudit {
                 height += range.batches().size();
                 InvalidProofException.check(
                         range.first().height() == before + 1, "a batch is stored in another's place");
+                log.checkHolds(range.first().header());
                 chain.add(range);
                 onVerified.accept(range);
             } catch (InvalidProofException e) {
@@ -171,6 +173,12 @@ public final class FolderAudit {
         }
     }
 
+    private Optional<Digest> hashAt(AuditedLog log, long height) {
+        return height > history.startHeight(log.partition()) && height <= history.height(log.partition())
+                ? Optional.of(read(log, height - 1).first().hash())
+                : Optional.empty();
+    }
+
     /** A node may lack the start of a log only if a quorum has allowed that. Null if none has. */
     private @Nullable ChainHead startOf(AuditedLog log, Verifier verifier) {
         long height = history.startHeight(log.partition());
@@ -180,7 +188,9 @@ public final class FolderAudit {
         try {
             CertifiedCheckpoint proof = history.checkpoint(log.partition())
                     .orElseThrow(() -> new InvalidProofException("there is no checkpoint"));
-            verifier.trustingRetiredKeys().verify(proof);
+            if (!log.verifyTrim(verifier, proof, at -> hashAt(log, at))) {
+                report.onInconclusiveStart();
+            }
             ChainHead start = proof.checkpoint().start().head();
             InvalidProofException.check(
                     start.height() == height, "the checkpoint trims up to height " + start.height());

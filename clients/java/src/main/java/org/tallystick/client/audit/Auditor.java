@@ -15,6 +15,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,7 @@ public final class Auditor {
 
     private final Supplier<Roster> rosters;
     private final MemberQueries memberQueries;
+    private final LongSupplier nanoClock;
     private final SignatureCache signatures = new SignatureCache(REMEMBERED_SIGNATURES);
     private final ProofCache proofs = new ProofCache(signatures);
 
@@ -50,6 +52,12 @@ public final class Auditor {
     private final Map<Node, String> silent = new ConcurrentHashMap<>();
 
     public Auditor(Supplier<Roster> rosters, MemberQueries memberQueries) {
+        this(rosters, memberQueries, System::nanoTime);
+    }
+
+    /** @param nanoClock tells how long a member takes to serve a log */
+    public Auditor(Supplier<Roster> rosters, MemberQueries memberQueries, LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
         this.rosters = rosters;
         this.memberQueries = memberQueries;
     }
@@ -135,6 +143,7 @@ public final class Auditor {
     private long heightIn(AuditedLog log, @Nullable CertifiedHeader proof) throws MemberCopy.Flaw {
         try {
             if (proof != null) {
+                log.checkHolds(proof.header());
                 verifierOf(log).verify(proof);
             }
             return proof == null ? 0 : proof.header().height();
@@ -152,6 +161,16 @@ public final class Auditor {
             silent.putIfAbsent(new Node(log.group(), member), "asked about " + log.name() + ", " + why);
             throw new MemberCopy.Flaw("gave no usable answer: " + why, true);
         }
+    }
+
+    long nanoTime() {
+        return nanoClock.getAsLong();
+    }
+
+    /** It is asked nothing more, and reported at the end. */
+    void onTrickling(AuditedLog log, int member) {
+        silent.putIfAbsent(
+                new Node(log.group(), member), "it serves " + log.name() + " in far smaller parts than the others do");
     }
 
     void onFlaw(AuditedLog log, int member, MemberCopy.Flaw flaw, AuditReport report) {

@@ -1,9 +1,12 @@
 package org.tallystick.client.audit;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.tallystick.ledger.audit.AuditReport;
@@ -21,6 +24,9 @@ import org.tallystick.ledger.proof.CertifiedRange;
  * their certificates are the evidence.
  */
 final class CopyComparison {
+    private static final int MAX_TIMES_THE_USUAL_RANGES = 8;
+    private static final long TRICKLING_NANOS = Duration.ofMinutes(1).toNanos();
+
     private record Sighting(int member, Batch batch, CertifiedRange range) {}
 
     private final Auditor auditor;
@@ -29,6 +35,8 @@ final class CopyComparison {
 
     /** The first batch met at each height that some copy has yet to pass. The hindmost reads next, so these are few. */
     private final TreeMap<Long, Sighting> ahead = new TreeMap<>();
+
+    private final Map<Integer, Long> spentNanos = new HashMap<>();
 
     CopyComparison(Auditor auditor, AuditedLog log, AuditReport report) {
         this.auditor = auditor;
@@ -47,7 +55,9 @@ final class CopyComparison {
             ahead.headMap(hindmost.height(), true).clear();
             report.advance(Math.min(hindmost.height(), endHeight) - passed);
             passed = Math.min(hindmost.height(), endHeight);
-            if (hindmost.height() >= endHeight || !readOn(hindmost, endHeight)) {
+            if (hindmost.height() >= endHeight
+                    || isDroppedForTrickling(hindmost, copies)
+                    || !readOn(hindmost, endHeight)) {
                 copies.remove(hindmost);
                 ChainAudit.Extent extent = hindmost.extent();
                 longest =
@@ -58,10 +68,31 @@ final class CopyComparison {
         report.onVerified(longest);
     }
 
+    /**
+     * A member may be far away, but it needs about as many ranges as the others for the same batches. One that serves far smaller
+     * ones could make the audit last for weeks. The measure is what f + 1 copies have needed, so liars cannot raise it.
+     */
+    private boolean isDroppedForTrickling(MemberCopy hindmost, List<MemberCopy> copies) {
+        boolean trickles = spentNanos.getOrDefault(hindmost.member, 0L) > TRICKLING_NANOS
+                && copies.stream()
+                        .map(MemberCopy::ranges)
+                        .sorted(Comparator.reverseOrder())
+                        .skip(auditor.roster().group(log.group()).maxFaulty())
+                        .findFirst()
+                        .filter(usual -> hindmost.ranges() > MAX_TIMES_THE_USUAL_RANGES * (usual + 1))
+                        .isPresent();
+        if (trickles) {
+            auditor.onTrickling(log, hindmost.member);
+        }
+        return trickles;
+    }
+
     /** Returns false if the copy differs, and has been reported. */
     private boolean readOn(MemberCopy copy, long endHeight) throws InterruptedException {
         try {
+            long startNanos = auditor.nanoTime();
             CertifiedRange range = copy.next(endHeight, auditor.patienceWith(log, copy.member));
+            spentNanos.merge(copy.member, auditor.nanoTime() - startNanos, Long::sum);
             return range == null || agrees(copy.member, range);
         } catch (MemberCopy.Flaw flaw) {
             auditor.onFlaw(log, copy.member, flaw, report);

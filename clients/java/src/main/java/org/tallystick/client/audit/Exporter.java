@@ -2,6 +2,8 @@ package org.tallystick.client.audit;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +23,15 @@ import org.tallystick.ledger.trust.Provenance;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
-/** Copies a stretch of one log into a file, from one member for as long as that one serves it well. */
+/**
+ * Copies a stretch of one log into a file. The members that serve it well take turns, so one that trickles it wastes only its own
+ * share of the time.
+ */
 final class Exporter {
+    private static final long TURN_NANOS = Duration.ofSeconds(10).toNanos();
+    /** Enough to get past the batches that are read only to show that nothing was skipped. */
+    private static final int LEAST_RANGES_IN_A_TURN = 3;
+
     private final Auditor auditor;
     private final AuditedLog log;
     private final PlacementProof placement;
@@ -52,9 +61,13 @@ final class Exporter {
     }
 
     ChainAudit.@Nullable Extent writeTo(OutputStream out, long endHeight) throws IOException, InterruptedException {
-        for (int member : auditor.membersFor(log)) {
+        var members = new ArrayDeque<>(auditor.membersFor(log));
+        for (Integer member; (member = members.poll()) != null; ) {
             try {
-                copyFrom(member, out, endHeight);
+                if (!copyFrom(member, out, endHeight)) {
+                    members.add(member);
+                    continue;
+                }
                 if (writer != null) {
                     writer.finish();
                 }
@@ -66,8 +79,10 @@ final class Exporter {
         throw new ClientException(Failure.TIMED_OUT, "No member serves " + log.name() + ", so it was not exported.");
     }
 
-    private void copyFrom(int member, OutputStream out, long endHeight)
+    /** Returns false if the member's turn has ended first. */
+    private boolean copyFrom(int member, OutputStream out, long endHeight)
             throws MemberCopy.Flaw, IOException, InterruptedException {
+        long startNanos = auditor.nanoTime();
         ChainAudit.Extent soFar = written.extent();
         // One batch early. That batch, or the proof that it has expired, shows that nothing wanted was skipped.
         long start = soFar == null
@@ -76,8 +91,13 @@ final class Exporter {
         var copy = new MemberCopy(auditor, log, member, start, soFar == null ? null : soFar.last());
         // Only a guess, so that the last range need not go far past the end.
         long lastWanted = heightBefore(member, Math.max(0, endOffset - 1), endHeight) + 1;
-        report.expect(lastWanted - start);
+        if (soFar == null) {
+            report.expect(lastWanted - start);
+        }
         for (boolean isDone = false; !isDone && copy.height() < endHeight; ) {
+            if (copy.ranges() >= LEAST_RANGES_IN_A_TURN && auditor.nanoTime() - startNanos > TURN_NANOS) {
+                return false;
+            }
             long before = copy.height();
             CertifiedRange range =
                     copy.next(before < lastWanted ? lastWanted : endHeight, auditor.patienceWith(log, member));
@@ -94,6 +114,7 @@ final class Exporter {
                 isDone = range.last().header().nextOffset() >= endOffset;
             }
         }
+        return true;
     }
 
     /** It is only the member's word. */

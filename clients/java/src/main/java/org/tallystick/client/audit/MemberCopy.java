@@ -38,6 +38,7 @@ final class MemberCopy {
     private final AuditedLog log;
     private ChainAudit chain;
     private long height;
+    private long ranges;
     private @Nullable ChainHead trimPoint;
 
     /** @param after the batch that it reads on from, if that is known */
@@ -51,6 +52,11 @@ final class MemberCopy {
 
     long height() {
         return height;
+    }
+
+    /** How many it has served. */
+    long ranges() {
+        return ranges;
     }
 
     /** Since the last jump. */
@@ -75,6 +81,7 @@ final class MemberCopy {
         while (true) {
             ToClient answer = auditor.await(
                     log, member, id -> new ToNode.Fetch(id, log.partition(), height, untilHeight, RANGE_BYTES));
+            Flaw refusal;
             try {
                 if (answer instanceof ToClient.Fetched fetched && fetched.range() != null) {
                     return take(fetched.range());
@@ -82,10 +89,13 @@ final class MemberCopy {
                     jumpTo(trimmed.proof());
                     return null;
                 }
+                refusal = refusalIn(answer, untilHeight);
             } catch (InvalidProofException e) {
-                throw new Flaw("serves false data: " + e.getMessage(), false);
+                // An honest member may still be waiting for the checkpoint that anchors its certificates.
+                refusal = e.isOutdated()
+                        ? new Flaw("has only retired keys' word for height " + (height + 1), true)
+                        : new Flaw("serves false data: " + e.getMessage(), false);
             }
-            Flaw refusal = refusalIn(answer, untilHeight);
             if (!refusal.isAbsence || System.nanoTime() - deadline >= 0) {
                 throw refusal;
             }
@@ -97,12 +107,29 @@ final class MemberCopy {
         check(
                 range.first().height() == height + 1,
                 ChainAudit.placeOf(range.first().header()) + " comes where height " + (height + 1) + " should");
+        log.checkHolds(range.first().header());
+        requireKeysInUse(range);
         chain.add(range);
+        ranges++;
         height = range.last().height();
         return range;
     }
 
+    /** A file may be older than a change of keys, so {@link ChainAudit} only marks that. A live member can show an anchor, and must. */
+    private void requireKeysInUse(CertifiedRange range) throws InvalidProofException {
+        try {
+            auditor.verifierOf(log).verify(range);
+        } catch (InvalidProofException e) {
+            if (!e.isOutdated()) {
+                // It says where the flaw is.
+                chain.add(range);
+            }
+            throw e;
+        }
+    }
+
     private void jumpTo(CertifiedCheckpoint proof) throws InvalidProofException {
+        log.checkHolds(proof.batch().header());
         ChainHead start = proof.checkpoint().start().head();
         check(
                 start.height() > height,

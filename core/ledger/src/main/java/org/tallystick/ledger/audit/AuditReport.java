@@ -47,6 +47,11 @@ public final class AuditReport {
         }
     }
 
+    /** For a log whose missing start is excused by retired keys alone. */
+    public synchronized void onInconclusiveStart() {
+        inconclusiveLogs++;
+    }
+
     /** @param problem says where, and how */
     public synchronized void onProblem(String problem) {
         if (problemCount++ < MAX_LISTED_PROBLEMS) {
@@ -60,7 +65,7 @@ public final class AuditReport {
 
     /**
      * @param problems the first thousand
-     * @param inconclusiveLogs how many of the logs end in a certificate whose keys are mostly retired
+     * @param inconclusiveLogs how many of the logs begin or end with a certificate whose keys are mostly retired
      */
     public record Summary(
             long partitions,

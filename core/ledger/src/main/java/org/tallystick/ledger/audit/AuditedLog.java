@@ -1,9 +1,15 @@
 package org.tallystick.ledger.audit;
 
 import java.util.List;
+import java.util.Optional;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
+import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.log.BatchHeader;
+import org.tallystick.ledger.proof.CertifiedCheckpoint;
+import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.ProofCache;
 import org.tallystick.ledger.proof.Verifier;
 import org.tallystick.ledger.roster.GroupTree;
@@ -23,6 +29,36 @@ public record AuditedLog(int group, int partition, String name) {
         return IntStream.range(0, topic.partitionCount())
                 .mapToObj(index -> of(topic, index))
                 .toList();
+    }
+
+    /** Every proof must pass this as well as the {@link #verifier}, which takes the governance log from anybody who shows it. */
+    public void checkHolds(BatchHeader header) throws InvalidProofException {
+        InvalidProofException.check(
+                header.partition() == partition, ChainAudit.placeOf(header) + " is of another partition");
+    }
+
+    /**
+     * Checks the checkpoint that lets a stored copy lack its start. Thieves of retired keys could make one up, so their word stands
+     * only if the copy holds that very batch, and its chain thus vouches for it.
+     *
+     * @param storedAt gives the hash of the copy's batch at a height, if it has one
+     * @return false if the trim rests on retired keys alone
+     */
+    public boolean verifyTrim(Verifier verifier, CertifiedCheckpoint proof, LongFunction<Optional<Digest>> storedAt)
+            throws InvalidProofException {
+        BatchHeader header = proof.batch().header();
+        checkHolds(header);
+        try {
+            verifier.verify(proof);
+            return true;
+        } catch (InvalidProofException byKeysInUse) {
+            verifier.trustingRetiredKeys().verify(proof);
+        }
+        Optional<Digest> stored = storedAt.apply(header.height());
+        InvalidProofException.check(
+                stored.isEmpty() || stored.get().equals(header.hash()),
+                "the checkpoint is signed by retired keys, and the log has another batch in its place");
+        return stored.isPresent();
     }
 
     /** One that takes no other group's word for this log. */
