@@ -10,7 +10,9 @@ import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.HistoryQuery.Purpose;
 import org.tallystick.consensus.message.HistoryReply;
+import org.tallystick.consensus.rules.Chain;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.proof.CertifiedRange;
 
 /**
@@ -23,11 +25,19 @@ public final class GovernanceFetcher {
     /** Catch-up numbers its queries from 1 up, and repairs count down. */
     private static final long QUERY_ID = 0;
 
+    /**
+     * A node that starts empty asks only the parent group for so many steps. Its peers may be on a branch that a recovery of group 0
+     * has lost, and it could not leave that again.
+     */
+    private static final int STEPS_WITHOUT_PEERS = 30;
+
     private final Environment env;
     private final Core core;
     private final Peers peers;
     private final DiskState disk;
     private long steps;
+    private boolean startedEmpty;
+    private boolean hasNotedARival;
 
     public GovernanceFetcher(Environment env, Core core, Peers peers, DiskState disk) {
         this.env = env;
@@ -40,6 +50,7 @@ public final class GovernanceFetcher {
     public void step() {
         long height = core.partitions().governanceHeight();
         List<Peer> others = peers.others();
+        startedEmpty |= height == 0;
         steps++;
         env.effects().askParent(env.self(), height);
         if (steps % STEPS_PER_SECOND_OPINION == 0) {
@@ -47,7 +58,7 @@ public final class GovernanceFetcher {
         }
         List<Peer> ahead =
                 others.stream().filter(peer -> peer.governanceHeight() > height).toList();
-        if (!ahead.isEmpty()) {
+        if (!ahead.isEmpty() && (!startedEmpty || steps > STEPS_WITHOUT_PEERS)) {
             var after = new Height(Catalog.GOVERNANCE_PARTITION, height);
             env.effects()
                     .send(inTurn(ahead, steps).member, new HistoryQuery(Purpose.CATCH_UP, QUERY_ID, List.of(after)));
@@ -62,8 +73,21 @@ public final class GovernanceFetcher {
     public void onReply(HistoryReply reply) {
         for (CertifiedRange range : reply.ranges()) {
             if (range.partition() == Catalog.GOVERNANCE_PARTITION && !disk.isBehind()) {
+                noteIfRival(range);
                 core.onGovernanceRange(range);
             }
+        }
+    }
+
+    private void noteIfRival(CertifiedRange range) {
+        ChainHead head = core.partitions().catalog().head();
+        if (!hasNotedARival && Chain.contradict(range.batches(), head.height(), head.hash())) {
+            hasNotedARival = true;
+            env.effects()
+                    .note("A certified batch of the governance log contradicts this node's copy at height "
+                            + head.height()
+                            + ", so a recovery of group 0 has lost one of the two. If this node's is the lost one, it takes no more decisions."
+                            + " Keep its data folder, and see docs/guides/recovery.md.");
         }
     }
 }

@@ -9,6 +9,7 @@ import org.tallystick.client.engine.verify.ProvenHead;
 import org.tallystick.client.engine.verify.Sequencer;
 import org.tallystick.client.engine.verify.TrustedRoster;
 import org.tallystick.client.model.ClientException;
+import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.log.PublisherId;
 
 /** Asks the members for a {@link ProvenAbsence} when a partition's slices are refused because their ID has expired. */
@@ -22,7 +23,10 @@ final class ExpiryResolver {
     private final PublisherId publisher;
     private boolean isAsking;
 
-    /** Since when a quorum has been answering, with the ID expired by this client's clock or by a certified time. */
+    /**
+     * Since when a quorum has had a checkpoint after the expiry. If that brings neither proof nor receipt, they have been trimmed. A
+     * member that still expects the checkpoint marks its answer, so no outage or halt counts, however long.
+     */
     private long answeredSinceMicros = Scheduler.NEVER;
 
     ExpiryResolver(
@@ -61,9 +65,28 @@ final class ExpiryResolver {
             isAsking = true;
             var newest = new ProvenHead(trusted, sequencer.partition);
             QuorumQuery.run(route, newest, answers -> {
-                isAsking = false;
-                ids.onCertifiedTime(sequencer.partition, newest.head().timeMillis());
+                if (answers >= route.members.quorum()) {
+                    onTime(newest.head().timeMillis());
+                    return;
+                }
+                // An app that may not read is shown no head, but it is shown a checkpoint that has expired its ID.
+                var absence = new ProvenAbsence(trusted, publisher, sequencer.partition);
+                QuorumQuery.run(
+                        route, absence, any -> onTime(Math.max(newest.head().timeMillis(), absence.timeMillis())));
             });
+        }
+    }
+
+    private void onTime(long certifiedMillis) {
+        isAsking = false;
+        ids.onCertifiedTime(sequencer.partition, certifiedMillis);
+        if (isCurrent()
+                && ids.isFarAhead(publisher, sequencer.partition)
+                && ids.isFarAheadOf(publisher, certifiedMillis)) {
+            // No proof of absence can come before the expiry, and whoever has kept a slice could log it shortly before
+            // then.
+            sequencer.giveUp(ClientException.outcomeUnknown(
+                    "It was signed while this machine's clock was far ahead, and the members refuse it for now"));
         }
     }
 
@@ -72,6 +95,8 @@ final class ExpiryResolver {
                 && publisher.isExpiredAt(ids.timeIn(sequencer.partition, scheduler.wallMillis()));
         answeredSinceMicros = wasAnswered ? Math.min(answeredSinceMicros, scheduler.now()) : Scheduler.NEVER;
         if (!absence.isShown()) {
+            // No checkpoint is made for an app that has lost its right.
+            denials.check(sequencer.partition, Right.PUBLISH, publisher, sequencer, sequencer::onForbidden);
             finish();
             return;
         }
@@ -91,7 +116,7 @@ final class ExpiryResolver {
             answeredSinceMicros = Scheduler.NEVER;
             sequencer.giveUp(
                     ClientException.outcomeUnknown(
-                            "The publisher ID expired before the acknowledgement came, and no member can prove what became of it"));
+                            "The publisher ID expired before the acknowledgement came, and no member can prove any more what became of it"));
         }
     }
 }
