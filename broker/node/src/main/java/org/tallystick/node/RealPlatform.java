@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.Seat;
@@ -118,6 +119,11 @@ final class RealPlatform implements Platform {
     @Override
     public Worker worker(Job job) {
         return Objects.requireNonNull(workers.get(job));
+    }
+
+    @Override
+    public void requireFitToStart(RecoveredState recovered) {
+        new ReportMark(config).requireKnownTo(recovered.recovery());
     }
 
     @Override

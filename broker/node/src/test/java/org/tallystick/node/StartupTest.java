@@ -31,6 +31,7 @@ import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.Founding;
 import org.tallystick.node.local.LaunchOptions;
 import org.tallystick.node.local.LocalExchange;
+import org.tallystick.node.recovery.NodeRecovery;
 
 /** What an operator sees when a node cannot start, and what becomes of nodes whose parent dies. */
 class StartupTest {
@@ -54,6 +55,20 @@ class StartupTest {
         assertThat(failureToStart(NodeMain.EXIT_MISCONFIGURED))
                 .contains("node.json", "\"maxClients\" must be a whole number");
         assertThat(files.dataFolder(0)).doesNotExist();
+    }
+
+    @Test
+    void aNodeThatHasReportedForARecoveryStartsFromNoFolderThatHasNot(@TempDir Path reports) throws IOException {
+        var recovery = new NodeRecovery(NodeConfig.read(files.configFile(0)), reports, _ -> {});
+        recovery.report(1);
+        exchange.node(0).wipe();
+
+        assertThat(failureToStart(NodeMain.EXIT_MISCONFIGURED))
+                .contains("reported for recovery 1 from another data folder");
+
+        recovery.report(1);
+        exchange.node(0).start();
+        exchange.await(0, "reachable", _ -> true);
     }
 
     @Test

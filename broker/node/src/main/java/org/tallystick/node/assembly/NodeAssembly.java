@@ -99,6 +99,7 @@ public final class NodeAssembly {
         store = platform.store();
         peers = platform.peers();
         RecoveredState recovered = store.recovered();
+        platform.requireFitToStart(recovered);
         observer.onRecovered(recovered);
 
         inspector = new Inspector(

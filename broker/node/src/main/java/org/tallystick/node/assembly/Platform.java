@@ -2,6 +2,7 @@ package org.tallystick.node.assembly;
 
 import java.util.List;
 import org.tallystick.consensus.durable.Journal;
+import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.proof.InvalidProofException;
@@ -49,6 +50,9 @@ public interface Platform {
     // Disk
 
     Store store();
+
+    /** Throws if something outside the store shows that the node must not run from it. */
+    default void requireFitToStart(RecoveredState recovered) {}
 
     /** The way into the store's journal. */
     default Journal journal() {

@@ -17,6 +17,7 @@ import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.RecoveryPlan;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.node.NodeConfig;
+import org.tallystick.node.ReportMark;
 import org.tallystick.storage.DataFolder;
 import org.tallystick.storage.Store;
 import org.tallystick.storage.device.StorageException;
@@ -58,6 +59,7 @@ public final class NodeRecovery {
         return onStoppedNode(replica -> {
             NodeReport.WithSignature signed =
                     replica.report(number, config.keys().signing(), System.currentTimeMillis());
+            new ReportMark(config).set(number, notes);
             folder.write(seat.member(), RecoveryFolder.Kind.REPORT, out -> out.accept(signed));
             return new Reported(
                     signed.report().digest(),
@@ -90,6 +92,11 @@ public final class NodeRecovery {
     public Enacted enact() throws IOException {
         RecoveryFolder.Approved approved = folder.approved();
         return onStoppedNode(replica -> {
+            RecoveryPlan plan = approved.recovery().plan();
+            // Also if this folder cannot enact it, since the remedy for that is to start with an empty one.
+            if (plan.group() == seat.groupId() && approved.recovery().objectionIn(seat.roster()) == null) {
+                new ReportMark(config).clearUpTo(plan.number());
+            }
             RecoveryImport into = replica.enact(approved.recovery(), approved.bases());
             for (int member : folder.membersWith(RecoveryFolder.Kind.BATCHES)) {
                 folder.read(member, RecoveryFolder.Kind.BATCHES, SuppliedRange::read, into::addSupplied)
@@ -103,7 +110,7 @@ public final class NodeRecovery {
                                 signed -> into.addLocks(signed.report()))
                         .ifPresent(notes);
             }
-            return new Enacted(approved.recovery().plan(), into.finish());
+            return new Enacted(plan, into.finish());
         });
     }
 
