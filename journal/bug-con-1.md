@@ -17,5 +17,9 @@ Keeping the node silent in new partitions up to the highest echoed lock was reje
 The [model](../testing/model/README.md) had one partition, and so could not see this. It now has a second one that the first creates. With the old rule the search `rejoin-on-a-lock` finds the fork by itself,
 and with the new one `new-partition` is safe in all its 156,154 states. The three new searches take about 15 s of processor time.
 
+Random seeds missed it too, because a disk was seldom lost just after a placement. With `--amnesia` every storm loses disks, and also does so while only some members have a new topic's certificate.
+With the old rule (`rejoins-on-a-lock-in-a-storm`) the first seed to fail was 166, in which an honest leader proposed twice. All runs also check that amnesia ends only above every view that the node had voted in.
+Random runs still have no recoveries.
+
 **Cost.** Where the view in which a node rejoins inherits an uncertified batch, the node waits for that batch's certificate. The q members that echo are enough to make it.
 If an echoed lock is never certified, the node asks for another view after three periods, as it does when an echo is lost.

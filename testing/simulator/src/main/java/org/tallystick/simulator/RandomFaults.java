@@ -5,16 +5,24 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.tallystick.consensus.env.DiskSpace;
+import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.Lane;
+import org.tallystick.consensus.message.LockChain;
 import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.consensus.message.Statement;
 import org.tallystick.faults.lies.Dice;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.simulator.app.SimulatedApp;
 import org.tallystick.simulator.machine.SimulatedMachine;
 import org.tallystick.simulator.machine.SimulatedNetwork;
 import org.tallystick.simulator.machine.SimulatedStorage;
 import org.tallystick.simulator.world.Accident;
+import org.tallystick.simulator.world.MessageRecord;
 import org.tallystick.simulator.world.Milestone;
 import org.tallystick.simulator.world.World;
 
@@ -79,6 +87,63 @@ final class RandomFaults {
             });
         }
         return isLong || !drawn.isEmpty();
+    }
+
+    /** Disks are lost or rolled back all through the storm, and some of them just after a decision that few have heard of. */
+    void beginAmnesia(long durationMicros) {
+        world.repeat(durationMicros / dice.nextInt(2, 10), this::isRaging, this::damageADisk);
+        for (int i = dice.nextInt(1, 4); i > 0; i--) {
+            duringStorm(dice.nextLong(durationMicros), this::forgetADecision);
+        }
+    }
+
+    /**
+     * A topic is created, and the certificates that follow its creation reach only some. One of those loses its disk as soon as it may
+     * have voted there. The certificates may then be kept from it too, while all else gets through.
+     */
+    private void forgetADecision() {
+        SimulatedMachine victim = dice.oneOf(exchange.honest());
+        var uninformed = new ArrayList<>(dice.someOf(exchange.machines(), dice.oneOf(List.of(0.3, 0.6, 1.0))));
+        uninformed.remove(victim);
+        long height = victim.height(Catalog.GOVERNANCE_PARTITION);
+        if (dice.chance(0.3)) {
+            backups.computeIfAbsent(victim, _ -> new ArrayList<>())
+                    .add(victim.storage().backUp());
+        }
+        world.record(Accident.ONE_KIND_OF_MESSAGE_LOST, "certificates to " + uninformed);
+        Runnable heal = network.block((_, to, message) -> uninformed.contains(to) && isNewsAbove(height + 1, message));
+        traffic.addTopicInHaste(
+                victim.member(),
+                () -> duringStorm(dice.around(20 * network.latencyMicros() + World.SECOND / 5), () -> {
+                    damage(victim);
+                    if (dice.nextBoolean()) {
+                        uninformed.add(victim);
+                    }
+                    afterAWhile(heal);
+                }));
+        duringStorm(10 * World.SECOND, heal);
+    }
+
+    /** True if it certifies the governance log above that height, or helps to. */
+    private boolean isNewsAbove(long height, PeerMessage message) {
+        Stream<Leaf> certified = switch (message) {
+            case HistoryReply reply ->
+                reply.ranges().stream().map(range -> range.certificate().leaf());
+            case LockChain lock
+            when lock.proof().phase() == Phase.ATTEST -> Stream.of(lock.proof().leaf());
+            case Envelope envelope -> envelope.statements().stream().flatMap(this::attestedBy);
+            default -> Stream.empty();
+        };
+        return certified.anyMatch(leaf -> leaf.partition() == Catalog.GOVERNANCE_PARTITION && leaf.height() > height);
+    }
+
+    private Stream<Leaf> attestedBy(Statement statement) {
+        MessageRecord sent = exchange.context().messageRecord();
+        return statement instanceof Statement.Vote vote
+                        && vote.phase() == Phase.ATTEST
+                        && sent.bundle(vote.bundle()).isPresent()
+                ? sent.leavesOf(vote).stream()
+                : Stream.empty();
     }
 
     void end() {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.faults.lies.Dice;
@@ -54,6 +55,18 @@ final class RandomTraffic {
             for (int i = dice.nextInt(1, 3); i > 0; i--) {
                 exchange.subscriberAt(dice.nextInt(members), topic);
             }
+        });
+    }
+
+    /** A topic in which every member leads a partition in every group. An app of that member publishes to all as soon as it can. */
+    void addTopicInHaste(int home, Runnable whenPublished) {
+        int groups = exchange.context().checker().groupsInLog();
+        var command = new CreateTopic("topic-" + topicsAskedFor++, members * groups, drawRetention(), false, groups);
+        PublisherApp publisher = exchange.publisherAt(home, true);
+        exchange.createTopic(command, home, topic -> {
+            topics.add(topic);
+            IntStream.range(0, topic.partitionCount()).forEach(index -> publish(publisher, topic, index));
+            whenPublished.run();
         });
     }
 

@@ -39,6 +39,9 @@ public final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--rosters", description = "Change keys and machines during the faults, and leak the retired keys.")
     private boolean changesRoster;
 
+    @Option(names = "--amnesia", description = "Lose disks in every storm, also while few know of a new topic.")
+    private boolean losesManyDisks;
+
     @Option(
             names = "--costs",
             description = "Instead of faults, show what each of seven members' nodes costs with --groups.")
@@ -99,7 +102,8 @@ public final class SimulateCommand implements Callable<Integer> {
 
     private Simulation.Outcome run(long seed) {
         try {
-            return Simulation.run(seed, groups, hasPolitics, changesRoster, traces ? System.out::println : null);
+            return Simulation.run(
+                    seed, groups, hasPolitics, changesRoster, losesManyDisks, traces ? System.out::println : null);
         } catch (RuntimeException e) {
             throw new IllegalStateException("The simulator itself failed on seed " + seed, e);
         }

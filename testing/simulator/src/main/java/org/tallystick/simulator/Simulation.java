@@ -54,12 +54,15 @@ public final class Simulation {
     private final SimulatedMembers founders;
     private final RandomTraffic traffic;
     private final boolean isStormLong;
+    private final boolean losesManyDisks;
     private final @Nullable RandomGovernance governance;
 
     /** Null in the runs in which the roster stays as it is. */
     private final @Nullable RandomRosterChanges rosterChanges;
 
-    private Simulation(World world, int groupCount, boolean hasPolitics, boolean changesRoster) {
+    private Simulation(
+            World world, int groupCount, boolean hasPolitics, boolean changesRoster, boolean losesManyDisks) {
+        this.losesManyDisks = losesManyDisks;
         this.world = world;
         dice = world.dice();
         isStormLong = dice.chance(LONG_STORMS);
@@ -93,8 +96,19 @@ public final class Simulation {
     /** With {@link RandomRosterChanges}, keys and machines change too, and the liars get the retired keys. */
     public static Outcome run(
             long seed, int groups, boolean hasPolitics, boolean changesRoster, @Nullable Consumer<String> trace) {
+        return run(seed, groups, hasPolitics, changesRoster, false, trace);
+    }
+
+    /** With {@link RandomFaults#beginAmnesia}, every storm loses disks, and does so while topics are being placed. */
+    public static Outcome run(
+            long seed,
+            int groups,
+            boolean hasPolitics,
+            boolean changesRoster,
+            boolean losesManyDisks,
+            @Nullable Consumer<String> trace) {
         var world = new World(seed, trace);
-        var simulation = new Simulation(world, groups, hasPolitics, changesRoster);
+        var simulation = new Simulation(world, groups, hasPolitics, changesRoster, losesManyDisks);
         InvariantViolation violation = null;
         try {
             simulation.run();
@@ -281,7 +295,10 @@ public final class Simulation {
         var stormy = new ArrayList<StandingAudit>();
         for (int group = 0; group < groups.size(); group++) {
             var watch = new StandingAudit(groups.get(group));
-            if (storms.get(group).begin(isStormLong) || rosterChanges != null) {
+            if (losesManyDisks) {
+                storms.get(group).beginAmnesia(durationMicros);
+            }
+            if (storms.get(group).begin(isStormLong) || rosterChanges != null || losesManyDisks) {
                 stormy.add(watch);
             } else {
                 watch.begin();

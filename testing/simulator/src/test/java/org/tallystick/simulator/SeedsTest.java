@@ -33,6 +33,18 @@ class SeedsTest {
     }
 
     @Test
+    void disksThatAreLostAmongNewTopicsKeysAndGroupsBreakNothing() {
+        List<Simulation.Outcome> outcomes = IntStream.rangeClosed(1, 8)
+                .parallel()
+                .mapToObj(seed -> Simulation.run(seed, seed % 4 == 0 ? 2 : 1, false, seed % 3 == 0, true, null))
+                .toList();
+
+        assertThat(outcomes)
+                .allSatisfy(outcome -> assertThat(outcome.violation()).isNull());
+        assertThat(outcomes).anyMatch(outcome -> outcome.coverage().of(Milestone.REJOINED) > 0);
+    }
+
+    @Test
     void aSeedReplaysExactlyWithOrWithoutATrace() {
         for (long seed = 1; seed <= 6; seed++) {
             var first = new ArrayList<String>();

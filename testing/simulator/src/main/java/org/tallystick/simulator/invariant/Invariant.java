@@ -29,6 +29,8 @@ public enum Invariant {
     P6_NO_FALSE_FAILURE,
     /** A node answers nothing about the log until it has what its peers had when it started. */
     P7_CATCH_UP_BEFORE_ANSWERING,
+    /** A node's amnesia ends only once it is above every view that it voted in before, in every partition. */
+    P7_REJOINS_ABOVE_ITS_VOTES,
     /** Once faults stop, every message is acknowledged and delivered, whatever the liars go on doing (P6 and P8). */
     PROGRESS,
     /** Without accidents, no honest node is cut off, and none begins to accuse another, whatever the liars do. */

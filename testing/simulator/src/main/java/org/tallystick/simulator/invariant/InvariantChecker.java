@@ -34,6 +34,7 @@ import org.tallystick.ledger.proof.LeafSet;
 import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.SignedVote;
+import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.simulator.world.MessageRecord;
 import org.tallystick.simulator.world.Milestone;
 import org.tallystick.simulator.world.SimulatedMembers;
@@ -59,6 +60,7 @@ public final class InvariantChecker {
     private final Set<Term> begun = new HashSet<>();
     private final long[] highestCounterSent;
     private final long[] highestGovernanceSynced;
+    private boolean hasHadARecovery;
 
     /** Watches one group. What concerns the whole exchange it shares with group 0's checker, if it is given that. */
     public InvariantChecker(
@@ -122,6 +124,7 @@ public final class InvariantChecker {
             for (JournalRecord record : records) {
                 synced.get(member).apply(record);
                 noteGovernance(member);
+                auditAmnesia(member, record);
                 if (record instanceof JournalRecord.Amnesia(boolean isPresent) && !isPresent) {
                     // What it forgot no longer matters, so a later start needs no witness of it.
                     highestCounterSent[member] = Math.min(
@@ -134,6 +137,21 @@ public final class InvariantChecker {
             Optional<Leaf> needed = synced.get(member).firstReleasedThatIsNeeded();
             Invariant.LOCKED_BATCHES_ARE_KEPT.require(
                     needed.isEmpty(), () -> honestMembers.nameOf(member) + " let go of " + needed.orElseThrow());
+        }
+    }
+
+    /** A recovery excuses what was forgotten, and may give up whole partitions. */
+    private void auditAmnesia(int member, JournalRecord record) {
+        hasHadARecovery |= record instanceof JournalRecord.RecoveryStatus
+                || (record instanceof JournalRecord.View view && LeaderSchedule.recoveryOf(view.view()) > 0);
+        if (record instanceof JournalRecord.Amnesia(boolean isPresent) && !hasHadARecovery) {
+            votes.forEach((partition, audit) -> {
+                if (isPresent) {
+                    audit.onAmnesia(member);
+                } else {
+                    audit.onRejoined(member, partition, synced.get(member).partition(partition).view);
+                }
+            });
         }
     }
 

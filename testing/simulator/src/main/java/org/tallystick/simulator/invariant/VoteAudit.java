@@ -40,6 +40,9 @@ final class VoteAudit {
         @Nullable
         Leaf lockOwed;
 
+        /** The highest view in which it had voted when it last found amnesia, or -1. */
+        long forgottenView = -1;
+
         long reportedView;
         long askingSecond;
         int asks;
@@ -190,6 +193,20 @@ final class VoteAudit {
                 () -> honestMembers.nameOf(member) + " reported " + TraceFormat.leaf(viewChange.lock())
                         + " after committing " + owed);
         voter.reportedView = Math.max(voter.reportedView, viewChange.view());
+    }
+
+    void onAmnesia(int member) {
+        Voter voter = voters.get(member);
+        voter.forgottenView =
+                voter.prepared.keySet().stream().max(Long::compare).orElse(-1L);
+    }
+
+    void onRejoined(int member, int partition, long view) {
+        long forgottenView = voters.get(member).forgottenView;
+        Invariant.P7_REJOINS_ABOVE_ITS_VOTES.require(
+                view > forgottenView,
+                () -> honestMembers.nameOf(member) + " has rejoined in view " + view + " of partition " + partition
+                        + ", and had voted in view " + forgottenView);
     }
 
     /** A damaged member may forget a lock that was never binding. Every other rule still applies to it. */
