@@ -1,17 +1,20 @@
 package org.tallystick.consensus.durable;
 
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.Accumulator;
+import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.RowRemoval;
 import org.tallystick.ledger.log.SequenceTable;
+import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.Snapshot;
 import org.tallystick.ledger.proof.LogStart;
 
@@ -20,8 +23,12 @@ import org.tallystick.ledger.proof.LogStart;
  * the same checkpoint and a leader has no say in what is trimmed. The replica and the store each keep one.
  */
 public final class LogSummary implements Encodable {
-    /** Of the checkpoints in each such part of the retention, only the last can become the trim point. */
+    /** The last checkpoint in each such part of the retention can become the trim point. */
     private static final int MARKS_PER_RETENTION = 32;
+
+    // The finest steps at which marks are kept for a retention that may yet be shortened: about 17 minutes, and 1 MiB.
+    private static final long LEAST_STEP_MILLIS = 1L << 20;
+    private static final long LEAST_STEP_BYTES = 1L << 20;
 
     /** Records that have waited so much longer than an interval for their checkpoint make it a late one. */
     private static final long LATE_MILLIS = 20_000;
@@ -36,6 +43,9 @@ public final class LogSummary implements Encodable {
     /** The earliest time of any mark, if there is one. It is needed after every batch. */
     private long oldestMarkMillis;
 
+    /** The size of the batches between the first mark and the last. */
+    private long markedBytes;
+
     private long totalBytes;
     /** The size of the batches of records since the last checkpoint, and the time of the first. */
     private long uncoveredBytes;
@@ -44,7 +54,10 @@ public final class LogSummary implements Encodable {
     private long lastCheckpointMillis;
     private long checkpointedUnder;
 
-    /** The times of the last checkpoint's removal, without its rows. */
+    /** The rows at the last checkpoint, and one for each ID's first slice since. */
+    private long rows;
+
+    /** The last checkpoint's removal, without its rows. */
     private RowRemoval lastRemoval = RowRemoval.NONE;
 
     private LogSummary(Accumulator history, TrimPoints trimPoints, RetainedBytes retained, long totalBytes) {
@@ -74,6 +87,7 @@ public final class LogSummary implements Encodable {
         copy.uncoveredSinceMillis = uncoveredSinceMillis;
         copy.lastCheckpointMillis = lastCheckpointMillis;
         copy.checkpointedUnder = checkpointedUnder;
+        copy.rows = rows;
         copy.lastRemoval = lastRemoval;
         return copy;
     }
@@ -107,6 +121,17 @@ public final class LogSummary implements Encodable {
         return history.copy();
     }
 
+    /**
+     * What each slice of the next batch pays for the table of rows, which history repeats at 112 bytes a row for as few as 128
+     * batches. The shares allow for twice the charge, so a batch with less than a byte for each row pays half the difference (P9).
+     */
+    public long tableBytesPerSlice(Batch next) {
+        long missingBytes = rows - next.sizeBytes();
+        return missingBytes <= 0 || next.partition() == Catalog.GOVERNANCE_PARTITION
+                ? 0
+                : Math.ceilDiv(missingBytes, 2L * Math.max(1, next.slices().size()));
+    }
+
     public void add(Batch batch) {
         history.append(batch.hash());
         totalBytes += batch.sizeBytes();
@@ -115,22 +140,24 @@ public final class LogSummary implements Encodable {
         if (checkpoint == null) {
             uncoveredSinceMillis = uncoveredBytes == 0 ? time : uncoveredSinceMillis;
             uncoveredBytes += batch.sizeBytes();
-            retained.add(batch);
+            retained.add(batch, tableBytesPerSlice(batch));
+            List<Slice> slices = batch.slices();
+            for (int i = 0; i < slices.size(); i++) {
+                rows += slices.get(i).header().firstSequence() == 0 ? 1 : 0;
+            }
             return;
         }
         if (uncoveredBytes > 0) {
-            long markMillis = time + doubtMillis(time, checkpoint.retention());
-            if (isInPartOfLastMark(markMillis, checkpoint.here().totalBytes(), checkpoint.retention())) {
-                trimPoints.removeLast();
-            }
             retained.onMark(trimPoints.lastHeight(), checkpoint.here().height());
-            trimPoints.add(markMillis, checkpoint.here());
+            trimPoints.add(time + doubtMillis(time, checkpoint.retention()), checkpoint.here());
+            thinOutMarks(checkpoint.retention());
         }
         trimPoints.trimTo(checkpoint.start());
         retained.trimTo(checkpoint.start().height());
         onMarksChanged();
         uncoveredBytes = 0;
         uncoveredSinceMillis = 0;
+        rows = checkpoint.here().publishers();
         lastCheckpointMillis = time;
         lastRemoval = checkpoint.removal().with(RowRemoval.NONE.rows());
         checkpointedUnder = batch.header().governanceHeight();
@@ -138,6 +165,8 @@ public final class LogSummary implements Encodable {
 
     private void onMarksChanged() {
         oldestMarkMillis = trimPoints.count() == 0 ? NO_MARK : trimPoints.timeMillis(0);
+        markedBytes =
+                trimPoints.count() == 0 ? 0 : trimPoints.totalBytes(trimPoints.count() - 1) - trimPoints.totalBytes(0);
         for (int mark = 1; mark < trimPoints.count(); mark++) {
             oldestMarkMillis = Math.min(oldestMarkMillis, trimPoints.timeMillis(mark));
         }
@@ -175,13 +204,38 @@ public final class LogSummary implements Encodable {
         return expired;
     }
 
-    private boolean isInPartOfLastMark(long timeMillis, long bytesSoFar, Retention retention) {
-        long millis = retention.millis() / MARKS_PER_RETENTION;
-        long bytes = retention.bytes() / MARKS_PER_RETENTION;
-        int last = trimPoints.count() - 1;
-        return last >= 0
-                && trimPoints.timeMillis(last) / millis == timeMillis / millis
-                && trimPoints.totalBytes(last) / bytes == bytesSoFar / bytes;
+    /**
+     * Drops each mark that shares a step of time and a step of bytes with the next. A log can be trimmed only to a mark, and a
+     * quorum may shorten the retention to any length (P9), so steps are fine near the head and double with the distance from it.
+     * A mark's fate depends only on later ones, so a replica that began at any trim point keeps the same.
+     */
+    private void thinOutMarks(Retention retention) {
+        long nowMillis = trimPoints.timeMillis(trimPoints.count() - 1);
+        long nowBytes = trimPoints.totalBytes(trimPoints.count() - 1);
+        for (int mark = trimPoints.count() - 2; mark >= 0; mark--) {
+            int next = mark + 1;
+            if (shareAStep(
+                            trimPoints.timeMillis(mark),
+                            trimPoints.timeMillis(next),
+                            nowMillis,
+                            LEAST_STEP_MILLIS,
+                            retention.millis())
+                    && shareAStep(
+                            trimPoints.totalBytes(mark),
+                            trimPoints.totalBytes(next),
+                            nowBytes,
+                            LEAST_STEP_BYTES,
+                            retention.bytes())) {
+                retained.merge(trimPoints.height(mark), trimPoints.height(next));
+                trimPoints.remove(mark);
+            }
+        }
+    }
+
+    private static boolean shareAStep(long earlier, long later, long now, long leastStep, long limit) {
+        long part = limit / MARKS_PER_RETENTION;
+        long step = Long.highestOneBit(Math.max(leastStep, (now - later) / 2));
+        return earlier / part == later / part && (step >= part || earlier / step == later / step);
     }
 
     /** The earliest time that the next checkpoint may bear. It is never, if there is nothing to cover or to trim. */
@@ -197,7 +251,8 @@ public final class LogSummary implements Encodable {
             dueAt = Math.min(
                     dueAt,
                     Math.max(
-                            expiresAt(oldestMarkMillis, retention),
+                            // Only a limit that has been lowered leaves a mark so far behind.
+                            markedBytes >= retention.bytes() ? 0 : expiresAt(oldestMarkMillis, retention),
                             lastCheckpointMillis + retention.checkpointIntervalMillis()));
         }
         return dueAt;
@@ -225,6 +280,7 @@ public final class LogSummary implements Encodable {
         summary.uncoveredSinceMillis = in.u64();
         summary.lastCheckpointMillis = in.u64();
         summary.checkpointedUnder = in.u64();
+        summary.rows = in.u64();
         summary.lastRemoval = RowRemoval.read(in);
         return summary;
     }
@@ -239,6 +295,7 @@ public final class LogSummary implements Encodable {
                 .i64(uncoveredSinceMillis)
                 .i64(lastCheckpointMillis)
                 .i64(checkpointedUnder)
+                .i64(rows)
                 .put(lastRemoval);
     }
 

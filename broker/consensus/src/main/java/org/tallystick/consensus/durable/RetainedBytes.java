@@ -57,10 +57,13 @@ public final class RetainedBytes implements Encodable {
         return removalBytes + slice.sizeBytes() + SLICE_OVERHEAD_BYTES;
     }
 
-    void add(Batch batch) {
+    void add(Batch batch, long tableBytesPerSlice) {
         List<Slice> slices = batch.slices();
         for (int i = 0; i < slices.size(); i++) {
-            add(AFTER_LAST_MARK, slices.get(i).header().publisher().app().member(), costOf(slices.get(i)));
+            add(
+                    AFTER_LAST_MARK,
+                    slices.get(i).header().publisher().app().member(),
+                    costOf(slices.get(i)) + tableBytesPerSlice);
         }
     }
 
@@ -95,6 +98,17 @@ public final class RetainedBytes implements Encodable {
         }
         for (int at = length; at < end; at += FIELDS) {
             add(height, sums[at + MEMBER], sums[at + BYTES]);
+        }
+    }
+
+    /** Puts the sums of a mark that is dropped under the next one. */
+    void merge(long droppedHeight, long nextHeight) {
+        int end = length;
+        while (length > 0 && sums[length - FIELDS + MARK] >= droppedHeight) {
+            length -= FIELDS;
+        }
+        for (int at = length; at < end; at += FIELDS) {
+            add(Math.max(nextHeight, sums[at + MARK]), sums[at + MEMBER], sums[at + BYTES]);
         }
     }
 

@@ -224,7 +224,15 @@ public final class AdminEngine {
             if (topic == null) {
                 result.completeExceptionally(notCreated(command, catalog));
             } else {
+                // A rival's command may be just ahead in the same batch, with other terms.
+                String owner = catalog.roster().memberName(app.member());
+                int spread = Math.min(command.spread(), command.partitionCount());
                 boolean isOurs = topic.createdAtHeight() == height
+                        && topic.owner().equals(owner)
+                        && topic.access().equals(command.accessFor(owner))
+                        && topic.checksSignatures() == command.checksSignatures()
+                        && topic.groups().size()
+                                == Math.min(spread, catalog.roster().groups().size())
                         && topic.partitionCount() == command.partitionCount()
                         && topic.retention().equals(command.retention());
                 result.complete(new TopicCreation(topic, !isOurs));
@@ -234,25 +242,27 @@ public final class AdminEngine {
 
     CompletableFuture<Roster> addGroup(Charter charter) {
         var result = new CompletableFuture<Roster>();
-        if (!charter.isSignedByAllOf(trusted.roster())) {
-            scheduler.fail(
-                    result,
-                    new ClientException(
-                            Failure.NOT_AUTHENTIC, "Not every member has signed the charter, so nothing was sent."));
-            return result;
-        }
         governance.await(
                 catalog -> charter.number() < catalog.roster().groups().size(),
                 Assurance.QUORUM,
                 routes.requestDeadline(),
                 (catalog, isConfirmed) -> {
-                    if (charter.number() == catalog.roster().groups().size()) {
+                    // Only the log's roster can tell, because this app's own may be from before a change of keys.
+                    Roster roster = catalog.roster();
+                    boolean isNext = charter.number() == roster.groups().size();
+                    if (!(isNext ? charter.isSignedByAllOf(roster) : charter.wasSignedByAllOf(roster))) {
+                        scheduler.fail(
+                                result,
+                                new ClientException(
+                                        Failure.NOT_AUTHENTIC,
+                                        "Not every member has signed the charter, so nothing was sent."));
+                    } else if (isNext) {
                         logCommand(
                                 new AddGroup(charter),
                                 result,
                                 (after, height) -> conclude(charter, after.roster(), result));
                     } else {
-                        conclude(charter, catalog.roster(), result);
+                        conclude(charter, roster, result);
                     }
                 },
                 result::completeExceptionally);
@@ -291,11 +301,16 @@ public final class AdminEngine {
                             + Courier.MAX_COMMAND_BYTES + "."));
             return;
         }
+        topics.denials.ifRoomFor(
+                command, scheduler.wallMillis(), () -> send(command, result, whenRead), result::completeExceptionally);
+    }
+
+    private void send(Encodable command, CompletableFuture<?> result, ObjLongConsumer<Catalog> whenRead) {
         if (commands == null) {
             commands = newPublisher.get();
         }
         commands.sendCommand(command).whenComplete((height, error) -> {
-            if (error instanceof ClientException refusal && refusal.failure() == Failure.OVER_QUOTA) {
+            if (error instanceof ClientException refusal && refusal.isDueTo(Failure.OVER_QUOTA)) {
                 topics.denials.explainQuota(command, refusal, result::completeExceptionally);
                 return;
             }
