@@ -26,6 +26,7 @@ import org.tallystick.gateway.fetch.FetchHandler;
 import org.tallystick.gateway.fetch.ListOffsetsHandler;
 import org.tallystick.gateway.groups.GroupCoordinator;
 import org.tallystick.gateway.produce.ProduceHandler;
+import org.tallystick.gateway.wire.ClientSoftware;
 import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.MemoryShare;
 import org.tallystick.gateway.wire.RequestHandler;
@@ -40,6 +41,7 @@ final class RequestRouter implements RequestHandler {
     private final Shared shared;
     private final ClusterMetadata cluster;
     private final String clientHost;
+    private final ClientSoftware software;
     private final FetchHandler fetchHandler;
     private final MemoryShare memory;
     private final StepQueue producing = new StepQueue();
@@ -50,7 +52,9 @@ final class RequestRouter implements RequestHandler {
             ClusterMetadata cluster,
             MemoryShare memory,
             ScheduledExecutorService thread,
-            String clientHost) {
+            String clientHost,
+            ClientSoftware software) {
+        this.software = software;
         this.shared = shared;
         this.cluster = cluster;
         this.clientHost = clientHost;
@@ -67,7 +71,8 @@ final class RequestRouter implements RequestHandler {
         }
         GatewayApp app = shared.app;
         return switch (request) {
-            case ProduceRequest produce -> shared.produce.answer(produce, memory, producing);
+            case ProduceRequest produce ->
+                shared.produce.answer(produce, new ProduceHandler.Caller(software, memory, producing));
             case FetchRequest fetch -> fetchHandler.answer(fetch);
             case ListOffsetsRequest offsets -> ListOffsetsHandler.answer(app, offsets);
             case InitProducerIdRequest producer ->

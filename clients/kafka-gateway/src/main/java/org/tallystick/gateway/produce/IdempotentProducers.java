@@ -9,11 +9,13 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.apache.kafka.common.errors.OutOfOrderSequenceException;
+import org.apache.kafka.common.protocol.Errors;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.claim.HandoverLog;
 import org.tallystick.gateway.claim.ServingClaim;
+import org.tallystick.gateway.wire.ClientSoftware;
 import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
@@ -35,6 +37,7 @@ final class IdempotentProducers implements ProducerState.Runs {
     private final Executor thread;
     private final Duration idle;
     private final SharedIds ids;
+    private final Doubts doubts;
 
     /** The one that was used the longest ago comes first. */
     private final Map<Key, ProducerState> states = new LinkedHashMap<>(16, 0.75f, true);
@@ -47,17 +50,18 @@ final class IdempotentProducers implements ProducerState.Runs {
         this.thread = thread;
         this.idle = idle;
         this.ids = new SharedIds(client, claim, thread, idle);
+        this.doubts = new Doubts(thread, idle);
     }
 
     /**
      * @param allowed fails if the batch must not be sent
-     * @param isToldToRetry completes when the batch is answered
+     * @param answered completes when the batch is answered
      */
     CompletableFuture<List<Receipt>> publish(
             TopicPartition partition,
             IncomingBatch batch,
             CompletableFuture<Topic> allowed,
-            CompletableFuture<Boolean> isToldToRetry) {
+            CompletableFuture<Errors> answered) {
         return CompletableFuture.supplyAsync(
                         () -> {
                             // The claim need not be confirmed again: a gateway that has been replaced can begin no run.
@@ -68,11 +72,17 @@ final class IdempotentProducers implements ProducerState.Runs {
                             forgetIdle();
                             ProducerState state = stateOf(new Key(batch.producerId(), partition));
                             CompletableFuture<Topic> ready = allowed.thenCompose(topic -> loaded.thenApply(_ -> topic));
-                            return state.refusals.putOffIfEarly(batch, state.publish(batch, ready), isToldToRetry);
+                            CompletableFuture<List<Receipt>> outcome =
+                                    state.publish(batch, ready).exceptionallyCompose(this::failAsTheHolder);
+                            // The Java client renumbers one partition only, and does not say when it has given a batch
+                            // up.
+                            if (batch.sender() != ClientSoftware.JAVA) {
+                                outcome = doubts.putOffIfEarly(partition, batch, outcome, answered);
+                            }
+                            return state.refusals.putOffIfEarly(batch, outcome, answered);
                         },
                         thread)
-                .thenCompose(receipts -> receipts)
-                .exceptionallyCompose(this::failAsTheHolder);
+                .thenCompose(receipts -> receipts);
     }
 
     /**
@@ -98,6 +108,7 @@ final class IdempotentProducers implements ProducerState.Runs {
             }
             if (!state.isBusy()) {
                 oldestFirst.remove();
+                doubts.forget(state.producerId, state.partition);
             }
         }
     }

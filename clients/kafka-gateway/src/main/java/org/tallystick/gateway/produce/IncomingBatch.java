@@ -22,6 +22,7 @@ import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Content;
 import org.tallystick.client.model.Header;
+import org.tallystick.gateway.wire.ClientSoftware;
 import org.tallystick.gateway.wire.VerifiedHeaders;
 import org.tallystick.ledger.log.Limits;
 
@@ -30,12 +31,17 @@ import org.tallystick.ledger.log.Limits;
  *
  * @param contents empty if it {@link #isTooLarge}
  */
-record IncomingBatch(long producerId, short epoch, int firstSequence, List<Content> contents, int bytes) {
+record IncomingBatch(
+        long producerId, short epoch, int firstSequence, List<Content> contents, int bytes, ClientSoftware sender) {
     /** Bounds what a few compressed bytes can unpack to. */
     private static final int MAX_UNPACKED_BYTES = 32 * Limits.MIB;
 
     private static final int MAX_RECORDS = 100_000;
     private static final int BYTES_AROUND_A_RECORD = 256;
+
+    IncomingBatch(long producerId, short epoch, int firstSequence, List<Content> contents, int bytes) {
+        this(producerId, epoch, firstSequence, contents, bytes, ClientSoftware.UNNAMED);
+    }
 
     boolean isIdempotent() {
         return producerId != RecordBatch.NO_PRODUCER_ID;
@@ -51,7 +57,7 @@ record IncomingBatch(long producerId, short epoch, int firstSequence, List<Conte
     }
 
     /** @throws ApiException with the error for the client */
-    static IncomingBatch of(@Nullable BaseRecords records) {
+    static IncomingBatch of(@Nullable BaseRecords records, ClientSoftware sender) {
         try {
             DefaultRecordBatch batch = onlyBatchOf(records);
             int count = Objects.requireNonNull(batch.countOrNull());
@@ -62,7 +68,7 @@ record IncomingBatch(long producerId, short epoch, int firstSequence, List<Conte
             ByteBuffer body = bodyOf(batch, (MemoryRecords) Objects.requireNonNull(records));
             long producerId = batch.hasProducerId() ? batch.producerId() : RecordBatch.NO_PRODUCER_ID;
             if (count > MAX_RECORDS || body.remaining() > MAX_UNPACKED_BYTES) {
-                return new IncomingBatch(producerId, batch.producerEpoch(), batch.baseSequence(), List.of(), 0);
+                return new IncomingBatch(producerId, batch.producerEpoch(), batch.baseSequence(), List.of(), 0, sender);
             }
             int bytes = body.remaining() + count * BYTES_AROUND_A_RECORD;
             var contents = new ArrayList<Content>(count);
@@ -72,7 +78,7 @@ record IncomingBatch(long producerId, short epoch, int firstSequence, List<Conte
             if (body.hasRemaining()) {
                 throw new InvalidRecordException("A batch has more records than it says.");
             }
-            return new IncomingBatch(producerId, batch.producerEpoch(), batch.baseSequence(), contents, bytes);
+            return new IncomingBatch(producerId, batch.producerEpoch(), batch.baseSequence(), contents, bytes, sender);
         } catch (ApiException e) {
             throw e;
         } catch (IOException | RuntimeException e) {

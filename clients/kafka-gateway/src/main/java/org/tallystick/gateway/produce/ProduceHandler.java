@@ -10,7 +10,6 @@ import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.errors.NotEnoughReplicasException;
-import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
@@ -19,6 +18,7 @@ import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
 import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponseCollection;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.InitProducerIdRequest;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +29,7 @@ import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.claim.ServingClaim;
+import org.tallystick.gateway.wire.ClientSoftware;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.KafkaErrors;
@@ -43,6 +44,13 @@ public final class ProduceHandler {
 
     private static final int MAX_PARTITIONS = 16_384;
     private static final long UNKNOWN_OFFSET = -1;
+
+    /**
+     * The connection on which a request came.
+     *
+     * @param order its batches must reach the publishers as they came
+     */
+    public record Caller(ClientSoftware software, MemoryShare memory, StepQueue order) {}
 
     private final GatewayApp app;
     private final IdempotentProducers idempotent;
@@ -72,8 +80,7 @@ public final class ProduceHandler {
                         .setProducerEpoch((short) 0);
     }
 
-    /** @param order of the connection, whose batches must reach the publishers as they came */
-    public CompletableFuture<ProduceResponseData> answer(ProduceRequest request, MemoryShare memory, StepQueue order) {
+    public CompletableFuture<ProduceResponseData> answer(ProduceRequest request, Caller caller) {
         if (request.data().topicData().stream()
                         .mapToLong(topic -> Math.max(1, topic.partitionData().size()))
                         .sum()
@@ -84,7 +91,7 @@ public final class ProduceHandler {
                         request.data().topicData(),
                         topic -> Futures.forEach(
                                         topic.partitionData(),
-                                        part -> answer(topic.name(), part, request.timeout(), memory, order))
+                                        part -> answer(topic.name(), part, request.timeout(), caller))
                                 .thenApply(parts -> new TopicProduceResponse()
                                         .setName(topic.name())
                                         .setPartitionResponses(parts)))
@@ -93,15 +100,15 @@ public final class ProduceHandler {
     }
 
     private CompletableFuture<PartitionProduceResponse> answer(
-            String topic, PartitionProduceData part, int timeoutMillis, MemoryShare memory, StepQueue order) {
+            String topic, PartitionProduceData part, int timeoutMillis, Caller caller) {
         var response = new PartitionProduceResponse().setIndex(part.index()).setBaseOffset(UNKNOWN_OFFSET);
-        var isToldToRetry = new CompletableFuture<Boolean>();
-        return Futures.attempt(() -> publish(topic, part, memory, order, isToldToRetry))
+        var answered = new CompletableFuture<Errors>();
+        return Futures.attempt(() -> publish(topic, part, caller, answered))
                 .thenApply(ProduceHandler::baseOffsetOf)
                 .orTimeout(Math.max(timeoutMillis, 1), TimeUnit.MILLISECONDS)
                 .handle((offset, error) -> {
                     ApiException cause = error == null ? null : answerFor(error);
-                    isToldToRetry.complete(cause instanceof RetriableException);
+                    answered.complete(cause == null ? Errors.NONE : Errors.forException(cause));
                     if (cause == null) {
                         return response.setBaseOffset(offset);
                     }
@@ -131,12 +138,9 @@ public final class ProduceHandler {
 
     /** A batch stays with the client library after its request has timed out or its connection has closed, and is charged as long. */
     private CompletableFuture<List<Receipt>> publish(
-            String topic,
-            PartitionProduceData part,
-            MemoryShare memory,
-            StepQueue order,
-            CompletableFuture<Boolean> isToldToRetry) {
-        IncomingBatch batch = IncomingBatch.of(part.records());
+            String topic, PartitionProduceData part, Caller caller, CompletableFuture<Errors> answered) {
+        MemoryShare memory = caller.memory();
+        IncomingBatch batch = IncomingBatch.of(part.records(), caller.software());
         boolean isTaken = !batch.isTooLarge() && memory.takeForBatch(batch.bytes());
         int charged = isTaken ? batch.bytes() : 0;
         CompletableFuture<TopicPartition> allowed = isTaken
@@ -151,8 +155,9 @@ public final class ProduceHandler {
                         new TopicPartition(topic, part.index()),
                         batch,
                         allowed.thenCompose(_ -> app.topic(topic)),
-                        isToldToRetry)
-                : order.then(() -> allowed.thenApply(partition -> publishPlainly(partition, batch)))
+                        answered)
+                : caller.order()
+                        .then(() -> allowed.thenApply(partition -> publishPlainly(partition, batch)))
                         .thenCompose(sent -> sent);
         return receipts.whenComplete((_, _) -> memory.give(charged));
     }

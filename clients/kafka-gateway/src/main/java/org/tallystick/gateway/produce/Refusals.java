@@ -6,6 +6,7 @@ import org.apache.kafka.common.errors.DuplicateSequenceException;
 import org.apache.kafka.common.errors.NotEnoughReplicasException;
 import org.apache.kafka.common.errors.OutOfOrderSequenceException;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.protocol.Errors;
 import org.tallystick.gateway.wire.KafkaErrors;
 
 /**
@@ -14,7 +15,7 @@ import org.tallystick.gateway.wire.KafkaErrors;
  * <p>At such a refusal Kafka's Java client raises its epoch and renumbers every batch that is not yet acknowledged. One that was
  * answered with a timeout may be logged all the same, and would be logged again under its new numbers. So once a producer has
  * been told to retry anything, a new batch of its is not refused, but has to be sent again. The client sends a batch again only
- * when all before it are settled, and then the refusal is safe. The producer's thread calls it.
+ * when all before it are settled, and then the refusal is safe. Other clients need {@link Doubts} too. The producer's thread calls it.
  */
 final class Refusals {
     private short latestEpoch = -1;
@@ -26,12 +27,13 @@ final class Refusals {
     /**
      * Returns the outcome, with a refusal that comes too early put off.
      *
-     * @param isToldToRetry completes when this batch is answered, which a timeout may bring about before it has an outcome
+     * @param answered completes when this batch is answered, which a timeout may bring about before it has an outcome
      */
     <T> CompletableFuture<T> putOffIfEarly(
-            IncomingBatch batch, CompletableFuture<T> outcome, CompletableFuture<Boolean> isToldToRetry) {
+            IncomingBatch batch, CompletableFuture<T> outcome, CompletableFuture<Errors> answered) {
         CompletableFuture<Boolean> earlier = hasBeenToldToRetry;
-        hasBeenToldToRetry = earlier.thenCombine(isToldToRetry, Boolean::logicalOr);
+        hasBeenToldToRetry =
+                earlier.thenCombine(answered, (was, answer) -> was || answer.exception() instanceof RetriableException);
         if (!isNew(batch)) {
             return outcome;
         }
@@ -56,7 +58,7 @@ final class Refusals {
                 || error instanceof OutOfOrderSequenceException);
     }
 
-    private static NotEnoughReplicasException notYet() {
+    static NotEnoughReplicasException notYet() {
         return new NotEnoughReplicasException("Send this batch again once the earlier ones are acknowledged.");
     }
 }

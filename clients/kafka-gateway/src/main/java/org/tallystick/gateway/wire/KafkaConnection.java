@@ -75,6 +75,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
     private long chargedBytes;
     private volatile long heardAtNanos = System.nanoTime();
     private @Nullable RequestHandler requestHandler;
+    private ClientSoftware software = ClientSoftware.UNNAMED;
     private boolean isWorking;
 
     KafkaConnection(Channel channel, Login login, UserShares shares, RequestHandler.Source sessions) {
@@ -223,7 +224,10 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
     private CompletableFuture<? extends ApiMessage> answer(RequestHeader header, AbstractRequest request) {
         ClientProfile profile = login.profile();
         return switch (request) {
-            case ApiVersionsRequest _ -> CompletableFuture.completedFuture(Apis.versions());
+            case ApiVersionsRequest versions -> {
+                software = ClientSoftware.named(versions.data().clientSoftwareName());
+                yield CompletableFuture.completedFuture(Apis.versions());
+            }
             case SaslHandshakeRequest handshake -> CompletableFuture.completedFuture(login.begin(handshake));
             case SaslAuthenticateRequest attempt -> login.check(attempt);
             default -> {
@@ -235,7 +239,8 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
                             profile,
                             memory,
                             channel.eventLoop(),
-                            "/" + ((InetSocketAddress) channel.remoteAddress()).getHostString());
+                            "/" + ((InetSocketAddress) channel.remoteAddress()).getHostString(),
+                            software);
                 }
                 yield requestHandler.answer(header, request);
             }

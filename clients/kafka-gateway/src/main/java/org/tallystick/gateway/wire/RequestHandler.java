@@ -21,6 +21,10 @@ public interface RequestHandler {
 
         /** @param thread the connection's */
         RequestHandler open(
-                ClientProfile profile, MemoryShare memory, ScheduledExecutorService thread, String clientHost);
+                ClientProfile profile,
+                MemoryShare memory,
+                ScheduledExecutorService thread,
+                String clientHost,
+                ClientSoftware software);
     }
 }
