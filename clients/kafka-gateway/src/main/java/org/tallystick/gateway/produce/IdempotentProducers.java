@@ -8,7 +8,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.OutOfOrderSequenceException;
+import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.protocol.Errors;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.Receipt;
@@ -66,7 +70,7 @@ final class IdempotentProducers implements ProducerState.Runs {
                         () -> {
                             // The claim need not be confirmed again: a gateway that has been replaced can begin no run.
                             if (inherited.isCompletedExceptionally()) {
-                                inherited = claim.confirmed().thenRunAsync(this::inherit, thread);
+                                inherited = asTheHolder().thenRunAsync(this::inherit, thread);
                             }
                             CompletableFuture<Void> loaded = inherited;
                             forgetIdle();
@@ -90,9 +94,24 @@ final class IdempotentProducers implements ProducerState.Runs {
      * renumbers it, while a gateway that has been replaced does not know what its successor has logged.
      */
     private <T> CompletableFuture<T> failAsTheHolder(Throwable error) {
-        return KafkaErrors.causeOf(error) instanceof OutOfOrderSequenceException
-                ? claim.confirmed().thenCompose(_ -> CompletableFuture.failedFuture(error))
+        return KafkaErrors.asKafkas(error) instanceof OutOfOrderSequenceException
+                ? asTheHolder().thenCompose(_ -> CompletableFuture.failedFuture(error))
                 : CompletableFuture.failedFuture(error);
+    }
+
+    /**
+     * P4: an error of the claim speaks of the claim's register. A producer would take a conflict there for one of its batch, and a
+     * trimmed write for its acknowledgement, so it is only told to retry. If the register cannot even be created, no gateway has
+     * ever sent its batch, and it is told why.
+     */
+    private CompletableFuture<Void> asTheHolder() {
+        return claim.confirmed().exceptionally(error -> {
+            ApiException cause = KafkaErrors.asKafkas(error);
+            throw cause instanceof RetriableException || cause instanceof PolicyViolationException
+                    ? cause
+                    : new TimeoutException(
+                            "This gateway cannot tell whether it still serves the app. " + cause.getMessage());
+        });
     }
 
     private ProducerState stateOf(Key key) {
