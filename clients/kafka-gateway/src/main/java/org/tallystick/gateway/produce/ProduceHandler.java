@@ -43,7 +43,12 @@ public final class ProduceHandler {
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private static final int MAX_PARTITIONS = 16_384;
+
+    /** The Java client knows this value alone. */
     private static final long UNKNOWN_OFFSET = -1;
+
+    /** Other clients count on from whatever they are given, so theirs stays negative over the largest batch. */
+    private static final long UNKNOWN_OFFSETS = -1_000_000;
 
     /**
      * The connection on which a request came.
@@ -101,10 +106,11 @@ public final class ProduceHandler {
 
     private CompletableFuture<PartitionProduceResponse> answer(
             String topic, PartitionProduceData part, int timeoutMillis, Caller caller) {
-        var response = new PartitionProduceResponse().setIndex(part.index()).setBaseOffset(UNKNOWN_OFFSET);
+        long unknown = caller.software() == ClientSoftware.JAVA ? UNKNOWN_OFFSET : UNKNOWN_OFFSETS;
+        var response = new PartitionProduceResponse().setIndex(part.index()).setBaseOffset(unknown);
         var answered = new CompletableFuture<Errors>();
         return Futures.attempt(() -> publish(topic, part, caller, answered))
-                .thenApply(ProduceHandler::baseOffsetOf)
+                .thenApply(receipts -> baseOffsetOf(receipts, unknown))
                 .orTimeout(Math.max(timeoutMillis, 1), TimeUnit.MILLISECONDS)
                 .handle((offset, error) -> {
                     ApiException cause = error == null ? null : answerFor(error);
@@ -175,8 +181,8 @@ public final class ProduceHandler {
     }
 
     /** Kafka's clients count on from it. A batch too large for one slice may have had others' messages put in between. */
-    private static long baseOffsetOf(List<Receipt> receipts) {
+    private static long baseOffsetOf(List<Receipt> receipts, long unknown) {
         long first = receipts.getFirst().offset();
-        return receipts.getLast().offset() == first + receipts.size() - 1 ? first : UNKNOWN_OFFSET;
+        return receipts.getLast().offset() == first + receipts.size() - 1 ? first : unknown;
     }
 }
