@@ -1,5 +1,6 @@
 package org.tallystick.gateway.groups;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,26 +31,46 @@ final class OffsetStore {
     private static final long TIMEOUT_SECONDS = 5;
 
     private final GatewayApp app;
+    private final Executor thread;
     private final List<TableWriter> tables;
+
+    /** For each group that has commits under way, when all of those have ended. */
+    private final Map<String, CompletableFuture<?>> committing = new HashMap<>();
 
     OffsetStore(GatewayApp app, ServingClaim claim, Executor thread) {
         this.app = app;
+        this.thread = thread;
         this.tables = IntStream.range(0, GroupTable.COUNT)
                 .mapToObj(index -> new TableWriter(app, index, claim, thread))
                 .toList();
     }
 
-    /** A native reader of the same name may have saved at any time, since it needs no claim for that. */
+    /**
+     * It waits for the commits that came before it. A partition's last owner may commit and join again without waiting for the
+     * answer, and the next owner must not resume before a commit that is then confirmed.
+     */
     CompletableFuture<Bookmarks> read(String group) {
-        return forConsumers(tableOf(group)
+        CompletableFuture<?> underWay = committing.get(group);
+        return forConsumers(
+                underWay == null ? readStored(group) : underWay.thenComposeAsync(_ -> readStored(group), thread));
+    }
+
+    /** A native reader of the same name may have saved at any time, since it needs no claim for that. */
+    private CompletableFuture<Bookmarks> readStored(String group) {
+        return tableOf(group)
                 .read()
                 .thenCombine(
                         app.client().savedPositions(group).loadOwn(),
-                        (table, saved) -> table.get(group).unlessFollowedBy(saved)));
+                        (table, saved) -> table.get(group).unlessFollowedBy(saved));
     }
 
     CompletableFuture<Void> commit(String group, Map<TopicPartition, Bookmark> bookmarks) {
-        return forConsumers(tableOf(group).commit(group, takeOverFromNativeReader(group), bookmarks));
+        CompletableFuture<Void> stored = tableOf(group).commit(group, takeOverFromNativeReader(group), bookmarks);
+        CompletableFuture<?> ended = CompletableFuture.allOf(stored, committing.getOrDefault(group, stored))
+                .exceptionally(_ -> null);
+        committing.put(group, ended);
+        ended.thenRunAsync(() -> committing.remove(group, ended), thread);
+        return forConsumers(stored);
     }
 
     CompletableFuture<List<String>> names() {

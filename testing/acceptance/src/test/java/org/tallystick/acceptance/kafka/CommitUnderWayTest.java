@@ -1,0 +1,148 @@
+package org.tallystick.acceptance.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.faults.ActiveFault;
+import org.tallystick.faults.control.Fault;
+
+/** Kafka takes a connection's requests one after another, so whatever a consumer asks after a commit comes after that commit. */
+@SuppressWarnings("NullAway.Init")
+class CommitUnderWayTest {
+    private static final int RECORDS = 100;
+
+    @TempDir
+    static Path folder;
+
+    private static GatewayRig gatewayRig;
+
+    @BeforeAll
+    static void start() throws IOException, InterruptedException {
+        gatewayRig = new GatewayRig(folder);
+    }
+
+    @AfterAll
+    static void stop() {
+        gatewayRig.close();
+    }
+
+    private final String group = "group.id=" + gatewayRig.name("billing");
+
+    @Test
+    void aConsumerReadsBackWhatItHasJustCommitted() {
+        var partition = new TopicPartition(gatewayRig.topic(1), 0);
+        try (var consumer = gatewayRig.consumer(group, "enable.auto.commit=false")) {
+            consumer.commitSync(Map.of(partition, new OffsetAndMetadata(1)));
+            var isConfirmed = new AtomicBoolean();
+
+            consumer.commitAsync(
+                    Map.of(partition, new OffsetAndMetadata(2)), (_, error) -> isConfirmed.set(error == null));
+            Map<TopicPartition, OffsetAndMetadata> found = consumer.committed(Set.of(partition));
+
+            consumer.commitSync(Map.of());
+            assertThat(isConfirmed).isTrue();
+            assertThat(found).containsEntry(partition, new OffsetAndMetadata(2));
+        }
+    }
+
+    @Test
+    void aPartitionsNextOwnerResumesFromTheCommitThatItsLastOwnerSentBeforeJoining() throws Exception {
+        assertThat(handOver())
+                .as("where the next owner resumed, after a confirmed commit of %d", RECORDS)
+                .isEqualTo(RECORDS);
+    }
+
+    /** The owner commits as it gives the partition up, to a consumer whose name comes first. Returns where that one resumes. */
+    private long handOver() throws Exception {
+        var partition = new TopicPartition(gatewayRig.topic(1), 0);
+        gatewayRig.produce(partition.topic(), 0, RECORDS);
+        var isOver = new AtomicBoolean();
+        var isConfirmed = new CompletableFuture<Boolean>();
+        var resumedAt = new CompletableFuture<Long>();
+        try (var leader = consumer("leader");
+                var owner = consumer("owner");
+                var next = consumer("next");
+                var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            // The first to join leads the group. It reads another topic.
+            leader.subscribe(List.of(gatewayRig.topic(1)));
+            GatewayRig.until(
+                    "the leader had joined",
+                    () -> leader.poll(Duration.ofMillis(50)).isEmpty()
+                            && !leader.assignment().isEmpty());
+            threads.execute(() -> pollUntil(isOver, leader));
+            try {
+                owner.subscribe(List.of(partition.topic()), new ConsumerRebalanceListener() {
+                    @Override
+                    public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
+                        if (!isOver.get()) {
+                            owner.commitAsync((_, error) -> isConfirmed.complete(error == null));
+                        }
+                    }
+
+                    @Override
+                    public void onPartitionsAssigned(Collection<TopicPartition> partitions) {}
+                });
+                GatewayRig.poll(owner, RECORDS);
+                owner.commitSync(Map.of(partition, new OffsetAndMetadata(RECORDS / 2)));
+
+                // So a commit surely takes longer than a rebalance does.
+                ActiveFault slowDisks = gatewayRig.exchange.begin(Fault.SLOW_DISK, List.of(0, 1, 2, 3, 4, 5, 6), 200);
+                try {
+                    next.subscribe(List.of(partition.topic()), new ConsumerRebalanceListener() {
+                        @Override
+                        public void onPartitionsRevoked(Collection<TopicPartition> partitions) {}
+
+                        @Override
+                        public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
+                            partitions.forEach(own -> resumedAt.complete(next.position(own)));
+                        }
+                    });
+                    threads.execute(() -> pollUntil(isOver, next));
+                    // The owner is busy meanwhile, and so is the last to join.
+                    Thread.sleep(2_000);
+                    threads.execute(() -> pollUntil(isOver, owner));
+
+                    assertThat(isConfirmed.get(1, TimeUnit.MINUTES)).isTrue();
+                    return resumedAt.get(1, TimeUnit.MINUTES);
+                } finally {
+                    slowDisks.end();
+                }
+            } finally {
+                isOver.set(true);
+            }
+        }
+    }
+
+    private KafkaConsumer<String, String> consumer(String name) {
+        return gatewayRig.consumer(
+                group,
+                "client.id=" + name,
+                "enable.auto.commit=false",
+                "auto.offset.reset=earliest",
+                "heartbeat.interval.ms=200");
+    }
+
+    private static void pollUntil(AtomicBoolean isOver, KafkaConsumer<String, String> consumer) {
+        while (!isOver.get()) {
+            consumer.poll(Duration.ofMillis(50));
+        }
+    }
+}
