@@ -3,6 +3,7 @@ package org.tallystick.gateway.produce;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -110,7 +111,7 @@ public final class ProduceHandler {
         var response = new PartitionProduceResponse().setIndex(part.index()).setBaseOffset(unknown);
         var answered = new CompletableFuture<Errors>();
         return Futures.attempt(() -> publish(topic, part, caller, answered))
-                .thenApply(receipts -> baseOffsetOf(receipts, unknown))
+                .thenApply(base -> base.orElse(unknown))
                 .orTimeout(Math.max(timeoutMillis, 1), TimeUnit.MILLISECONDS)
                 .handle((offset, error) -> {
                     ApiException cause = error == null ? null : answerFor(error);
@@ -143,7 +144,7 @@ public final class ProduceHandler {
     }
 
     /** A batch stays with the client library after its request has timed out or its connection has closed, and is charged as long. */
-    private CompletableFuture<List<Receipt>> publish(
+    private CompletableFuture<OptionalLong> publish(
             String topic, PartitionProduceData part, Caller caller, CompletableFuture<Errors> answered) {
         MemoryShare memory = caller.memory();
         IncomingBatch batch = IncomingBatch.of(part.records(), caller.software());
@@ -165,12 +166,14 @@ public final class ProduceHandler {
                 : caller.order()
                         .then(() -> allowed.thenApply(partition -> publishPlainly(partition, batch)))
                         .thenCompose(sent -> sent);
-        return receipts.whenComplete((_, _) -> memory.give(charged));
+        int count = batch.contents().size();
+        return receipts.whenComplete((_, _) -> memory.give(charged)).thenApply(logged -> baseOffsetOf(logged, count));
     }
 
     /** Producers that are not idempotent share one publisher, whose IDs the client library draws and renews. */
     private CompletableFuture<List<Receipt>> publishPlainly(TopicPartition partition, IncomingBatch batch) {
-        return Futures.forEach(plainPublisher().sendTogether(partition, null, batch.contents()), receipt -> receipt);
+        return BatchOutcome.of(plainPublisher().sendTogether(partition, null, batch.contents()))
+                .thenApply(BatchOutcome::receiptsOrThrow);
     }
 
     private synchronized Publisher plainPublisher() {
@@ -180,9 +183,14 @@ public final class ProduceHandler {
         return plain;
     }
 
-    /** Kafka's clients count on from it. A batch too large for one slice may have had others' messages put in between. */
-    private static long baseOffsetOf(List<Receipt> receipts, long unknown) {
-        long first = receipts.getFirst().offset();
-        return receipts.getLast().offset() == first + receipts.size() - 1 ? first : unknown;
+    /**
+     * Kafka's clients count on from it. A batch too large for one slice may have had others' messages put in between, and records
+     * that have been trimmed have no receipts.
+     */
+    private static OptionalLong baseOffsetOf(List<Receipt> receipts, int count) {
+        return receipts.size() == count
+                        && receipts.getLast().offset() == receipts.getFirst().offset() + count - 1
+                ? OptionalLong.of(receipts.getFirst().offset())
+                : OptionalLong.empty();
     }
 }

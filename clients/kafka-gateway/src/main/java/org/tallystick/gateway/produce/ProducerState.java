@@ -244,17 +244,19 @@ final class ProducerState {
                         partition, run.sequenceAt(position), batch.contents().subList(from, to));
         long end = position + each.size();
         nextPosition = position <= nextPosition ? Math.max(nextPosition, end) : nextPosition;
-        CompletableFuture<List<Receipt>> receipts = Futures.forEach(each, receipt -> receipt)
-                .whenCompleteAsync(
-                        (logged, error) -> {
-                            if (error == null && ids.isOwn(logged.getLast())) {
-                                run.onOwnSliceLogged();
-                            }
-                            if (error == null || KafkaErrors.is(Failure.RECEIPT_EXPIRED, error)) {
-                                nextPosition = Math.max(nextPosition, end);
+        CompletableFuture<List<Receipt>> receipts = BatchOutcome.of(each)
+                .thenApplyAsync(
+                        outcome -> {
+                            if (outcome.error() != null) {
+                                onFailed(run, position, outcome);
                             } else {
-                                onFailed(run, position, each);
+                                nextPosition = Math.max(nextPosition, end);
+                                if (!outcome.receipts().isEmpty()
+                                        && ids.isOwn(outcome.receipts().getLast())) {
+                                    run.onOwnSliceLogged();
+                                }
                             }
+                            return outcome.receiptsOrThrow();
                         },
                         thread);
         run.onSent(end, receipts);
@@ -263,14 +265,9 @@ final class ProducerState {
     }
 
     /** The producer sends the batch again. What is proven absent then begins a new run, and all else keeps its numbers. */
-    private void onFailed(SequenceRun run, long position, List<CompletableFuture<Receipt>> each) {
-        int logged = 0;
-        while (!each.get(logged).isCompletedExceptionally()) {
-            logged++;
-        }
-        Throwable error = each.get(logged).exceptionNow();
-        if (KafkaErrors.is(Failure.ID_EXPIRED, error) && position <= nextPosition) {
-            run.endAt(position + logged);
+    private void onFailed(SequenceRun run, long position, BatchOutcome outcome) {
+        if (KafkaErrors.is(Failure.ID_EXPIRED, outcome.error()) && position <= nextPosition) {
+            run.endAt(position + outcome.logged());
         }
         nextPosition = Math.min(nextPosition, position);
         ids.onBatchFailed(partition);

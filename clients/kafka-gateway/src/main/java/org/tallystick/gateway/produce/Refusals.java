@@ -2,7 +2,6 @@ package org.tallystick.gateway.produce;
 
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.errors.ApiException;
-import org.apache.kafka.common.errors.DuplicateSequenceException;
 import org.apache.kafka.common.errors.NotEnoughReplicasException;
 import org.apache.kafka.common.errors.OutOfOrderSequenceException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -51,11 +50,9 @@ final class Refusals {
                 : batch.epoch() > latestEpoch;
     }
 
-    /** The client takes a duplicate for logged, and by itself retries a batch that is out of order behind an unsettled one. */
+    /** The client by itself retries a batch that is out of order behind an unsettled one. */
     private static boolean isForGood(ApiException error) {
-        return !(error instanceof RetriableException
-                || error instanceof DuplicateSequenceException
-                || error instanceof OutOfOrderSequenceException);
+        return !(error instanceof RetriableException || error instanceof OutOfOrderSequenceException);
     }
 
     static NotEnoughReplicasException notYet() {

@@ -52,14 +52,21 @@ public final class KafkaErrors {
             case NO_SUCH_TOPIC -> Errors.UNKNOWN_TOPIC_OR_PARTITION;
             case TOO_LARGE -> Errors.MESSAGE_TOO_LARGE;
             case SEQUENCE_GAP, SEQUENCE_CONFLICT -> Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
-            case RECEIPT_EXPIRED -> Errors.DUPLICATE_SEQUENCE_NUMBER;
+
             case GAP -> Errors.OFFSET_OUT_OF_RANGE;
             case FORBIDDEN, REVOKED, NOT_AUTHENTIC -> Errors.TOPIC_AUTHORIZATION_FAILED;
             case TOPIC_NOT_CREATED -> Errors.POLICY_VIOLATION;
             // Of Kafka's errors, this one leaves open whether a write took effect. OVER_QUOTA does not prove that it
             // did not.
-            case OVER_QUOTA, UNAVAILABLE, TIMED_OUT, OUTCOME_UNKNOWN, BUFFER_FULL, FENCED, ID_EXPIRED, CLOSED ->
-                Errors.REQUEST_TIMED_OUT;
+            case OVER_QUOTA,
+                    UNAVAILABLE,
+                    TIMED_OUT,
+                    OUTCOME_UNKNOWN,
+                    BUFFER_FULL,
+                    FENCED,
+                    ID_EXPIRED,
+                    RECEIPT_EXPIRED,
+                    CLOSED -> Errors.REQUEST_TIMED_OUT;
             default -> Errors.UNKNOWN_SERVER_ERROR;
         };
     }
