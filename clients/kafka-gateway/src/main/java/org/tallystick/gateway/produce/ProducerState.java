@@ -57,6 +57,10 @@ final class ProducerState {
     private boolean hasSeenEpochRise;
     private boolean mustAskTheLog;
     private int unanswered;
+
+    /** Of the last record that was logged as it came. */
+    private @Nullable Long lastStampMillis;
+
     private long usedAtMillis;
     private long retentionMillis = Retention.UNLIMITED;
     private CompletableFuture<?> settled = CompletableFuture.completedFuture(null);
@@ -239,26 +243,32 @@ final class ProducerState {
 
     private CompletableFuture<List<Receipt>> sendUnder(
             SequenceRun run, long position, IncomingBatch batch, int from, int to) {
-        List<CompletableFuture<Receipt>> each = ids.publisherOf(run.id)
-                .sendTogether(
-                        partition, run.sequenceAt(position), batch.contents().subList(from, to));
-        long end = position + each.size();
+        PinnedBatch pinned = ids.pin(
+                run.id, partition, run.sequenceAt(position), batch.contents().subList(from, to));
+        CompletableFuture<BatchOutcome> sent = pinned.send();
+        long end = position + to - from;
         nextPosition = position <= nextPosition ? Math.max(nextPosition, end) : nextPosition;
-        CompletableFuture<List<Receipt>> receipts = BatchOutcome.of(each)
-                .thenApplyAsync(
+        CompletableFuture<List<Receipt>> receipts = sent.thenComposeAsync(
                         outcome -> {
                             if (outcome.error() != null) {
-                                onFailed(run, position, outcome);
-                            } else {
-                                nextPosition = Math.max(nextPosition, end);
-                                if (!outcome.receipts().isEmpty()
-                                        && ids.isOwn(outcome.receipts().getLast())) {
-                                    run.onOwnSliceLogged();
-                                }
+                                return Futures.on(thread, pinned.restampAfter(outcome, lastStampMillis));
                             }
-                            return outcome.receiptsOrThrow();
+                            lastStampMillis = pinned.contents().getLast().timestampMillis();
+                            return CompletableFuture.completedFuture(outcome);
                         },
-                        thread);
+                        thread)
+                .thenApply(outcome -> {
+                    if (outcome.error() != null) {
+                        onFailed(run, position, outcome);
+                    } else {
+                        nextPosition = Math.max(nextPosition, end);
+                        if (!outcome.receipts().isEmpty()
+                                && ids.isOwn(outcome.receipts().getLast())) {
+                            run.onOwnSliceLogged();
+                        }
+                    }
+                    return outcome.receiptsOrThrow();
+                });
         run.onSent(end, receipts);
         settled = CompletableFuture.allOf(settled, receipts).handle((_, _) -> null);
         return receipts;

@@ -18,6 +18,7 @@ import org.apache.kafka.common.errors.NotEnoughReplicasException;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.Publisher;
 import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.Content;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
@@ -218,6 +219,10 @@ final class SharedIds {
                 id,
                 _ -> client.newPublisher(PublisherOptions.DEFAULT.withId(
                         id.instance, id.expiresAtMillis, claim.term() * SESSIONS_PER_TERM)));
+    }
+
+    PinnedBatch pin(Id id, TopicPartition partition, long firstSequence, List<Content> contents) {
+        return new PinnedBatch(client, publisherOf(id), partition, firstSequence, contents);
     }
 
     /** If so, no slice of an earlier gateway can follow it under that ID in that partition. */

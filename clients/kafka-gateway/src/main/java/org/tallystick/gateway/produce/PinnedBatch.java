@@ -1,0 +1,83 @@
+package org.tallystick.gateway.produce;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.Publisher;
+import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Content;
+import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.gateway.wire.KafkaErrors;
+import org.tallystick.ledger.proof.SliceProof;
+
+/**
+ * Records that are sent under sequence numbers which the log may hold already.
+ *
+ * <p>Some clients, such as kafkajs, stamp their records anew at each try, and the timestamp is part of the logged bytes. So at a
+ * conflict the records are sent once more with the timestamp that the log has. P1: it is still the log's proof that acknowledges
+ * them, and records that differ in anything else stay in conflict.
+ */
+record PinnedBatch(
+        TallyClient client, Publisher publisher, TopicPartition partition, long firstSequence, List<Content> contents) {
+    /**
+     * @throws ClientException if a record is too large, and then none is sent
+     */
+    CompletableFuture<BatchOutcome> send() {
+        return BatchOutcome.of(publisher.sendTogether(partition, firstSequence, contents));
+    }
+
+    /**
+     * Tries other timestamps if the outcome is a conflict. Never fails.
+     *
+     * @param guess the timestamp of a try that is known to be logged. It serves an app that may not read the topic
+     */
+    CompletableFuture<BatchOutcome> restampAfter(BatchOutcome outcome, @Nullable Long guess) {
+        CompletableFuture<BatchOutcome> last = guess == null || conflictIn(outcome) == null
+                ? readAndRestamp(outcome, -1)
+                : restamped(outcome.logged(), guess)
+                        .send()
+                        .thenCompose(guessed -> guessed.error() == null
+                                ? CompletableFuture.completedFuture(guessed)
+                                : readAndRestamp(outcome, -1));
+        return last.exceptionally(error -> new BatchOutcome(outcome.logged(), outcome.receipts(), error));
+    }
+
+    /** @param triedUpTo the last record that has been given the log's timestamp. Each round goes further, so they end */
+    private CompletableFuture<BatchOutcome> readAndRestamp(BatchOutcome outcome, int triedUpTo) {
+        SliceProof holder = conflictIn(outcome);
+        int index = outcome.logged();
+        if (holder == null || index <= triedUpTo) {
+            return CompletableFuture.completedFuture(outcome);
+        }
+        long offset =
+                holder.firstOffset() + firstSequence + index - holder.header().firstSequence();
+        return client.receiptAt(partition, offset).thenCompose(found -> {
+            Content logged = found.orElseThrow(
+                            () -> ClientException.outcomeUnknown("The record under its number cannot be read"))
+                    .content();
+            PinnedBatch again = restamped(index, logged.timestampMillis());
+            return again.send().thenCompose(next -> again.readAndRestamp(next, index));
+        });
+    }
+
+    private static @Nullable SliceProof conflictIn(BatchOutcome outcome) {
+        return outcome.error() instanceof ClientException known && KafkaErrors.is(Failure.SEQUENCE_CONFLICT, known)
+                ? known.evidence().orElse(null)
+                : null;
+    }
+
+    /** The later records that were stamped together with this one change with it. */
+    private PinnedBatch restamped(int from, @Nullable Long timestampMillis) {
+        Long was = contents.get(from).timestampMillis();
+        var all = new ArrayList<>(contents);
+        all.subList(from, all.size())
+                .replaceAll(one -> Objects.equals(one.timestampMillis(), was)
+                        ? new Content(one.key(), one.value(), one.headers(), timestampMillis)
+                        : one);
+        return new PinnedBatch(client, publisher, partition, firstSequence, all);
+    }
+}

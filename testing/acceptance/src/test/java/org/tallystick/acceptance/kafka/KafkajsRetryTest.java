@@ -1,0 +1,108 @@
+package org.tallystick.acceptance.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.client.model.Message;
+import org.tallystick.ledger.governance.Access;
+import org.tallystick.ledger.governance.AppSet;
+import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.log.Retention;
+
+/** kafkajs stamps a record that has no timestamp anew at each try. Kafka knows a retry by its numbers alone. */
+@SuppressWarnings("NullAway.Init")
+class KafkajsRetryTest {
+    @TempDir
+    static Path folder;
+
+    private static GatewayRig gatewayRig;
+
+    @BeforeAll
+    static void start() throws IOException, InterruptedException {
+        gatewayRig = new GatewayRig(folder);
+    }
+
+    @AfterAll
+    static void stop() {
+        gatewayRig.close();
+    }
+
+    @Test
+    void anIdempotentProducerOnItsDefaultsOutlivesALostAcknowledgement() throws IOException {
+
+        String topic = gatewayRig.topic(1);
+        int port = GatewayRig.freePort();
+        Path app = gatewayRig.newProfile(0, gatewayRig.name("app"));
+        try (var relay = new LossyRelay(port);
+                var _ = gatewayRig
+                        .startGateway(port, app, "--advertise", LossyRelay.HOST)
+                        .awaitOutput("ready:");
+                var kafkajs = gatewayRig.kafkajs("idempotent-outcomes.js", relay.address(), topic)) {
+            kafkajs.type("first\n").awaitOutput("first: ");
+
+            relay.loseNextAcknowledgement();
+            kafkajs.type("second\nthird\nfourth\n");
+
+            assertThat(kafkajs.finish().succeeded().lines())
+                    .as(
+                            "the log holds %s",
+                            gatewayRig.log(topic).stream().map(Message::text).toList())
+                    .containsExactly("first: 0", "second: 1", "third: 2", "fourth: 3");
+        }
+        assertThat(gatewayRig.log(topic)).map(Message::text).containsExactly("first", "second", "third", "fourth");
+    }
+
+    @Test
+    void aRetryWithOtherTimestampsIsRecognisedByTheNextGatewayAndOneWithOtherValuesIsNot() throws IOException {
+        String topic = gatewayRig.topic(1);
+        assertThat(produce(topic, 0, 1_000, "a", "b", "c")).isEqualTo("0");
+
+        gatewayRig.killAndRestartGateway();
+
+        assertThat(produce(topic, 0, 2_000, "a", "b", "c")).isEqualTo("0");
+        assertThat(produce(topic, 0, 3_000, "a", "b", "other")).isEqualTo("OUT_OF_ORDER_SEQUENCE_NUMBER");
+        assertThat(produce(topic, 3, 4_000, "d")).isEqualTo("3");
+        assertThat(gatewayRig.log(topic)).map(Message::text).containsExactly("a", "b", "c", "d");
+    }
+
+    @Test
+    void soIsOneOfAnAppThatMayNotReadTheTopic() throws IOException {
+        String topic = writeOnlyTopic();
+        assertThat(produce(topic, 0, 1_000, "a")).isEqualTo("0");
+        assertThat(produce(topic, 0, 2_000, "a")).isEqualTo("0");
+        assertThat(produce(topic, 1, 3_000, "b")).isEqualTo("1");
+    }
+
+    private static String writeOnlyTopic() {
+        String member = gatewayRig.exchange.roster().memberName(0);
+        String topic = gatewayRig.name(member + ".letterbox");
+        gatewayRig
+                .client
+                .createTopic(new CreateTopic(
+                        topic, 1, Retention.DEFAULT, false, 1, new Access(AppSet.of(member), AppSet.NOBODY)))
+                .join();
+        return topic;
+    }
+
+    /** Each record has a timestamp of its own. */
+    private static String produce(String topic, int sequence, long firstTimestamp, String... values)
+            throws IOException {
+        SimpleRecord[] records = IntStream.range(0, values.length)
+                .mapToObj(n -> new SimpleRecord(firstTimestamp + n, values[n].getBytes(StandardCharsets.UTF_8)))
+                .toArray(SimpleRecord[]::new);
+        try (var rawKafkaClient = new RawKafkaClient(gatewayRig.port)) {
+            return rawKafkaClient.produce(
+                    topic, MemoryRecords.withIdempotentRecords(Compression.NONE, 1, (short) 0, sequence, records));
+        }
+    }
+}
