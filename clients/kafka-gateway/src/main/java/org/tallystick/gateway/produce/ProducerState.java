@@ -46,6 +46,10 @@ final class ProducerState {
     private final Executor thread;
     private final StepQueue order;
     private final List<SequenceRun> runs = new ArrayList<>(1);
+
+    /** Kept until a batch of the present epoch has been found to be a new one. */
+    private @Nullable EarlierEpoch earlierEpoch;
+
     private long lastRunNumber;
     private short epoch = -1;
 
@@ -162,6 +166,9 @@ final class ProducerState {
                 // under the new epoch before those that it has renumbered.
                 boolean isKnown = hasSeenEpochRise || !runs.stream().allMatch(this::isForgotten);
                 runs.forEach(SequenceRun::end);
+                if (!runs.isEmpty()) {
+                    earlierEpoch = new EarlierEpoch(partition, List.copyOf(runs), ids, thread);
+                }
                 runs.clear();
                 epoch = batch.epoch();
                 nextPosition = isKnown ? 0 : firstSequenceSeen;
@@ -231,6 +238,13 @@ final class ProducerState {
             long position, IncomingBatch batch, int index) {
         if (position != (runs.isEmpty() ? nextPosition : runs.getLast().endPosition())) {
             throw outOfOrder();
+        }
+        if (earlierEpoch != null) {
+            // The logged batches are the first of those that are renumbered, so none follows a new one.
+            return earlierEpoch.requireNotLogged(batch).thenCompose(_ -> {
+                earlierEpoch = null;
+                return beginRun(position, batch, index);
+            });
         }
         return ids.beginRun(partition, position, runs.isEmpty(), run -> {
             lastRunNumber = stored.count();

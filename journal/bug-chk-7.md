@@ -1,0 +1,18 @@
+# CHK-7: Kafka's Java producer doubled a record after it had given up on another
+
+**How it showed.** With the answers lost until the producer gave up on batch A, batch B behind it was logged twice. Kafka's own broker does the same.
+
+**Cause.** If a request fails when its batch is past `delivery.timeout.ms`, the client raises its epoch and renumbers all batches in flight. librdkafka does so whenever a message times out. No answer prevents it, since any may be lost.
+
+**Options.** A renumbered batch cannot be told from a new one with the same bytes and timestamps, so logging it can double and acknowledging it can lose. Logging a batch only when it comes
+a second time would avoid the question, but allows one batch in each back-off of 100 ms. The third answer is an error, which does neither harm.
+
+**Fix.** `EarlierEpoch` compares the first batch of a new epoch with the producer's last slices. It gets their headers from the log, by sending a record under numbers that are proven to be taken. So it works after a restart,
+and for an app that may not read. An equal batch fails with an error that gives its offset in the log. The producer raises its epoch again, and the next batch is compared, until one is new.
+
+**What it does not cover.** A slice that a dead gateway sent, and that is logged only after the comparison. A slice that has been trimmed, or whose ID has expired. And the very first batch of an epoch from a client that gives no name, which none of those tested renumbers.
+
+**Test.** `RenumberedBatchTest`, on real processes, with and without a restart.
+
+**Cost.** The first batch of a new epoch waits for a quorum's answer and about six round trips to a member. A renumbered record that is logged is reported as failed. A new batch that equals one of the producer's last five
+in all its bytes and timestamps is refused if it is the first of an epoch.
