@@ -133,14 +133,15 @@ final class IdempotentProducers implements ProducerState.Runs {
     }
 
     @Override
-    public CompletableFuture<Void> store(ProducerState producer, SequenceRun run) {
+    public CompletableFuture<Void> store(ProducerState producer, SequenceRun run, long lateUpTo) {
         runCount++;
         var out = new ByteWriter().i64(producer.producerId).u16(producer.epoch());
         out.string(producer.partition.topic()).u32(producer.partition.partition());
         out.i64(run.id.instance())
                 .i64(run.id.expiresAtMillis())
                 .i64(run.firstPosition)
-                .i64(run.firstSequence);
+                .i64(run.firstSequence)
+                .i64(lateUpTo);
         return claim.handover().append(out.toArray(), ids.forgottenAtMillis(run.id));
     }
 
@@ -152,7 +153,15 @@ final class IdempotentProducers implements ProducerState.Runs {
             short epoch = (short) in.u16();
             var partition = new TopicPartition(in.string(Names.MAX_LENGTH), in.u32());
             var run = new SequenceRun(new SharedIds.Id(in.u64(), in.u64()), in.u64(), in.u64(), false);
-            stateOf(new Key(producerId, partition)).inherit(epoch, run);
+            long lateUpTo = in.u64();
+            ProducerState state = stateOf(new Key(producerId, partition));
+            SequenceRun holder = holders.get(new Place(run.id, partition));
+            if (lateUpTo > 0 && holder != null && state.isLastRun(holder)) {
+                holder.inheritLate(lateUpTo);
+                continue;
+            }
+            run.inheritLate(lateUpTo);
+            state.inherit(epoch, run);
             // An ID is passed on only when all before is acknowledged, so the earlier run ends just where this one
             // begins.
             SequenceRun earlier = holders.put(new Place(run.id, partition), run);

@@ -15,8 +15,6 @@ import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.gateway.wire.StepQueue;
 import org.tallystick.ledger.governance.Topic;
-import org.tallystick.ledger.log.Retention;
-import org.tallystick.ledger.log.RowRemoval;
 
 /** One idempotent producer in one partition. Its thread does all. */
 final class ProducerState {
@@ -28,8 +26,12 @@ final class ProducerState {
 
     /** What the states of one app share. */
     interface Runs {
-        /** Completes once it is certified. */
-        CompletableFuture<Void> store(ProducerState producer, SequenceRun run);
+        /**
+         * Completes once it is certified.
+         *
+         * @param lateUpTo 0 for a new run. Otherwise see {@link SequenceRun#onSendingLate}
+         */
+        CompletableFuture<Void> store(ProducerState producer, SequenceRun run, long lateUpTo);
 
         /** Whether it is so far back in the handover log that it may soon be dropped. */
         boolean isFarBack(long runNumber);
@@ -66,7 +68,7 @@ final class ProducerState {
     private @Nullable Long lastStampMillis;
 
     private long usedAtMillis;
-    private long retentionMillis = Retention.UNLIMITED;
+
     private CompletableFuture<?> settled = CompletableFuture.completedFuture(null);
 
     ProducerState(long producerId, TopicPartition partition, SharedIds ids, Runs stored, Executor thread) {
@@ -91,10 +93,12 @@ final class ProducerState {
         return !isBusy() && usedAtMillis < idleSinceMillis && runs.stream().allMatch(this::isForgotten);
     }
 
-    /** The log can prove how far an expired ID came only for as long as it keeps the checkpoint that followed. */
     private boolean isForgotten(SequenceRun run) {
-        long provableUntilMillis = run.id.expiresAtMillis() + Math.max(retentionMillis, RowRemoval.GRACE_MILLIS);
-        return System.currentTimeMillis() > Math.min(ids.forgottenAtMillis(run.id), provableUntilMillis);
+        return System.currentTimeMillis() > ids.forgottenAtMillis(run.id);
+    }
+
+    boolean isLastRun(SequenceRun run) {
+        return !runs.isEmpty() && runs.getLast().equals(run);
     }
 
     /** Takes a run of an earlier gateway. They come oldest first. */
@@ -138,10 +142,7 @@ final class ProducerState {
             return ready.thenApply(_ -> List.of());
         }
         unanswered++;
-        return order.then(() -> Futures.on(thread, ready).thenCompose(topic -> {
-                    retentionMillis = topic.retention().millis();
-                    return send(batch);
-                }))
+        return order.then(() -> Futures.on(thread, ready).thenCompose(_ -> send(batch)))
                 .thenCompose(receipts -> receipts)
                 .whenComplete((_, _) -> {
                     unanswered--;
@@ -179,7 +180,30 @@ final class ProducerState {
             nextPosition = nearest(runs.getLast().firstPosition, firstSequenceSeen);
         }
         runs.removeIf(this::isForgotten);
-        return sendFrom(nearest(nextPosition, batch.firstSequence()), batch, 0);
+        long position = nearest(nextPosition, batch.firstSequence());
+        return endRunIfBeyondProof(position).thenCompose(_ -> sendFrom(position, batch, 0));
+    }
+
+    /**
+     * P8: once the log has trimmed the proof of how far an expired ID came, a run that is still open would hold its producer up. It
+     * ends before the producer's next batch. P4: that batch is new, unless it was sent in the second half of the ID's life. What was
+     * sent earlier is past the longest delivery timeout, and does not come again.
+     */
+    private CompletableFuture<Void> endRunIfBeyondProof(long position) {
+        SequenceRun run = runAt(position);
+        if (run == null
+                || !run.isOpen()
+                || run.isCertain()
+                || position != nextPosition
+                || run.wasSentLate(position)
+                || !SharedIds.isLongExpired(run.id)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return ids.isTrimmedPastExpiry(run.id, partition).thenAccept(isTrimmed -> {
+            if (isTrimmed) {
+                run.endAt(position);
+            }
+        });
     }
 
     private static long nearest(long position, int sequence) {
@@ -195,7 +219,8 @@ final class ProducerState {
                     ? beginRun(position, batch, index)
                     : settled.thenCompose(_ -> sendFrom(position, batch, index));
         }
-        CompletableFuture<?> obstacle = obstacleIn(run, position);
+        CompletableFuture<?> obstacle =
+                obstacleIn(run, position, position + batch.contents().size() - index);
         if (obstacle != null) {
             return obstacle.thenCompose(_ -> sendFrom(position, batch, index));
         }
@@ -222,11 +247,18 @@ final class ProducerState {
     }
 
     /** What must happen before a batch can be sent under the run, or null. */
-    private @Nullable CompletableFuture<?> obstacleIn(SequenceRun run, long position) {
+    private @Nullable CompletableFuture<?> obstacleIn(SequenceRun run, long position, long end) {
         if (!run.isCertain() && mustAskTheLog) {
             // Or the library would take a number that is next for one that skips others.
             return Futures.on(thread, ids.publisherOf(run.id).nextSequence(partition))
                     .thenRun(() -> mustAskTheLog = false);
+        }
+        if (run.isOpen() && !run.isCertain() && ids.isPastHalfLife(run.id) && !SharedIds.isLongExpired(run.id)) {
+            // P4: the next gateway must know that this batch can come again after the ID has expired.
+            long lateUpTo = run.onSendingLate(end);
+            if (lateUpTo > 0) {
+                return stored.store(this, run, lateUpTo).thenRun(() -> run.onStoredAsLate(lateUpTo));
+            }
         }
         boolean isOld = ids.isPastHalfLife(run.id)
                 || stored.isFarBack(lastRunNumber)
@@ -248,7 +280,7 @@ final class ProducerState {
         }
         return ids.beginRun(partition, position, runs.isEmpty(), run -> {
             lastRunNumber = stored.count();
-            return stored.store(this, run).thenApply(_ -> {
+            return stored.store(this, run, 0).thenApply(_ -> {
                 add(run);
                 return sendUnder(run, position, batch, index, batch.contents().size());
             });

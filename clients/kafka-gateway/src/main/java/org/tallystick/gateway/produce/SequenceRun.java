@@ -25,6 +25,14 @@ final class SequenceRun {
     /** True if this process began it, or has since logged a slice under it, after which no earlier process can. */
     private boolean isOwn;
 
+    /**
+     * How far it has been sent under in the second half of its ID's life. Only such records can come again after the ID has expired.
+     */
+    private long lateUpTo;
+
+    /** What the handover log says of that. */
+    private long storedLateUpTo;
+
     private boolean hasFailed;
     private CompletableFuture<?> settled = CompletableFuture.completedFuture(null);
     private @Nullable CompletableFuture<Void> ending;
@@ -62,6 +70,28 @@ final class SequenceRun {
         isOwn = true;
     }
 
+    /**
+     * Notes that it is about to be sent under late. Returns what the handover log must say first, or 0 if it says enough. A run that
+     * has failed stays uncertain, and would otherwise take an entry for each batch.
+     */
+    long onSendingLate(long upToPosition) {
+        lateUpTo = Math.max(lateUpTo, upToPosition);
+        return upToPosition <= storedLateUpTo ? 0 : hasFailed ? OPEN : upToPosition;
+    }
+
+    void onStoredAsLate(long upToPosition) {
+        storedLateUpTo = Math.max(storedLateUpTo, upToPosition);
+    }
+
+    void inheritLate(long upToPosition) {
+        lateUpTo = Math.max(lateUpTo, upToPosition);
+        onStoredAsLate(upToPosition);
+    }
+
+    boolean wasSentLate(long position) {
+        return position < lateUpTo;
+    }
+
     boolean isSettled() {
         return settled.isDone();
     }
@@ -86,7 +116,7 @@ final class SequenceRun {
         return ending;
     }
 
-    /** It is proven that the log will never hold the record at this position under this run. */
+    /** The log will never hold the record at this position under this run. */
     void endAt(long position) {
         endPosition = Math.min(endPosition, position);
     }

@@ -26,6 +26,7 @@ import org.tallystick.gateway.claim.ServingClaim;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.StepQueue;
 import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.RowRemoval;
 
 /**
  * The few expiring publisher IDs that all of an app's idempotent producers share. A partition has room for only so many, and
@@ -103,6 +104,17 @@ final class SharedIds {
     /** A successor may send under an ID until it expires, and such a batch too must be recognised when it comes again. */
     long forgottenAtMillis(Id id) {
         return id.expiresAtMillis + halfLifeMillis;
+    }
+
+    /** No member's clock can still take it for valid. */
+    static boolean isLongExpired(Id id) {
+        return System.currentTimeMillis() > id.expiresAtMillis + RowRemoval.GRACE_MILLIS;
+    }
+
+    /** The log can prove how far an expired ID came only for as long as it keeps the checkpoint that followed. */
+    CompletableFuture<Boolean> isTrimmedPastExpiry(Id id, TopicPartition partition) {
+        return Futures.on(thread, client.span(partition))
+                .thenApply(span -> span.start().batch().timeMillis() >= id.expiresAtMillis);
     }
 
     /**

@@ -1,0 +1,111 @@
+package org.tallystick.acceptance.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import org.apache.kafka.common.compress.Compression;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.acceptance.cli.TallyProcess;
+import org.tallystick.client.Publisher;
+import org.tallystick.client.model.OutgoingMessage;
+import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.Retention;
+
+/** Producers whose runs a gateway has inherited, in partitions that have trimmed the proof of how far their ID came. */
+@SuppressWarnings("NullAway.Init")
+@Tag("slow")
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class SleeperInATrimmedPartitionTest {
+    private static final int WAIT_MILLIS = 20_000;
+
+    private final int port = GatewayRig.freePort();
+    private GatewayRig gatewayRig;
+    private TallyProcess gateway;
+    private String smallTopic;
+    private String briefTopic;
+
+    /** The IDs live for 30 s at most, so that this is short. The gateways that inherit them remember them for ten minutes more. */
+    @BeforeAll
+    void sleepThroughTheExpiry(@TempDir Path folder) throws Exception {
+        gatewayRig = new GatewayRig(folder);
+        smallTopic = topicThatKeeps(new Retention(Retention.DEFAULT.millis(), Limits.MIB));
+        briefTopic = topicThatKeeps(new Retention(1_000, Retention.UNLIMITED));
+        Path app = gatewayRig.newProfile(0, "sleeper");
+        try (var _ = startGateway(app, 15)) {
+            assertThat(produce(briefTopic, 0, WAIT_MILLIS)).isEqualTo("0");
+        }
+        try (var _ = startGateway(app, 600)) {
+            assertThat(produce(briefTopic, 1, WAIT_MILLIS)).isEqualTo("1");
+        }
+        try (var _ = startGateway(app, 10)) {
+            assertThat(produce(smallTopic, 0, WAIT_MILLIS)).isEqualTo("0");
+        }
+        Instant expiry = Instant.ofEpochMilli(
+                gatewayRig.log(smallTopic).getFirst().publisher().expiresAtMillis());
+        gateway = startGateway(app, 600);
+        try (Publisher other = gatewayRig.client.newPublisher(PublisherOptions.DEFAULT)) {
+            // Others go on publishing, until the ID's row has gone.
+            while (Instant.now().isBefore(expiry.plusSeconds(100))) {
+                other.send(OutgoingMessage.of(smallTopic, new byte[100_000])).join();
+                other.send(OutgoingMessage.ofText(briefTopic, "another's")).join();
+                Thread.sleep(200);
+            }
+        }
+    }
+
+    @AfterAll
+    void stop() {
+        gateway.close();
+        gatewayRig.close();
+    }
+
+    @Test
+    void aProducerThatHasSleptCarriesOn() throws IOException {
+        long end = endOf(smallTopic);
+
+        assertThat(produce(smallTopic, 1, WAIT_MILLIS)).isEqualTo(Long.toString(end));
+    }
+
+    @Test
+    void aBatchThatWasSentLateInTheLifeOfItsIdIsNotLoggedAgain() throws IOException {
+        long end = endOf(briefTopic);
+
+        assertThat(produce(briefTopic, 1, 3_000)).isNotEqualTo("OUT_OF_ORDER_SEQUENCE_NUMBER");
+
+        assertThat(endOf(briefTopic)).isEqualTo(end);
+    }
+
+    private long endOf(String topic) {
+        return gatewayRig.client.span(new TopicPartition(topic, 0)).join().end().nextOffset();
+    }
+
+    private String topicThatKeeps(Retention retention) {
+        String topic = gatewayRig.name("short");
+        gatewayRig.client.createTopic(topic, 1, retention).join();
+        return topic;
+    }
+
+    private String produce(String topic, int sequence, int timeoutMillis) throws IOException {
+        var records = RawKafkaClient.records(Compression.NONE, 1, 0, sequence, "message " + sequence);
+        try (var rawKafkaClient = new RawKafkaClient(port)) {
+            rawKafkaClient.send(RawKafkaClient.encode(
+                    RawKafkaClient.batchOf(topic, records).setTimeoutMs(timeoutMillis), (short) 9));
+            return rawKafkaClient.receiveOutcome();
+        }
+    }
+
+    private TallyProcess startGateway(Path app, int idleSeconds) {
+        return gatewayRig
+                .startGateway(port, app, "--producer-idle " + idleSeconds)
+                .awaitOutput("ready:");
+    }
+}
