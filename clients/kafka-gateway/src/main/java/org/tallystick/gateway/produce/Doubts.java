@@ -23,10 +23,11 @@ import org.tallystick.gateway.wire.KafkaErrors;
 final class Doubts {
     /** Kafka's sequence numbers, which have 31 bits and wrap round. */
     private record Stretch(int from, int to) {
+        /** A batch that was not unpacked has at least one record. */
         static Stretch of(IncomingBatch batch) {
             return new Stretch(
                     batch.firstSequence(),
-                    batch.firstSequence() + batch.contents().size());
+                    batch.firstSequence() + Math.max(1, batch.contents().size()));
         }
 
         static int earlier(int one, int other) {
@@ -117,9 +118,7 @@ final class Doubts {
         if (answer == Errors.NONE) {
             // librdkafka takes this for an acknowledgement of the earlier batches too.
             narrow(producer, partition, was -> new Stretch(Stretch.later(was.from, batch.to), was.to));
-        } else if (answer.exception() instanceof RetriableException
-                && answer != Errors.UNKNOWN_TOPIC_OR_PARTITION
-                && !batch.isEmpty()) {
+        } else if (answer.exception() instanceof RetriableException && answer != Errors.UNKNOWN_TOPIC_OR_PARTITION) {
             // Even if this try was not sent, as an earlier one may have been.
             producer.inDoubt.merge(partition, batch, Stretch::joinedWith);
             producer.toldAtNanos = System.nanoTime();

@@ -10,8 +10,10 @@ import java.util.List;
 import java.util.Objects;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.NotEnoughReplicasException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.record.internal.BaseRecords;
+import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecord;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -23,41 +25,49 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Content;
 import org.tallystick.client.model.Header;
 import org.tallystick.gateway.wire.ClientSoftware;
+import org.tallystick.gateway.wire.UnpackingAllowance;
 import org.tallystick.gateway.wire.VerifiedHeaders;
 import org.tallystick.ledger.log.Limits;
 
 /**
  * One partition's part of a produce request, unpacked.
  *
- * @param contents empty if it {@link #isTooLarge}
+ * @param contents empty if it was not unpacked
+ * @param refusal why not. Its producer may send it again under the same numbers, whole or split, so those still count
  */
 record IncomingBatch(
-        long producerId, short epoch, int firstSequence, List<Content> contents, int bytes, ClientSoftware sender) {
+        long producerId,
+        short epoch,
+        int firstSequence,
+        List<Content> contents,
+        int bytes,
+        ClientSoftware sender,
+        @Nullable ApiException refusal) {
     /** Bounds what a few compressed bytes can unpack to. */
     private static final int MAX_UNPACKED_BYTES = 32 * Limits.MIB;
 
     private static final int MAX_RECORDS = 100_000;
+    private static final int MAX_HEADERS = 400_000;
     private static final int BYTES_AROUND_A_RECORD = 256;
+    private static final int BYTES_AROUND_A_HEADER = 96;
+
+    /** LZ4 takes the buffer that a batch asks for, of up to 4 MiB, however little is in it. */
+    private static final ThreadLocal<BufferSupplier> BUFFERS = ThreadLocal.withInitial(BufferSupplier::create);
 
     IncomingBatch(long producerId, short epoch, int firstSequence, List<Content> contents, int bytes) {
-        this(producerId, epoch, firstSequence, contents, bytes, ClientSoftware.UNNAMED);
+        this(producerId, epoch, firstSequence, contents, bytes, ClientSoftware.UNNAMED, null);
     }
 
     boolean isIdempotent() {
         return producerId != RecordBatch.NO_PRODUCER_ID;
     }
 
-    /** Its producer may split it and send it again under the same numbers, so those still count. */
-    boolean isTooLarge() {
-        return contents.isEmpty();
-    }
-
     static ApiException tooLarge() {
-        return new RecordTooLargeException("A batch may unpack to 100,000 records and 32 MiB.");
+        return new RecordTooLargeException("A batch may unpack to 100,000 records, 400,000 headers and 32 MiB.");
     }
 
     /** @throws ApiException with the error for the client */
-    static IncomingBatch of(@Nullable BaseRecords records, ClientSoftware sender) {
+    static IncomingBatch of(@Nullable BaseRecords records, ClientSoftware sender, UnpackingAllowance allowance) {
         try {
             DefaultRecordBatch batch = onlyBatchOf(records);
             int count = Objects.requireNonNull(batch.countOrNull());
@@ -65,20 +75,32 @@ record IncomingBatch(
                 throw new InvalidRecordException(
                         "A batch needs records, and an idempotent one a sequence number and an epoch.");
             }
-            ByteBuffer body = bodyOf(batch, (MemoryRecords) Objects.requireNonNull(records));
-            long producerId = batch.hasProducerId() ? batch.producerId() : RecordBatch.NO_PRODUCER_ID;
-            if (count > MAX_RECORDS || body.remaining() > MAX_UNPACKED_BYTES) {
-                return new IncomingBatch(producerId, batch.producerEpoch(), batch.baseSequence(), List.of(), 0, sender);
+            if (count > MAX_RECORDS) {
+                return refused(batch, sender, tooLarge());
             }
-            int bytes = body.remaining() + count * BYTES_AROUND_A_RECORD;
-            var contents = new ArrayList<Content>(count);
-            for (int i = 0; i < count; i++) {
-                contents.add(contentOf(DefaultRecord.readFrom(body, 0, batch.baseTimestamp(), 0, null)));
+            ByteBuffer body = ((MemoryRecords) Objects.requireNonNull(records))
+                    .buffer()
+                    .slice()
+                    .limit(batch.sizeInBytes())
+                    .position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
+            if (!batch.isCompressed()) {
+                return read(batch, count, body, sender);
             }
-            if (body.hasRemaining()) {
-                throw new InvalidRecordException("A batch has more records than it says.");
+            if (!allowance.hasSomeLeft()) {
+                return refused(
+                        batch,
+                        sender,
+                        new NotEnoughReplicasException("This user's batches unpack to over 128 MiB a second."));
             }
-            return new IncomingBatch(producerId, batch.producerEpoch(), batch.baseSequence(), contents, bytes, sender);
+            // One that proves too large or malformed may have cost as much as the largest.
+            long cost = MAX_UNPACKED_BYTES;
+            try {
+                IncomingBatch unpacked = unpack(batch, count, body, sender);
+                cost = unpacked.refusal == null ? unpacked.bytes : cost;
+                return unpacked;
+            } finally {
+                allowance.spend(cost);
+            }
         } catch (ApiException e) {
             throw e;
         } catch (IOException | RuntimeException e) {
@@ -102,16 +124,43 @@ record IncomingBatch(
     }
 
     /** Kafka's own iterators would allocate whatever a compressed record claims to need. */
-    private static ByteBuffer bodyOf(DefaultRecordBatch batch, MemoryRecords records) throws IOException {
-        if (!batch.isCompressed()) {
-            return records.buffer()
-                    .slice()
-                    .limit(batch.sizeInBytes())
-                    .position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
+    private static IncomingBatch unpack(DefaultRecordBatch batch, int count, ByteBuffer packed, ClientSoftware sender)
+            throws IOException {
+        if (batch.compressionType() == CompressionType.SNAPPY && ClaimedSizes.ofSnappy(packed) > MAX_UNPACKED_BYTES) {
+            return refused(batch, sender, tooLarge());
         }
-        try (InputStream unpacked = batch.recordInputStream(BufferSupplier.NO_CACHING)) {
-            return ByteBuffer.wrap(unpacked.readNBytes(MAX_UNPACKED_BYTES + 1));
+        try (InputStream unpacked = batch.recordInputStream(BUFFERS.get())) {
+            return read(batch, count, ByteBuffer.wrap(unpacked.readNBytes(MAX_UNPACKED_BYTES + 1)), sender);
         }
+    }
+
+    private static IncomingBatch read(DefaultRecordBatch batch, int count, ByteBuffer body, ClientSoftware sender) {
+        if (body.remaining() > MAX_UNPACKED_BYTES) {
+            return refused(batch, sender, tooLarge());
+        }
+        long headers = ClaimedSizes.headersIn(body, count);
+        if (headers > MAX_HEADERS) {
+            return refused(batch, sender, tooLarge());
+        }
+        int bytes = body.remaining() + count * BYTES_AROUND_A_RECORD + (int) headers * BYTES_AROUND_A_HEADER;
+        var contents = new ArrayList<Content>(count);
+        for (int i = 0; i < count; i++) {
+            contents.add(contentOf(DefaultRecord.readFrom(body, 0, batch.baseTimestamp(), 0, null)));
+        }
+        if (body.hasRemaining()) {
+            throw new InvalidRecordException("A batch has more records than it says.");
+        }
+        return new IncomingBatch(
+                producerOf(batch), batch.producerEpoch(), batch.baseSequence(), contents, bytes, sender, null);
+    }
+
+    private static IncomingBatch refused(DefaultRecordBatch batch, ClientSoftware sender, ApiException why) {
+        return new IncomingBatch(
+                producerOf(batch), batch.producerEpoch(), batch.baseSequence(), List.of(), 0, sender, why);
+    }
+
+    private static long producerOf(DefaultRecordBatch batch) {
+        return batch.hasProducerId() ? batch.producerId() : RecordBatch.NO_PRODUCER_ID;
     }
 
     private static Content contentOf(DefaultRecord record) {

@@ -147,15 +147,14 @@ public final class ProduceHandler {
     private CompletableFuture<OptionalLong> publish(
             String topic, PartitionProduceData part, Caller caller, CompletableFuture<Errors> answered) {
         MemoryShare memory = caller.memory();
-        IncomingBatch batch = IncomingBatch.of(part.records(), caller.software());
-        boolean isTaken = !batch.isTooLarge() && memory.takeForBatch(batch.bytes());
+        IncomingBatch batch = IncomingBatch.of(part.records(), caller.software(), memory.unpacking());
+        ApiException refusal = batch.refusal();
+        boolean isTaken = refusal == null && memory.takeForBatch(batch.bytes());
         int charged = isTaken ? batch.bytes() : 0;
         CompletableFuture<TopicPartition> allowed = isTaken
                 ? permitted(topic, part.index())
                 : CompletableFuture.failedFuture(
-                        batch.isTooLarge()
-                                ? IncomingBatch.tooLarge()
-                                : new NotEnoughReplicasException(memory.describeLack()));
+                        refusal != null ? refusal : new NotEnoughReplicasException(memory.describeLack()));
         // Even a batch that is refused must be noted, as its producer's next one may not overtake it.
         CompletableFuture<List<Receipt>> receipts = batch.isIdempotent() && Names.isValid(topic) && part.index() >= 0
                 ? idempotent.publish(

@@ -7,6 +7,7 @@ public final class MemoryShare {
     private final String user;
     private final AtomicLong freeBytes;
     private final AtomicLong heldBytes = new AtomicLong();
+    private final UnpackingAllowance unpacking = new UnpackingAllowance(System::nanoTime);
 
     MemoryShare(String user, AtomicLong freeBytes) {
         this.user = user;
@@ -44,6 +45,10 @@ public final class MemoryShare {
     public void give(long bytes) {
         heldBytes.addAndGet(-bytes);
         freeBytes.addAndGet(bytes);
+    }
+
+    public UnpackingAllowance unpacking() {
+        return unpacking;
     }
 
     boolean hasSpare() {
