@@ -41,7 +41,7 @@ final class RequestRouter implements RequestHandler {
     private final Shared shared;
     private final ClusterMetadata cluster;
     private final String clientHost;
-    private final ClientSoftware software;
+
     private final FetchHandler fetchHandler;
     private final MemoryShare memory;
     private final StepQueue producing = new StepQueue();
@@ -52,9 +52,7 @@ final class RequestRouter implements RequestHandler {
             ClusterMetadata cluster,
             MemoryShare memory,
             ScheduledExecutorService thread,
-            String clientHost,
-            ClientSoftware software) {
-        this.software = software;
+            String clientHost) {
         this.shared = shared;
         this.cluster = cluster;
         this.clientHost = clientHost;
@@ -63,7 +61,8 @@ final class RequestRouter implements RequestHandler {
     }
 
     @Override
-    public CompletableFuture<? extends ApiMessage> answer(RequestHeader header, AbstractRequest request) {
+    public CompletableFuture<? extends ApiMessage> answer(
+            RequestHeader header, AbstractRequest request, ClientSoftware software) {
         ServedElsewhereException end = shared.claim.lost().getNow(null);
         if (end != null) {
             // That closes the connection, and the client looks for another gateway.

@@ -239,10 +239,9 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
                             profile,
                             memory,
                             channel.eventLoop(),
-                            "/" + ((InetSocketAddress) channel.remoteAddress()).getHostString(),
-                            software);
+                            "/" + ((InetSocketAddress) channel.remoteAddress()).getHostString());
                 }
-                yield requestHandler.answer(header, request);
+                yield requestHandler.answer(header, request, software);
             }
         };
     }

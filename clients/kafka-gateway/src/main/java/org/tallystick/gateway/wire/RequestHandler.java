@@ -10,7 +10,8 @@ import org.tallystick.config.ClientProfile;
 /** Answers the requests of one connection that has logged in. It is called on that connection's thread. */
 public interface RequestHandler {
     /** The next request may come before this one's answer is ready. */
-    CompletableFuture<? extends ApiMessage> answer(RequestHeader header, AbstractRequest request);
+    CompletableFuture<? extends ApiMessage> answer(
+            RequestHeader header, AbstractRequest request, ClientSoftware software);
 
     void close();
 
@@ -21,10 +22,6 @@ public interface RequestHandler {
 
         /** @param thread the connection's */
         RequestHandler open(
-                ClientProfile profile,
-                MemoryShare memory,
-                ScheduledExecutorService thread,
-                String clientHost,
-                ClientSoftware software);
+                ClientProfile profile, MemoryShare memory, ScheduledExecutorService thread, String clientHost);
     }
 }
