@@ -30,8 +30,13 @@ import org.tallystick.ledger.governance.Topic;
  * without any client having to hear of it.
  */
 public record ClusterMetadata(String host, int port) {
-    static final int BROKER = 0;
-    private static final List<Integer> REPLICAS = List.of(BROKER);
+    /**
+     * Gateways at different addresses are different brokers. librdkafka would otherwise overwrite the one's address with the other's,
+     * and never come back to it. It is small, because the Java client numbers coordinators down from the largest integer.
+     */
+    private int broker() {
+        return Math.floorMod((long) host.hashCode() + (long) port * 65_537, (1 << 29) - 3);
+    }
 
     public CompletableFuture<MetadataResponseData> metadata(GatewayApp app, MetadataRequest request) {
         CompletableFuture<List<MetadataResponseTopic>> topics = request.isAllTopics()
@@ -47,15 +52,15 @@ public record ClusterMetadata(String host, int port) {
                         asked -> asked.name() == null ? find(app, asked.topicId()) : find(app, asked.name()));
         return topics.thenApply(found -> new MetadataResponseData()
                 .setClusterId(idOf(app))
-                .setControllerId(BROKER)
+                .setControllerId(broker())
                 .setBrokers(new MetadataResponseBrokerCollection(List.of(new MetadataResponseBroker()
-                        .setNodeId(BROKER)
+                        .setNodeId(broker())
                         .setHost(host)
                         .setPort(port))))
                 .setTopics(new MetadataResponseTopicCollection(found)));
     }
 
-    private static CompletableFuture<MetadataResponseTopic> find(GatewayApp app, String name) {
+    private CompletableFuture<MetadataResponseTopic> find(GatewayApp app, String name) {
         return app.topic(ReceiptTopics.topicBehind(name))
                 .thenApply(topic -> describe(name, topic))
                 .exceptionally(error -> {
@@ -69,7 +74,7 @@ public record ClusterMetadata(String host, int port) {
                 });
     }
 
-    private static CompletableFuture<MetadataResponseTopic> find(GatewayApp app, Uuid id) {
+    private CompletableFuture<MetadataResponseTopic> find(GatewayApp app, Uuid id) {
         return app.client()
                 .listTopics()
                 .thenApply(all -> all.topics().stream()
@@ -83,7 +88,7 @@ public record ClusterMetadata(String host, int port) {
                                 .setErrorCode(Errors.UNKNOWN_TOPIC_ID.code())));
     }
 
-    private static MetadataResponseTopic describe(String name, Topic topic) {
+    private MetadataResponseTopic describe(String name, Topic topic) {
         boolean isTwin = !name.equals(topic.name());
         return new MetadataResponseTopic()
                 .setName(name)
@@ -92,9 +97,9 @@ public record ClusterMetadata(String host, int port) {
                 .setPartitions(IntStream.range(0, topic.partitionCount())
                         .mapToObj(index -> new MetadataResponsePartition()
                                 .setPartitionIndex(index)
-                                .setLeaderId(BROKER)
-                                .setReplicaNodes(REPLICAS)
-                                .setIsrNodes(REPLICAS))
+                                .setLeaderId(broker())
+                                .setReplicaNodes(List.of(broker()))
+                                .setIsrNodes(List.of(broker())))
                         .toList());
     }
 
@@ -110,9 +115,9 @@ public record ClusterMetadata(String host, int port) {
     public DescribeClusterResponseData describe(GatewayApp app) {
         return new DescribeClusterResponseData()
                 .setClusterId(idOf(app))
-                .setControllerId(BROKER)
+                .setControllerId(broker())
                 .setBrokers(new DescribeClusterBrokerCollection(List.of(new DescribeClusterBroker()
-                        .setBrokerId(BROKER)
+                        .setBrokerId(broker())
                         .setHost(host)
                         .setPort(port))));
     }
@@ -125,7 +130,7 @@ public record ClusterMetadata(String host, int port) {
             return new FindCoordinatorResponseData()
                     .setErrorCode(code)
                     .setErrorMessage(message)
-                    .setNodeId(BROKER)
+                    .setNodeId(broker())
                     .setHost(host)
                     .setPort(port);
         }
@@ -135,7 +140,7 @@ public record ClusterMetadata(String host, int port) {
                                 .setKey(key)
                                 .setErrorCode(code)
                                 .setErrorMessage(message)
-                                .setNodeId(BROKER)
+                                .setNodeId(broker())
                                 .setHost(host)
                                 .setPort(port))
                         .toList());
