@@ -147,10 +147,15 @@ public final class GroupCoordinator {
         };
     }
 
-    private ConsumerGroup group(String name) {
+    private static String validName(String name) {
         if (name.isEmpty() || name.length() > MAX_NAME_LENGTH) {
             throw new InvalidGroupIdException("A group's name has 1 to 255 characters.");
         }
+        return name;
+    }
+
+    private ConsumerGroup group(String name) {
+        validName(name);
         if (groups.size() >= MAX_GROUPS && !groups.containsKey(name)) {
             throw new CoordinatorLoadInProgressException("This app has too many active groups.");
         }
@@ -195,7 +200,9 @@ public final class GroupCoordinator {
     }
 
     private CompletableFuture<DescribedGroup> describe(String name) {
-        DescribedGroup described = group(name).describe().setGroupId(name);
+        DescribedGroup described = groups.getOrDefault(validName(name), new ConsumerGroup())
+                .describe()
+                .setGroupId(name);
         return !described.members().isEmpty()
                 ? CompletableFuture.completedFuture(described)
                 : offsetStore
