@@ -1,6 +1,7 @@
 package org.tallystick.gateway.fetch;
 
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.errors.ReplicaNotAvailableException;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
@@ -43,6 +44,11 @@ public final class ListOffsetsHandler {
             return client.offsetAt(partition, time).thenCompose(offset -> messageAt(client, partition, offset));
         }
         return client.span(partition).thenCompose(span -> {
+            if (span.possiblyStale()
+                    && (time == ListOffsetsRequest.LATEST_TIMESTAMP || time == ListOffsetsRequest.MAX_TIMESTAMP)) {
+                // Kafka's answer has no room for the mark, and this end may lie before an acknowledged record.
+                throw new ReplicaNotAvailableException("Too few members answer to tell where the log ends.");
+            }
             if (time == ListOffsetsRequest.MAX_TIMESTAMP) {
                 return messageAt(client, partition, span.end().nextOffset() - 1);
             }
