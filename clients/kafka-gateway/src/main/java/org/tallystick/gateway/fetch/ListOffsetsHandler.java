@@ -41,7 +41,10 @@ public final class ListOffsetsHandler {
     private static CompletableFuture<ListOffsetsPartitionResponse> find(
             TallyClient client, TopicPartition partition, long time) {
         if (time >= 0) {
-            return client.offsetAt(partition, time).thenCompose(offset -> messageAt(client, partition, offset));
+            return client.offsetAt(partition, time)
+                    .thenCompose(offset -> messageAt(client, partition, offset))
+                    // If that offset was the end, an older record may have arrived there since.
+                    .thenApply(found -> found.timestamp() < time ? new ListOffsetsPartitionResponse() : found);
         }
         return client.span(partition).thenCompose(span -> {
             if (span.possiblyStale()
@@ -60,10 +63,18 @@ public final class ListOffsetsHandler {
     private static CompletableFuture<ListOffsetsPartitionResponse> messageAt(
             TallyClient client, TopicPartition partition, long offset) {
         return client.receiptAt(partition, offset)
-                .thenApply(found -> found.map(receipt -> new ListOffsetsPartitionResponse()
-                                .setOffset(offset)
-                                .setTimestamp(receipt.timeMillis()))
-                        .orElseGet(ListOffsetsPartitionResponse::new));
+                .thenCompose(found -> found.map(
+                                receipt -> CompletableFuture.completedFuture(new ListOffsetsPartitionResponse()
+                                        .setOffset(offset)
+                                        .setTimestamp(receipt.timeMillis())))
+                        .orElseGet(() -> client.span(partition).thenApply(span -> {
+                            // "None" makes the caller skip to the end, past the records that are still kept.
+                            if (offset < span.start().nextOffset()
+                                    && span.start().nextOffset() < span.end().nextOffset()) {
+                                throw new ReplicaNotAvailableException("The record has just expired.");
+                            }
+                            return new ListOffsetsPartitionResponse();
+                        })));
     }
 
     /** Consumers retry fewer errors than producers do, and all of them retry this one. */

@@ -1,0 +1,13 @@
+# GW-10: offsets by time named a record that was older than the time asked for
+
+**How it showed.** In a busy partition, 147 of 200 look-ups for tomorrow returned a record of today.
+
+**Cause.** The search answered "the end", and a second query found a record that had arrived there meanwhile.
+
+**Fix.** The record's certified time is checked, and an older one counts as none.
+
+**Sibling.** If the record is trimmed between the two queries, the client is told to retry, where it was told "none" and skipped to the end. That race has no test.
+
+**Test.** `OffsetsByTimeTest`, on real processes.
+
+**Cost.** One more question to a quorum when the answer is "none".

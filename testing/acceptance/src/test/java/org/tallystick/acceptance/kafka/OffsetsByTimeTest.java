@@ -1,0 +1,79 @@
+package org.tallystick.acceptance.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.client.Publisher;
+import org.tallystick.client.model.OutgoingMessage;
+import org.tallystick.client.model.PublisherOptions;
+
+/** The offset for a time is that of the first record which is not older, or none. */
+@SuppressWarnings("NullAway.Init")
+class OffsetsByTimeTest {
+    private static final int LOOKUPS = 200;
+
+    @TempDir
+    static Path folder;
+
+    private static GatewayRig gatewayRig;
+
+    @BeforeAll
+    static void start() throws IOException, InterruptedException {
+        gatewayRig = new GatewayRig(folder);
+    }
+
+    @AfterAll
+    static void stop() {
+        gatewayRig.close();
+    }
+
+    @Test
+    void aTimeThatABusyPartitionHasNotReachedHasNoOffset() throws InterruptedException {
+        var partition = new TopicPartition(gatewayRig.topic(1), 0);
+        var isOver = new AtomicBoolean();
+        try (Publisher publisher = gatewayRig.client.newPublisher(PublisherOptions.DEFAULT)) {
+            publisher.send(OutgoingMessage.ofText(partition.topic(), "first")).join();
+            Thread busy = Thread.startVirtualThread(() -> {
+                while (!isOver.get()) {
+                    publisher.send(OutgoingMessage.ofText(partition.topic(), "more"));
+                    LockSupport.parkNanos(2_000_000);
+                }
+            });
+            try {
+                assertNoOffsetForTomorrow(partition);
+            } finally {
+                isOver.set(true);
+                busy.join();
+            }
+        }
+    }
+
+    private static void assertNoOffsetForTomorrow(TopicPartition partition) {
+        long tomorrow = Instant.now().plus(Duration.ofDays(1)).toEpochMilli();
+        var found = new ArrayList<OffsetAndTimestamp>();
+        try (var consumer = gatewayRig.consumer()) {
+            for (int n = 0; n < LOOKUPS; n++) {
+                Optional.ofNullable(consumer.offsetsForTimes(Map.of(partition, tomorrow))
+                                .get(partition))
+                        .ifPresent(found::add);
+            }
+        }
+        assertThat(found.stream().limit(3))
+                .as("%d of %d look-ups found a record from %d on", found.size(), LOOKUPS, tomorrow)
+                .isEmpty();
+    }
+}
