@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
@@ -71,13 +72,19 @@ public final class HandoverLog {
     private final List<CompletableFuture<Void>> beingWritten = new ArrayList<>();
     private final List<byte[]> inherited = new ArrayList<>();
 
+    /** Why nothing will be written any more. */
+    private @Nullable Throwable end;
+
     HandoverLog(LongFunction<CompletableFuture<Optional<byte[]>>> earlierWrites, Runnable onAppended) {
         this.earlierWrites = earlierWrites;
         this.onAppended = onAppended;
     }
 
-    /** Completes, on the claim's thread, once the entry is certified. It fails only if the claim is lost. */
+    /** Completes, on the claim's thread, once the entry is certified. It fails only if the claim is lost, or the app revoked. */
     public CompletableFuture<Void> append(byte[] entry, long keepUntilMillis) {
+        if (end != null) {
+            return CompletableFuture.failedFuture(end);
+        }
         var written = new CompletableFuture<Void>();
         unwritten.add(new Unwritten(new Entry(entry, keepUntilMillis), written));
         onAppended.run();
@@ -123,6 +130,7 @@ public final class HandoverLog {
     }
 
     void fail(Throwable error) {
+        end = error;
         var waiting = new ArrayList<>(beingWritten);
         unwritten.forEach(entry -> waiting.add(entry.written));
         waiting.forEach(written -> written.completeExceptionally(error));

@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.Register;
 import org.tallystick.client.Register.Version;
+import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.GatewayApp;
@@ -82,7 +83,7 @@ public final class ServingClaim {
         }
     }
 
-    private final String app;
+    private final GatewayApp app;
     private final Register register;
     private final ScheduledExecutorService thread;
     private final String socket;
@@ -102,7 +103,7 @@ public final class ServingClaim {
 
     /** It does nothing until {@link #confirmed} is first called. */
     public ServingClaim(GatewayApp app, ScheduledExecutorService thread, String socket) {
-        this.app = app.name();
+        this.app = app;
         this.register = app.client().register("gateway");
         this.thread = thread;
         this.socket = socket;
@@ -145,7 +146,7 @@ public final class ServingClaim {
     }
 
     private void work() {
-        if (isWorking || lost.isDone()) {
+        if (isWorking || lost.isDone() || nextConfirmation.isCompletedExceptionally()) {
             return;
         }
         isWorking = true;
@@ -173,6 +174,15 @@ public final class ServingClaim {
         }
         register.close();
         mustReread = true;
+        app.onError(error);
+        ClientException revocation = app.revocation();
+        if (revocation != null) {
+            // No write can succeed any more. Whoever asks from now on gets this from nextConfirmation.
+            validUntilNanos = System.nanoTime();
+            handover.fail(revocation);
+            waiting.completeExceptionally(revocation);
+            return;
+        }
         if (KafkaErrors.causeOf(error) instanceof ServedElsewhereException end) {
             validUntilNanos = System.nanoTime();
             lost.complete(end);
@@ -287,13 +297,13 @@ public final class ServingClaim {
     }
 
     private ServedElsewhereException refusedBy(Holder holder) {
-        return new ServedElsewhereException("Another gateway already serves " + app + ", at " + holder.socket
+        return new ServedElsewhereException("Another gateway already serves " + app.name() + ", at " + holder.socket
                 + ". Two would each run its groups, and every message would be processed twice. Use that gateway,"
                 + " stop it first, or give this one another app's credential.");
     }
 
     private ServedElsewhereException replacedBy(Holder holder) {
-        return new ServedElsewhereException("The gateway at " + holder.socket + " has taken over " + app
+        return new ServedElsewhereException("The gateway at " + holder.socket + " has taken over " + app.name()
                 + ", because this one did not answer in time. Nothing is lost. Point the clients at that gateway.");
     }
 }

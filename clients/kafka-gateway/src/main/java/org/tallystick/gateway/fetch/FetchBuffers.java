@@ -96,6 +96,9 @@ final class FetchBuffers implements MessageHandler {
                         thread)
                 .whenCompleteAsync(
                         (span, error) -> {
+                            if (error != null) {
+                                app.onError(error);
+                            }
                             buffer.span = span;
                             buffer.error = error != null ? error : buffer.error;
                             onNews.run();
@@ -217,6 +220,7 @@ final class FetchBuffers implements MessageHandler {
 
     @Override
     public void onError(ClientException error) {
+        app.onError(error);
         pass(error);
     }
 

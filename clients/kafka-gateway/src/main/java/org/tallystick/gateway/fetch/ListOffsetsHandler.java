@@ -34,7 +34,10 @@ public final class ListOffsetsHandler {
             GatewayApp app, String topic, ListOffsetsPartition asked) {
         return app.partition(ReceiptTopics.topicBehind(topic), asked.partitionIndex(), Right.READ)
                 .thenCompose(partition -> find(app.client(), partition, asked.timestamp()))
-                .exceptionally(error -> new ListOffsetsPartitionResponse().setErrorCode(codeForReaders(error)))
+                .exceptionally(error -> {
+                    app.onError(error);
+                    return new ListOffsetsPartitionResponse().setErrorCode(codeForReaders(error));
+                })
                 .thenApply(found -> found.setPartitionIndex(asked.partitionIndex()));
     }
 

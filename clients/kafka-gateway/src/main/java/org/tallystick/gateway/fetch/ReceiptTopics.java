@@ -56,6 +56,9 @@ public final class ReceiptTopics {
                         return FetchHandler.served(twin.partition(), span, offset + 1, batch.build());
                     });
                 }))
-                .exceptionally(error -> FetchHandler.failed(twin.partition(), error));
+                .exceptionally(error -> {
+                    app.onError(error);
+                    return FetchHandler.failed(twin.partition(), error);
+                });
     }
 }

@@ -25,7 +25,6 @@ import org.apache.kafka.common.requests.ProduceRequest;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.Publisher;
 import org.tallystick.client.model.ClientException;
-import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
@@ -61,9 +60,6 @@ public final class ProduceHandler {
     private final GatewayApp app;
     private final IdempotentProducers idempotent;
     private @Nullable Publisher plain;
-
-    /** Set once the governance log has shown it. A revocation is for good. */
-    private volatile @Nullable ApiException revocation;
 
     /** @param thread the claim's */
     public ProduceHandler(GatewayApp app, ServingClaim claim, Executor thread, Duration producerIdle) {
@@ -125,22 +121,15 @@ public final class ProduceHandler {
 
     /**
      * A batch that was under way when the app lost its right may still be logged, so its outcome is unknown. Only a batch that
-     * {@link #permitted} stops here is refused for good.
+     * {@link GatewayApp#partition} stops is refused for good.
      */
     private ApiException answerFor(Throwable error) {
         ApiException cause = KafkaErrors.asKafkas(error);
-        if (KafkaErrors.is(Failure.REVOKED, error)) {
-            revocation = cause;
-        }
+        app.onError(error);
         boolean wasUnderWay = KafkaErrors.causeOf(error) instanceof ClientException;
         return wasUnderWay && cause instanceof AuthorizationException
                 ? new TimeoutException("The batch may or may not be logged. " + cause.getMessage())
                 : cause;
-    }
-
-    private CompletableFuture<TopicPartition> permitted(String topic, int index) {
-        ApiException revoked = revocation;
-        return revoked != null ? CompletableFuture.failedFuture(revoked) : app.partition(topic, index, Right.PUBLISH);
     }
 
     /** A batch stays with the client library after its request has timed out or its connection has closed, and is charged as long. */
@@ -152,7 +141,7 @@ public final class ProduceHandler {
         boolean isTaken = refusal == null && memory.takeForBatch(batch.bytes());
         int charged = isTaken ? batch.bytes() : 0;
         CompletableFuture<TopicPartition> allowed = isTaken
-                ? permitted(topic, part.index())
+                ? app.partition(topic, part.index(), Right.PUBLISH)
                 : CompletableFuture.failedFuture(
                         refusal != null ? refusal : new NotEnoughReplicasException(memory.describeLack()));
         // Even a batch that is refused must be noted, as its producer's next one may not overtake it.

@@ -9,9 +9,12 @@ import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Names;
 
 /** One credential's access to the exchange, shared by all connections that log in as it. Thread-safe. */
@@ -20,7 +23,7 @@ public final class GatewayApp {
 
     private final TallyClient client;
     private final String member;
-    private final String name;
+    private final AppId id;
 
     /** The client keeps a topic as it first found it, while members may change its access or delete it. */
     private final Map<String, Topic> latest = new ConcurrentHashMap<>();
@@ -28,10 +31,13 @@ public final class GatewayApp {
     private volatile long refreshedAtNanos = System.nanoTime();
     private CompletableFuture<?> refreshing = CompletableFuture.completedFuture(null);
 
-    public GatewayApp(TallyClient client, String member, String name) {
+    private CompletableFuture<?> askingIfRevoked = CompletableFuture.completedFuture(null);
+    private volatile @Nullable ClientException revocation;
+
+    public GatewayApp(TallyClient client, String member, AppId id) {
         this.client = client;
         this.member = member;
-        this.name = name;
+        this.id = id;
     }
 
     public TallyClient client() {
@@ -39,7 +45,35 @@ public final class GatewayApp {
     }
 
     public String name() {
-        return member + "/" + name;
+        return member + "/" + id.name();
+    }
+
+    public AppId id() {
+        return id;
+    }
+
+    /** Null unless the governance log has shown that the credential is revoked, which is for good. */
+    public @Nullable ClientException revocation() {
+        return revocation;
+    }
+
+    /**
+     * Call it with the library's errors. Members answer no question of a revoked app, which looks like an outage, so then the
+     * governance log is asked.
+     */
+    public synchronized void onError(Throwable error) {
+        noteIfRevoked(error);
+        if (revocation == null && KafkaErrors.is(Failure.UNAVAILABLE, error) && askingIfRevoked.isDone()) {
+            askingIfRevoked = client.governance().read(_ -> true).whenComplete((_, answer) -> noteIfRevoked(answer));
+        }
+    }
+
+    private void noteIfRevoked(@Nullable Throwable error) {
+        if (error != null
+                && KafkaErrors.causeOf(error) instanceof ClientException known
+                && known.failure() == Failure.REVOKED) {
+            revocation = known;
+        }
     }
 
     /** As it was a few seconds ago. Fails with Kafka's error if there is no such topic. */
@@ -83,6 +117,10 @@ public final class GatewayApp {
      * that in any case: this only finds the right error for the client.
      */
     public CompletableFuture<TopicPartition> partition(@Nullable String topic, int index, Right right) {
+        ClientException revoked = revocation;
+        if (revoked != null) {
+            return CompletableFuture.failedFuture(KafkaErrors.asKafkas(revoked));
+        }
         return topic(topic)
                 .thenCompose(found -> allows(found, right)
                         ? CompletableFuture.completedFuture(found)
@@ -101,6 +139,6 @@ public final class GatewayApp {
     }
 
     private boolean allows(Topic topic, Right right) {
-        return topic.access().of(right).includes(member, name);
+        return topic.access().of(right).includes(member, id.name());
     }
 }
