@@ -10,6 +10,7 @@ import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidReplicaAssignmentException;
 import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
@@ -27,18 +28,22 @@ import org.apache.kafka.common.requests.CreateTopicsRequest;
 import org.apache.kafka.common.requests.DeleteTopicsRequest;
 import org.apache.kafka.common.requests.DescribeConfigsRequest;
 import org.apache.kafka.common.requests.DescribeConfigsResponse;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Content;
 import org.tallystick.gateway.fetch.ReceiptTopics;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.governance.TopicCreationRules;
 import org.tallystick.ledger.log.Retention;
 
 /** Creates and describes topics, under the exchange's own rules. */
 public final class TopicAdmin {
     private static final String DELETE = TopicConfig.CLEANUP_POLICY_DELETE;
     private static final byte SET_FOR_TOPIC = DescribeConfigsResponse.ConfigSource.TOPIC_CONFIG.id();
+
+    private record Verdict(boolean exists, @Nullable String objection) {}
 
     private TopicAdmin() {}
 
@@ -79,7 +84,7 @@ public final class TopicAdmin {
                 .setReplicationFactor((short) app.client().roster().members().size())
                 .setErrorMessage(null);
         CompletableFuture<Boolean> existed = isDryRun
-                ? app.client().topic(command.name()).handle((found, _) -> found != null)
+                ? dryRun(app, command)
                 : app.client().createTopic(command).thenApply(creation -> {
                     result.setTopicId(ClusterMetadata.idOf(creation.topic(), false));
                     return creation.alreadyExisted();
@@ -90,6 +95,27 @@ public final class TopicAdmin {
             }
             return result;
         });
+    }
+
+    /** Applies the members' own rules. Completes with whether the topic exists. */
+    private static CompletableFuture<Boolean> dryRun(GatewayApp app, CreateTopic command) {
+        return app.client()
+                .governance()
+                .read(catalog -> new Verdict(
+                        catalog.topic(command.name()).isPresent(),
+                        TopicCreationRules.byApp(command, app.id(), catalog).objection()))
+                .thenApply(result -> {
+                    Verdict verdict = result.value();
+                    if (!verdict.exists && result.possiblyStale()) {
+                        throw new TimeoutException(
+                                "Too few members answered to tell whether the topic could be created.");
+                    }
+                    if (!verdict.exists && verdict.objection != null) {
+                        throw new PolicyViolationException(
+                                "Topic '" + command.name() + "' cannot be created: " + verdict.objection + ".");
+                    }
+                    return verdict.exists;
+                });
     }
 
     /** Every member holds every partition, so the replication factor is not looked at. */

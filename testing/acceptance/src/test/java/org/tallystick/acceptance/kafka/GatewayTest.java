@@ -12,11 +12,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -265,6 +267,22 @@ class GatewayTest {
             assertThatThrownBy(() -> admin.listTransactions().all().get())
                     .hasRootCauseInstanceOf(UnsupportedVersionException.class);
             assertThatThrownBy(producer::initTransactions).isInstanceOf(TransactionalIdAuthorizationException.class);
+        }
+    }
+
+    @Test
+    void aDryRunOfCreatingATopicSaysWhatWouldHappen() throws Exception {
+        String free = gatewayRig.name("free");
+        try (Admin admin = Admin.create(gatewayRig.settings())) {
+            Function<String, Future<Void>> dryRun = name -> admin.createTopics(
+                            List.of(new NewTopic(name, 1, (short) 1)), new CreateTopicsOptions().validateOnly(true))
+                    .all();
+
+            dryRun.apply(free).get();
+            assertThat(admin.listTopics().names().get()).doesNotContain(free);
+            assertThatThrownBy(dryRun.apply(gatewayRig.topic(1))::get).hasCauseInstanceOf(TopicExistsException.class);
+            assertThatThrownBy(dryRun.apply(gatewayRig.exchange.roster().memberName(3) + ".theirs")::get)
+                    .hasCauseInstanceOf(PolicyViolationException.class);
         }
     }
 
