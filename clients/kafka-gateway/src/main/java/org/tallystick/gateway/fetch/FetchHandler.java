@@ -1,8 +1,10 @@
 package org.tallystick.gateway.fetch;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -36,6 +38,8 @@ public final class FetchHandler {
     /** How long a partition may take to start before the others are served without it. */
     private static final long START_MILLIS = 5000;
 
+    private static final long FORGET_NANOS = TimeUnit.SECONDS.toNanos(30);
+
     /** It has a buffer, or else is of a topic of receipts. */
     private record Wanted(
             String topic,
@@ -60,9 +64,15 @@ public final class FetchHandler {
         }
     }
 
+    private record Lookup(long offset, CompletableFuture<PartitionData> receipt, long askedAtNanos) {}
+
     private final GatewayApp app;
     private final ScheduledExecutorService thread;
     private final FetchBuffers fetchBuffers;
+
+    /** P5: a look-up among members that do not answer can outlast a fetch, so the next fetch goes on with it. */
+    private final Map<TopicPartition, Lookup> lookups = new HashMap<>();
+
     private @Nullable Waiting waiting;
 
     private final class Waiting {
@@ -97,6 +107,7 @@ public final class FetchHandler {
                     new FetchResponseData().setErrorCode(Errors.FETCH_SESSION_ID_NOT_FOUND.code()));
         }
         var next = new Waiting(request.data());
+        lookups.values().removeIf(lookup -> next.sinceNanos - lookup.askedAtNanos > FORGET_NANOS);
         var seen = new HashSet<TopicPartition>();
         for (FetchTopic topic : request.data().topics()) {
             for (FetchPartition asked : topic.partitions()) {
@@ -106,6 +117,9 @@ public final class FetchHandler {
                 }
                 next.wanted.add(want(partition, asked));
             }
+        }
+        if (lookups.size() > MAX_PARTITIONS) {
+            lookups.keySet().retainAll(seen);
         }
         fetchBuffers.tidy(next.sinceNanos, next.wanted.stream().allMatch(wanted -> wanted.bytes() == 0));
         waiting = next;
@@ -121,8 +135,15 @@ public final class FetchHandler {
         if (!ReceiptTopics.isReceiptsTopic(partition.topic())) {
             return new Wanted(partition.topic(), asked, fetchBuffers.at(partition, asked.fetchOffset()), null);
         }
-        CompletableFuture<PartitionData> receipt = ReceiptTopics.fetch(app, partition, asked.fetchOffset());
-        receipt.thenRunAsync(this::look, thread);
+        Lookup earlier = lookups.get(partition);
+        CompletableFuture<PartitionData> receipt;
+        if (earlier != null && earlier.offset == asked.fetchOffset()) {
+            receipt = earlier.receipt;
+        } else {
+            receipt = ReceiptTopics.fetch(app, partition, asked.fetchOffset());
+            receipt.thenRunAsync(this::look, thread);
+        }
+        lookups.put(partition, new Lookup(asked.fetchOffset(), receipt, System.nanoTime()));
         return new Wanted(partition.topic(), asked, null, receipt);
     }
 
@@ -168,6 +189,7 @@ public final class FetchHandler {
             return failed(index, new ReplicaNotAvailableException("No member has answered yet."));
         }
         if (wanted.buffer == null) {
+            lookups.remove(new TopicPartition(wanted.topic, index));
             return Objects.requireNonNull(wanted.receipt).join();
         }
         PartitionData part = wanted.buffer.answer(index, maxBytes, isFirst);

@@ -1,0 +1,11 @@
+# GW-16: `__receipts` topics could not be read from one member
+
+**How it showed.** With six members frozen, a consumer read a message, but not its receipt in 60 s.
+
+**Cause.** Each fetch began the look-up anew and gave up after 5 s, and the look-up took longer.
+
+**Fix.** `FetchHandler` keeps a look-up that it has not served for the next fetch of that offset. The look-up itself is faster since [GW-8](bug-gw-8.md).
+
+**Test.** `ReceiptsFromOneMemberTest`, on real processes.
+
+**Cost.** None.

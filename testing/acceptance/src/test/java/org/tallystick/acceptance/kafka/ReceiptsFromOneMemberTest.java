@@ -1,0 +1,46 @@
+package org.tallystick.acceptance.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.faults.ActiveFault;
+import org.tallystick.faults.control.Fault;
+
+/** P5: data stays readable from any one member, and so do its receipts. */
+class ReceiptsFromOneMemberTest {
+    private static final Duration WAIT = Duration.ofSeconds(60);
+
+    @Test
+    void receiptsCanBeReadWhileAllButTheLastMemberAreFrozen(@TempDir Path folder) throws Exception {
+        try (var gatewayRig = new GatewayRig(folder)) {
+            String topic = gatewayRig.topic(1);
+            gatewayRig.produce(topic, 0, 1);
+            gatewayRig.exchange.awaitCurrent();
+
+            ActiveFault outage = gatewayRig.exchange.begin(Fault.PAUSE, 0, 1, 2, 3, 4, 5);
+            try {
+                assertThat(readFirst(gatewayRig, topic)).as("the message").hasSize(1);
+                assertThat(readFirst(gatewayRig, "__receipts." + topic))
+                        .as("its receipt")
+                        .hasSize(1);
+            } finally {
+                outage.end();
+            }
+        }
+    }
+
+    private static ConsumerRecords<String, String> readFirst(GatewayRig gatewayRig, String topic) {
+        var partition = new TopicPartition(topic, 0);
+        try (var consumer = gatewayRig.consumer()) {
+            consumer.assign(List.of(partition));
+            consumer.seek(partition, 0);
+            return consumer.poll(WAIT);
+        }
+    }
+}
