@@ -3,9 +3,12 @@ package org.tallystick.client.engine;
 import static org.tallystick.client.engine.time.ClientTimings.ROUND_MICROS;
 import static org.tallystick.ledger.proof.InvalidProofException.check;
 
+import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.route.Link;
 import org.tallystick.client.engine.route.Route;
@@ -32,6 +35,7 @@ final class BatchLookup {
     private final CompletableFuture<VerifiedRange> result = new CompletableFuture<>();
     private final Scheduler.Alarm next;
     private final long deadlineMicros;
+    private final List<Integer> order;
     private int tries;
     private boolean isDone;
 
@@ -54,6 +58,22 @@ final class BatchLookup {
         this.isWanted = isWanted;
         this.next = scheduler.alarm(this::askNext);
         this.deadlineMicros = route.requestDeadline();
+        this.order = orderOn(route);
+    }
+
+    /** From the home on, but those that have just been heard from go first. A member that is down would cost every look-up a round. */
+    private static List<Integer> orderOn(Route route) {
+        List<Link> open = route.readableLinks();
+        long newestMicros = open.stream().mapToLong(Link::heardAtMicros).max().orElse(0);
+        List<Integer> lively = open.stream()
+                .filter(link -> newestMicros - link.heardAtMicros() < ROUND_MICROS)
+                .map(link -> link.member)
+                .toList();
+        List<Integer> all = route.members.all();
+        return IntStream.range(0, all.size())
+                .mapToObj(step -> all.get((route.members.home() + step) % all.size()))
+                .sorted(Comparator.comparing(member -> !lively.contains(member)))
+                .toList();
     }
 
     CompletableFuture<VerifiedRange> start() {
@@ -71,9 +91,7 @@ final class BatchLookup {
                             "No member showed that part of the log. It may have just expired. Check their status, then try again."));
             return;
         }
-        int member = route.members
-                .all()
-                .get((route.members.home() + tries++) % route.members.all().size());
+        int member = order.get(tries++ % order.size());
         Link link = route.linkTo(member);
         // A member that is slow stays in the race while the next is asked.
         next.setIn(ROUND_MICROS);

@@ -8,7 +8,9 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongFunction;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.gateway.wire.Futures;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
@@ -27,6 +29,9 @@ public final class HandoverLog {
 
     private static final int ENTRIES_PER_PAGE = 200;
     private static final int MAX_ENTRIES_PER_WRITE = 2000;
+
+    /** A member that does not answer costs each read a wait, and there may be a thousand. This many are still no flood. */
+    private static final int PAGES_AT_ONCE = 16;
 
     private record Entry(byte[] bytes, long keepUntilMillis) implements Encodable {
         static Entry read(ByteReader in) {
@@ -136,16 +141,19 @@ public final class HandoverLog {
         waiting.forEach(written -> written.completeExceptionally(error));
     }
 
-    /** Goes on from what the last holder wrote. The pages are read one by one, which no member takes for a flood. */
+    /** Goes on from what the last holder wrote. */
     CompletableFuture<Void> restore(byte[] bytes, Executor thread) {
         Contents last = Contents.of(bytes);
+        long now = System.currentTimeMillis();
+        List<Page> kept =
+                last.pages.stream().filter(page -> page.keepUntilMillis >= now).toList();
         var entries = new ArrayList<Entry>();
         CompletableFuture<Void> read = CompletableFuture.completedFuture(null);
-        for (Page page : last.pages) {
-            if (page.keepUntilMillis >= System.currentTimeMillis()) {
-                read = read.thenCompose(_ -> earlierWrites.apply(page.offset))
-                        .thenAccept(value -> value.ifPresent(earlier -> entries.addAll(Contents.of(earlier).newest)));
-            }
+        for (List<Page> some :
+                kept.stream().gather(Gatherers.windowFixed(PAGES_AT_ONCE)).toList()) {
+            read = read.thenCompose(_ -> Futures.forEach(some, page -> earlierWrites.apply(page.offset)))
+                    .thenAccept(values -> values.forEach(
+                            value -> value.ifPresent(earlier -> entries.addAll(Contents.of(earlier).newest))));
         }
         return read.thenRunAsync(
                 () -> {

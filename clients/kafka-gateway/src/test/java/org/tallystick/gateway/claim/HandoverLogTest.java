@@ -2,7 +2,12 @@ package org.tallystick.gateway.claim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallystick.gateway.wire.ServedElsewhereException;
 
@@ -14,5 +19,35 @@ class HandoverLogTest {
         log.fail(new ServedElsewhereException("replaced"));
 
         assertThat(log.append(new byte[1], Long.MAX_VALUE)).isCompletedExceptionally();
+    }
+
+    @Test
+    void aSuccessorReadsManyPagesInFewRoundsAndKeepsTheirOrder() {
+        var writes = new ArrayList<byte[]>();
+        var first = new HandoverLog(_ -> new CompletableFuture<>(), () -> {});
+        for (int n = 0; n < 20_000; n++) {
+            var _ = first.append(ByteBuffer.allocate(Integer.BYTES).putInt(n).array(), Long.MAX_VALUE);
+            if (n % 200 == 199) {
+                writes.add(first.encode());
+                first.onWritten(writes.size() - 1);
+            }
+        }
+        var answers = new ArrayList<Runnable>();
+        var second = new HandoverLog(
+                offset -> new CompletableFuture<Optional<byte[]>>()
+                        .completeAsync(() -> Optional.of(writes.get((int) offset)), answers::add),
+                () -> {});
+
+        CompletableFuture<Void> restored = second.restore(writes.getLast(), Runnable::run);
+        for (int round = 0; round < 10; round++) {
+            var due = List.copyOf(answers);
+            answers.clear();
+            due.reversed().forEach(Runnable::run);
+        }
+
+        assertThat(restored).isCompleted();
+        assertThat(second.takeInherited())
+                .map(entry -> ByteBuffer.wrap(entry).getInt())
+                .isEqualTo(IntStream.range(0, 20_000).boxed().toList());
     }
 }

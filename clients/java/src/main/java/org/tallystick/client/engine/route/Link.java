@@ -127,7 +127,7 @@ public final class Link implements Network.Receiver {
         return changedAtMicros;
     }
 
-    long heardAtMicros() {
+    public long heardAtMicros() {
         return heardAtMicros;
     }
 
