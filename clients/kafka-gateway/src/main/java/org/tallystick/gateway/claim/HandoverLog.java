@@ -2,6 +2,7 @@ package org.tallystick.gateway.claim;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
@@ -26,6 +27,8 @@ import org.tallystick.ledger.log.Limits;
 public final class HandoverLog {
     /** An entry is kept until its time has passed, or this many have followed it. */
     public static final int MAX_ENTRIES = 200_000;
+
+    public static final int MAX_NOTE_BYTES = 256 * Limits.KIB;
 
     private static final int ENTRIES_PER_PAGE = 200;
     private static final int MAX_ENTRIES_PER_WRITE = 2000;
@@ -56,14 +59,16 @@ public final class HandoverLog {
         }
     }
 
-    private record Contents(List<Page> pages, List<Entry> newest) {
+    private record Contents(List<Page> pages, List<Entry> newest, byte[] note) {
         static Contents of(byte[] bytes) {
             return bytes.length == 0
-                    ? new Contents(List.of(), List.of())
+                    ? new Contents(List.of(), List.of(), bytes)
                     : ByteReader.decode(
                             bytes,
                             in -> new Contents(
-                                    in.list(MAX_ENTRIES, Page::read), in.list(MAX_ENTRIES_PER_WRITE, Entry::read)));
+                                    in.list(MAX_ENTRIES, Page::read),
+                                    in.list(MAX_ENTRIES_PER_WRITE, Entry::read),
+                                    in.bytes(MAX_NOTE_BYTES)));
         }
     }
 
@@ -76,6 +81,13 @@ public final class HandoverLog {
     private final Deque<Unwritten> unwritten = new ArrayDeque<>();
     private final List<CompletableFuture<Void>> beingWritten = new ArrayList<>();
     private final List<byte[]> inherited = new ArrayList<>();
+
+    private byte[] note = {};
+
+    /** Completes once the note is certified. */
+    private CompletableFuture<Void> noted = CompletableFuture.completedFuture(null);
+
+    private boolean isNoteUnwritten;
 
     /** Why nothing will be written any more. */
     private @Nullable Throwable end;
@@ -96,6 +108,27 @@ public final class HandoverLog {
         return written;
     }
 
+    /** One value that every write repeats. It is the last holder's until {@link #setNote} is called. */
+    public byte[] note() {
+        return note;
+    }
+
+    /** Completes, like {@link #append}, once this note or a later one is certified. */
+    public CompletableFuture<Void> setNote(byte[] bytes) {
+        if (end != null) {
+            return CompletableFuture.failedFuture(end);
+        }
+        if (!Arrays.equals(bytes, note)) {
+            note = bytes;
+            if (!isNoteUnwritten) {
+                isNoteUnwritten = true;
+                noted = new CompletableFuture<>();
+                onAppended.run();
+            }
+        }
+        return noted;
+    }
+
     /** What earlier gateways appended, oldest first. Only the first call returns any. */
     public List<byte[]> takeInherited() {
         var entries = List.copyOf(inherited);
@@ -104,7 +137,7 @@ public final class HandoverLog {
     }
 
     boolean hasUnwritten() {
-        return !unwritten.isEmpty();
+        return !unwritten.isEmpty() || isNoteUnwritten;
     }
 
     byte[] encode() {
@@ -113,12 +146,16 @@ public final class HandoverLog {
         pages.subList(0, Math.max(0, pages.size() - MAX_ENTRIES / ENTRIES_PER_PAGE))
                 .clear();
         newest.removeIf(entry -> entry.keepUntilMillis < now);
-        while (hasUnwritten() && newest.size() < MAX_ENTRIES_PER_WRITE) {
+        while (!unwritten.isEmpty() && newest.size() < MAX_ENTRIES_PER_WRITE) {
             Unwritten next = unwritten.remove();
             newest.add(next.entry);
             beingWritten.add(next.written);
         }
-        return new ByteWriter().list(pages).list(newest).toArray();
+        if (isNoteUnwritten) {
+            isNoteUnwritten = false;
+            beingWritten.add(noted);
+        }
+        return new ByteWriter().list(pages).list(newest).bytes(note).toArray();
     }
 
     /** What {@link #encode} returned last is certified at this offset. */
@@ -137,6 +174,7 @@ public final class HandoverLog {
     void fail(Throwable error) {
         end = error;
         var waiting = new ArrayList<>(beingWritten);
+        waiting.add(noted);
         unwritten.forEach(entry -> waiting.add(entry.written));
         waiting.forEach(written -> written.completeExceptionally(error));
     }
@@ -159,6 +197,7 @@ public final class HandoverLog {
                 () -> {
                     pages.clear();
                     pages.addAll(last.pages);
+                    note = last.note;
                     newest.clear();
                     newest.addAll(last.newest);
                     entries.addAll(last.newest);

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroup;
 import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroupMember;
 import org.apache.kafka.common.message.JoinGroupRequestData;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Kafka's classic rebalancing: all join, the first of them assigns the partitions, and all are told. It has no thread or
- * clock. Nothing here is stored, because consumers that a restarted gateway does not know simply join again.
+ * clock. After a restart it knows only which consumers to wait for, and has them join again.
  */
 final class ConsumerGroup {
     private static final int MAX_CONSUMERS = 1000;
@@ -44,11 +45,24 @@ final class ConsumerGroup {
     }
 
     private final LinkedHashMap<String, GroupConsumer> consumers = new LinkedHashMap<>();
+    private final AwaitedConsumers awaited;
     private State state = State.EMPTY;
     private int generation;
     private String protocol = "";
     private long notBeforeMillis;
     private long stateSinceMillis;
+
+    ConsumerGroup() {
+        this(new AwaitedConsumers());
+    }
+
+    ConsumerGroup(AwaitedConsumers awaited) {
+        this.awaited = awaited;
+    }
+
+    Stream<ConsumerTrace> traces() {
+        return consumers.values().stream().map(consumer -> consumer.trace);
+    }
 
     State state() {
         return state;
@@ -73,12 +87,18 @@ final class ConsumerGroup {
             holderOf(request.groupInstanceId())
                     .ifPresent(earlier -> remove(earlier, Errors.FENCED_INSTANCE_ID, nowMillis));
             String clientId = caller.clientId();
+            awaited.remove(request.memberId(), request.groupInstanceId());
             consumer = new GroupConsumer(
-                    clientId.substring(0, Math.min(clientId.length(), 200)) + "-" + UUID.randomUUID(), caller, request);
+                    request.memberId().isEmpty()
+                            ? clientId.substring(0, Math.min(clientId.length(), 200)) + "-" + UUID.randomUUID()
+                            : request.memberId(),
+                    caller,
+                    request);
             consumers.put(consumer.id, consumer);
         }
         consumer.turnAway(Errors.REBALANCE_IN_PROGRESS, nowMillis);
         consumer.terms = request;
+        consumer.trace = ConsumerTrace.of(consumer);
         consumer.charge();
         var answer = new CompletableFuture<JoinGroupResponseData>();
         consumer.joining = answer;
@@ -91,7 +111,9 @@ final class ConsumerGroup {
         if (request.sessionTimeoutMs() < 1 || request.sessionTimeoutMs() > MAX_TIMEOUT_MILLIS) {
             return Errors.INVALID_SESSION_TIMEOUT;
         }
-        if (!request.memberId().isEmpty() && !consumers.containsKey(request.memberId())) {
+        if (!request.memberId().isEmpty()
+                && !consumers.containsKey(request.memberId())
+                && !awaited.contains(request.memberId())) {
             return unknown(request.groupInstanceId());
         }
         if (request.memberId().isEmpty() && consumers.size() >= MAX_CONSUMERS) {
@@ -155,6 +177,7 @@ final class ConsumerGroup {
         }
         if (state == State.JOINING
                 && nowMillis >= notBeforeMillis
+                && awaited.isEmpty()
                 && consumers.values().stream().allMatch(consumer -> consumer.joining != null)) {
             beginGeneration(nowMillis);
         }
@@ -216,6 +239,10 @@ final class ConsumerGroup {
     }
 
     Errors heartbeat(String id, @Nullable String instanceId, int claimedGeneration, long nowMillis) {
+        if (awaited.contains(id)) {
+            awaited.onHeard(id, nowMillis);
+            return Errors.REBALANCE_IN_PROGRESS;
+        }
         GroupConsumer consumer = consumers.get(id);
         if (consumer == null) {
             return unknown(instanceId);
@@ -241,6 +268,9 @@ final class ConsumerGroup {
     }
 
     Errors leave(String id, @Nullable String instanceId, long nowMillis) {
+        if (awaited.remove(id, instanceId)) {
+            return Errors.NONE;
+        }
         GroupConsumer consumer = id.isEmpty() ? holderOf(instanceId).orElse(null) : consumers.get(id);
         if (consumer == null) {
             return unknown(instanceId);

@@ -19,6 +19,7 @@ final class GroupConsumer {
     private final MemoryShare memory;
     private long chargedBytes;
     JoinGroupRequestData terms;
+    ConsumerTrace trace;
     byte[] assignment = {};
     long heardAtMillis;
 
@@ -35,6 +36,7 @@ final class GroupConsumer {
         this.clientHost = caller.host();
         this.memory = caller.memory();
         this.terms = terms;
+        this.trace = ConsumerTrace.of(this);
     }
 
     /** Its terms and its assignment outlive its connection, so its user is charged for them until {@link #release}. */

@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
 import org.apache.kafka.common.errors.InvalidGroupIdException;
@@ -40,6 +41,7 @@ import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.gateway.claim.HandoverLog;
 import org.tallystick.gateway.claim.ServingClaim;
 import org.tallystick.gateway.fetch.ReceiptTopics;
 import org.tallystick.gateway.wire.Futures;
@@ -47,6 +49,8 @@ import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.gateway.wire.MemoryShare;
 import org.tallystick.gateway.wire.StepQueue;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.governance.Right;
 
 /** One app's consumer groups. Any thread may call it, and its own does the work. */
@@ -54,6 +58,7 @@ public final class GroupCoordinator {
     private static final int MAX_GROUPS = 2000;
     private static final int MAX_NAME_LENGTH = 255;
     private static final long TICK_MILLIS = 100;
+    private static final int MAX_TRACES = HandoverLog.MAX_NOTE_BYTES / ConsumerTrace.BYTES;
 
     /** Who sent a request. */
     public record Caller(String clientId, String host, MemoryShare memory) {}
@@ -62,8 +67,13 @@ public final class GroupCoordinator {
     private final ServingClaim claim;
     private final ScheduledExecutorService thread;
     private final Map<String, ConsumerGroup> groups = new HashMap<>();
+
+    /** By the hash of the group's name. */
+    private final Map<Long, AwaitedConsumers> awaited = new HashMap<>();
+
     private final OffsetStore offsetStore;
     private final Future<?> ticks;
+    private boolean hasInherited;
 
     /** @param thread the claim's */
     public GroupCoordinator(GatewayApp app, ServingClaim claim, ScheduledExecutorService thread) {
@@ -85,8 +95,42 @@ public final class GroupCoordinator {
     }
 
     private void tick() {
+        if (claim.term() == 0) {
+            return;
+        }
+        inherit();
+        awaited.values().forEach(consumers -> consumers.onTime(now()));
+        awaited.values().removeIf(AwaitedConsumers::isEmpty);
         groups.values().forEach(group -> group.onTime(now()));
         groups.values().removeIf(group -> group.state() == ConsumerGroup.State.EMPTY);
+        var _ = storeConsumers();
+    }
+
+    /** Call it once this gateway has held the claim. */
+    private void inherit() {
+        if (!hasInherited) {
+            hasInherited = true;
+            for (var in = new ByteReader(claim.handover().note()); in.remaining() > 0; ) {
+                ConsumerTrace trace = ConsumerTrace.read(in);
+                awaited.computeIfAbsent(trace.group(), _ -> new AwaitedConsumers())
+                        .add(trace, now());
+            }
+        }
+    }
+
+    /** Completes once the next gateway would wait for just the consumers that the groups have now. It writes only after a change. */
+    private CompletableFuture<Void> storeConsumers() {
+        var out = new ByteWriter();
+        Stream.concat(
+                        awaited.values().stream().flatMap(AwaitedConsumers::traces),
+                        groups.values().stream().flatMap(ConsumerGroup::traces))
+                .limit(MAX_TRACES)
+                .forEach(out::put);
+        return claim.handover().setNote(out.toArray());
+    }
+
+    private <T> CompletableFuture<T> onceStored(T answer) {
+        return OffsetStore.forConsumers(storeConsumers()).thenApply(_ -> answer);
     }
 
     /**
@@ -129,15 +173,18 @@ public final class GroupCoordinator {
         if (claim.lost().isDone()) {
             throw Errors.NOT_COORDINATOR.exception();
         }
+        inherit();
         return switch (request.data()) {
             case JoinGroupRequestData join -> group(join.groupId()).join(join, caller, now());
-            case SyncGroupRequestData sync -> group(sync.groupId()).sync(sync, now());
+            // This answer gives the consumer its partitions.
+            case SyncGroupRequestData sync ->
+                group(sync.groupId()).sync(sync, now()).thenComposeAsync(this::onceStored, thread);
             case HeartbeatRequestData beat ->
                 CompletableFuture.completedFuture(new HeartbeatResponseData()
                         .setErrorCode(group(beat.groupId())
                                 .heartbeat(beat.memberId(), beat.groupInstanceId(), beat.generationId(), now())
                                 .code()));
-            case LeaveGroupRequestData _ -> CompletableFuture.completedFuture(leave((LeaveGroupRequest) request));
+            case LeaveGroupRequestData _ -> onceStored(leave((LeaveGroupRequest) request));
             case OffsetCommitRequestData commit -> commit(commit, objections);
             case OffsetFetchRequestData _ -> fetch((OffsetFetchRequest) request);
             case DescribeGroupsRequestData names ->
@@ -159,7 +206,8 @@ public final class GroupCoordinator {
         if (groups.size() >= MAX_GROUPS && !groups.containsKey(name)) {
             throw new CoordinatorLoadInProgressException("This app has too many active groups.");
         }
-        return groups.computeIfAbsent(name, _ -> new ConsumerGroup());
+        return groups.computeIfAbsent(
+                name, _ -> new ConsumerGroup(awaited.getOrDefault(ConsumerTrace.hashOf(name), new AwaitedConsumers())));
     }
 
     private ApiMessage leave(LeaveGroupRequest request) {
