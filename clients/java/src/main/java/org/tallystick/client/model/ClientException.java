@@ -55,6 +55,11 @@ public final class ClientException extends RuntimeException {
         return proof instanceof SequenceProof sequence ? Optional.of(sequence) : Optional.empty();
     }
 
+    /** For {@link Failure#DIVERGED}, the position that the log does not hold. */
+    public Optional<Position> position() {
+        return proof instanceof Position position ? Optional.of(position) : Optional.empty();
+    }
+
     public Optional<Gap> gap() {
         return proof instanceof Gap gap ? Optional.of(gap) : Optional.empty();
     }

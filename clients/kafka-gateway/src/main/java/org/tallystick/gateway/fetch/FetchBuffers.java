@@ -156,7 +156,15 @@ final class FetchBuffers implements MessageHandler {
         setFlow();
     }
 
-    void drop(TopicPartition partition) {
+    /** Lets the partition start afresh after an error, unless that would go on from a branch of the log that is lost. */
+    void onErrorAnswered(TopicPartition partition) {
+        PartitionBuffer buffer = buffers.get(partition);
+        if (buffer != null && !buffer.hasDiverged()) {
+            drop(partition);
+        }
+    }
+
+    private void drop(TopicPartition partition) {
         PartitionBuffer buffer = buffers.remove(partition);
         bytes -= buffer == null ? 0 : buffer.bytes();
         if (buffer != null && subscriber != null) {
@@ -240,6 +248,15 @@ final class FetchBuffers implements MessageHandler {
                 PartitionBuffer buffer = buffers.get(gap.topicPartition());
                 if (buffer != null && buffer.nextOffset() < gap.toOffset()) {
                     buffer.error = new ClientException(gap);
+                }
+            } else if (news instanceof ClientException error && error.position().isPresent()) {
+                LOG.error(
+                        "A consumer of {} is stopped until it seeks elsewhere or restarts. {}",
+                        app.name(),
+                        error.getMessage());
+                PartitionBuffer buffer = buffers.get(error.position().get().topicPartition());
+                if (buffer != null) {
+                    buffer.onDiverged();
                 }
             } else {
                 // It does not say which partition has stopped. Starting each again finds that one's own error.

@@ -194,7 +194,7 @@ public final class FetchHandler {
         }
         PartitionData part = wanted.buffer.answer(index, maxBytes, isFirst);
         if (part.errorCode() != Errors.NONE.code()) {
-            fetchBuffers.drop(new TopicPartition(wanted.topic, index));
+            fetchBuffers.onErrorAnswered(new TopicPartition(wanted.topic, index));
         }
         return part;
     }

@@ -43,10 +43,15 @@ final class OutgoingBatch {
     boolean add(Message message) {
         if (verifiedFor == null
                 || !verifiedFor.chainHash().equals(message.chainHash())
-                || !verifiedFor.publisher().equals(message.publisher())) {
+                || !verifiedFor.publisher().equals(message.publisher())
+                || verifiedFor.possiblyStale() != message.possiblyStale()) {
             verifiedFor = message;
             verified = verifiedHeaders(
                     message.publisherMember(), message.publisherApp(), message.timeMillis(), message.chainHash());
+            if (message.possiblyStale()) {
+                verified = new ArrayList<>(verified);
+                verified.addFirst(new RecordHeader(VerifiedHeaders.POSSIBLY_STALE, (byte[]) null));
+            }
         }
         // Not through the message, which would keep what it has unpacked.
         try {

@@ -3,6 +3,7 @@ package org.tallystick.gateway.fetch;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
+import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.LogSpan;
@@ -26,6 +27,9 @@ final class PartitionBuffer {
     @Nullable
     Throwable error;
 
+    /** Its consumer may have read records that the log no longer has, so it must not read on from any of its offsets. */
+    private boolean hasDiverged;
+
     long askedAtNanos;
 
     PartitionBuffer(long offset) {
@@ -41,7 +45,17 @@ final class PartitionBuffer {
     }
 
     boolean isReady() {
-        return span != null || error != null;
+        return span != null || error != null || hasDiverged;
+    }
+
+    boolean hasDiverged() {
+        return hasDiverged;
+    }
+
+    /** It stays so until the consumer seeks elsewhere. This is the one error that Kafka's consumers neither retry in silence nor cure by a reset. */
+    void onDiverged() {
+        hasDiverged = true;
+        error = new CorruptRecordException();
     }
 
     /** Takes the message if it is the next. Others are left over from before a seek. */
@@ -69,6 +83,9 @@ final class PartitionBuffer {
 
     /** @param mustHaveOne the first message of an answer goes out whatever its size, or it would never go */
     PartitionData answer(int partition, int maxBytes, boolean mustHaveOne) {
+        if (hasDiverged) {
+            return FetchHandler.failed(partition, new CorruptRecordException());
+        }
         if (error != null && (span == null || messages.isEmpty())) {
             return FetchHandler.failed(partition, error);
         }

@@ -20,6 +20,9 @@ public final class VerifiedHeaders {
     /** Marks a message whose publisher did not follow the record format. Its value is then the bytes that the log holds. */
     public static final String UNDECODABLE = PREFIX + "undecodable";
 
+    /** No quorum has confirmed that a recovery has not given the record up. It has no value. */
+    public static final String POSSIBLY_STALE = PREFIX + "possibly-stale";
+
     private VerifiedHeaders() {}
 
     /** Whatever its case and leading blanks, because bridges to HTTP and other protocols ignore those. */

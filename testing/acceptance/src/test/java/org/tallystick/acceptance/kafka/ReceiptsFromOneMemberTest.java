@@ -25,7 +25,11 @@ class ReceiptsFromOneMemberTest {
 
             ActiveFault outage = gatewayRig.exchange.begin(Fault.PAUSE, 0, 1, 2, 3, 4, 5);
             try {
-                assertThat(readFirst(gatewayRig, topic)).as("the message").hasSize(1);
+                assertThat(readFirst(gatewayRig, topic))
+                        .as("the message, which no quorum can vouch is still in the log")
+                        .singleElement()
+                        .satisfies(record -> assertThat(record.headers().headers("tallystick.possibly-stale"))
+                                .hasSize(1));
                 assertThat(readFirst(gatewayRig, "__receipts." + topic))
                         .as("its receipt")
                         .hasSize(1);

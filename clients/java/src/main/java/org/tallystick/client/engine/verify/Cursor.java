@@ -317,6 +317,7 @@ public final class Cursor {
                 "The certified log of " + position.topicPartition() + " does not hold the chain hash pinned at offset "
                         + position.nextOffset() + ". The position is damaged or from another exchange, or more members"
                         + " lied than the exchange tolerates, or a recovery gave those messages up (see `tally recover list`)."
-                        + " Nothing after it was read. Keep the position as evidence.");
+                        + " Nothing after it was read. Keep the position as evidence.",
+                position);
     }
 }

@@ -1,0 +1,44 @@
+package org.tallystick.gateway.fetch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.embedded.EmbeddedChannel;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.Position;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.gateway.wire.GatewayApp;
+import org.tallystick.ledger.roster.AppId;
+
+class FetchBuffersTest {
+    /** The name is not valid, so starting to read it fails before any client is needed. */
+    private static final TopicPartition PARTITION = new TopicPartition("not valid", 0);
+
+    private final EmbeddedChannel connection = new EmbeddedChannel();
+
+    @SuppressWarnings("NullAway")
+    private final FetchBuffers buffers = new FetchBuffers(
+            new GatewayApp(null, "customs", new AppId(0, "desk", null)), null, connection.eventLoop(), () -> {});
+
+    private Errors fetch(long offset) {
+        PartitionBuffer buffer = buffers.at(PARTITION, offset);
+        connection.runPendingTasks();
+        Errors answer = Errors.forCode(buffer.answer(0, 1, true).errorCode());
+        buffers.onErrorAnswered(PARTITION);
+        return answer;
+    }
+
+    @Test
+    @SuppressWarnings("NullAway")
+    void aConsumerOnALostBranchIsToldUntilItSeeksElsewhere() {
+        buffers.at(PARTITION, 5);
+
+        buffers.onError(new ClientException(Failure.DIVERGED, "lost", new Position(PARTITION, 5, null)));
+
+        assertThat(fetch(5)).isEqualTo(Errors.CORRUPT_MESSAGE);
+        assertThat(fetch(5)).isEqualTo(Errors.CORRUPT_MESSAGE);
+        assertThat(fetch(2)).isEqualTo(Errors.INVALID_TOPIC_EXCEPTION);
+    }
+}

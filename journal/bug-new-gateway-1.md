@@ -1,0 +1,15 @@
+# NEW-GATEWAY-1: batches that a recovery had lost could reach a Kafka consumer unmarked
+
+**How it showed.** The threat model admitted that a Kafka consumer does not see the mark `possiblyStale`. By reading, the gateway also took `DIVERGED` for an interruption, and read on at the same offset of the new branch.
+The consumer would have skipped the new records below that offset, and been told nothing.
+
+**Cause.** Kafka's fetch has no field for the mark, and the library's error did not say which partition had stopped.
+
+**Fix.** A marked record gets the header `tallystick.possibly-stale`, which no sender can set. Holding such records back was not taken, as P5 has consumers read without a quorum.
+`DIVERGED` now carries its position, and that partition is answered `CORRUPT_MESSAGE` on the connection until the consumer seeks elsewhere.
+
+**What it does not cover.** Kafka's offsets pin nothing. A consumer that was not connected when the recovery came goes on from its bare offset.
+
+**Tests.** `ReceiptsFromOneMemberTest` for the header, on real processes, and `FetchBuffersTest` for the error. No gateway was run through a real recovery with a loss.
+
+**Cost.** One more header on records that are read without a quorum.
