@@ -15,7 +15,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.faults.ActiveFault;
-import org.tallystick.faults.Fault;
+import org.tallystick.faults.control.Fault;
 
 /** As with Kafka, the end of a partition lies beyond every offset that has been acknowledged. It is a race, so this tries often. */
 @SuppressWarnings("NullAway.Init")
