@@ -1,5 +1,6 @@
 package org.tallystick.consensus.core;
 
+import org.tallystick.consensus.rules.Chain;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Enactment;
 import org.tallystick.ledger.log.Batch;
@@ -49,7 +50,7 @@ final class BatchRules {
         }
         // Each slice comes from its publisher (P6), and carries that publisher's next sequence number (P4).
         return slot.isAdmitted
-                && !checkpoints.hasUnstatedRecovery(partition)
+                && !checkpoints.isResuming(partition)
                 && !(partition.checksSignatures && slot.hasTags)
                 && header.timeMillis() >= clock - toleranceMillis
                 && header.timeMillis()

@@ -17,6 +17,7 @@ import org.tallystick.consensus.message.LockChain;
 import org.tallystick.consensus.message.NewView;
 import org.tallystick.consensus.message.RecoveryBases;
 import org.tallystick.consensus.message.Statement;
+import org.tallystick.consensus.rules.Chain;
 import org.tallystick.consensus.rules.Holdings;
 import org.tallystick.consensus.rules.Sequences;
 import org.tallystick.ledger.crypto.Digest;
@@ -149,12 +150,13 @@ public final class Partition {
         this.createdAt = topic == null ? 0 : topic.latest().createdAtHeight();
         this.placedAt = placedAt;
         ChainHead genesis = ChainHead.genesis(shared.seat.roster().exchange(), id);
+        LogSummary summary = Objects.requireNonNullElse(stored.summary(), LogSummary.empty(genesis));
         chain = new Chain(
                 shared.holdings,
                 retentionAt(Long.MAX_VALUE),
                 Objects.requireNonNullElse(stored.certified(), genesis),
-                Objects.requireNonNullElse(stored.summary(), LogSummary.empty(genesis)),
-                new Sequences(catalog, topic, stored.sequences().entries()));
+                summary,
+                new Sequences(catalog, topic, stored.sequences().entries(), summary.lastRemoval()));
         view = stored.view();
         askedView = stored.askedView();
         leader = leaderOf(view);
