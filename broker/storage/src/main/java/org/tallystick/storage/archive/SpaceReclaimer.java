@@ -1,11 +1,15 @@
 package org.tallystick.storage.archive;
 
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.storage.device.Disk;
@@ -22,6 +26,7 @@ final class SpaceReclaimer {
     private static final int LOOKS = 8192;
 
     private static final int LOOKS_FOR_A_FILE = 64;
+    private static final long NEWS_MILLIS = 60_000;
 
     /**
      * A turn ends after this many files have been freed, or after one file's worth of bytes has been moved. A day's files
@@ -29,6 +34,11 @@ final class SpaceReclaimer {
      * writes, so that freeing keeps up even if one pass follows another.
      */
     private static final int FILES_PER_TURN = 16;
+
+    /** Three archive passes. */
+    private static final int FILES_OF_A_RESERVE = 12;
+
+    private static final long NO_FILE = -1;
 
     private final Disk disk;
     private final int fileBytes;
@@ -38,14 +48,24 @@ final class SpaceReclaimer {
     private ArchiveIndex.FileKey roving = ArchiveIndex.FileKey.FIRST;
     private ArchiveIndex.FileKey nextToCheck = ArchiveIndex.FileKey.FIRST;
     private ArchiveIndex.FileKey nextToSort = ArchiveIndex.FileKey.FIRST;
-    private long newsAtLastRun = -1;
+    private long changesAtLastRun = -1;
+    private boolean hadRoomAtLastRun = true;
+    private long timesShortOfRoom;
     private boolean isTrimming;
     private boolean hasPutOff;
     private long newsAtLapStart;
     private long newsSeenEverywhere = -1;
     private int freedInTurn;
     private long movedInTurnBytes;
+    private long beingMoved = NO_FILE;
     private boolean isStopped;
+
+    private record Move(BlockEntry block, @Nullable BlockSuffix suffix) {
+        long bytes() {
+            return block.start().rows().length
+                    + (long) (suffix != null ? suffix.bytes().size() : block.storedBytes());
+        }
+    }
 
     SpaceReclaimer(Disk disk, ArchiveIndex index, Archive archive, int fileBytes) {
         this.disk = disk;
@@ -58,13 +78,18 @@ final class SpaceReclaimer {
     /** @param files how many have been written so far */
     void run(TrimState trimmed, long files) throws IOException {
         // Once it has been round all files with nothing new, an idle node does no more looking.
-        long news = trimmed.trimmedBytes() + files;
+        long changes = trimmed.trimmedBytes() + files;
+        boolean hasRoom = archive.hasRoom();
+        timesShortOfRoom += hadRoomAtLastRun && !hasRoom ? 1 : 0;
+        hadRoomAtLastRun = hasRoom;
+        // Time and a shortage count too, since they change what is worth moving.
+        long news = changes + timesShortOfRoom + trimmed.newestMillis() / NEWS_MILLIS;
         if (news == newsSeenEverywhere) {
             return;
         }
         // On a node that falls idle the store's clock stops, so waiting for a file to expire must not last for ever.
-        isTrimming = news != newsAtLastRun;
-        newsAtLastRun = news;
+        isTrimming = changes != changesAtLastRun;
+        changesAtLastRun = changes;
         hasPutOff &= !roving.equals(ArchiveIndex.FileKey.FIRST);
         // Two sweeps: one over the files that expire first, and one that moves round all the rest, because a limit by
         // size or a jump to a peer's trim point can free any file.
@@ -90,7 +115,7 @@ final class SpaceReclaimer {
             FileSummary summary = index.summary(file.get())
                     .or(() -> directoryOf(file.get().file()).map(FileSummary::of))
                     .orElse(null);
-            if (summary == null || !free(file.get(), summary, trimmed)) {
+            if (summary == null || !free(file.get(), summary.withKeptBytesOn(disk), trimmed)) {
                 looks += LOOKS_FOR_A_FILE
                         + (summary == null ? 0 : summary.items().size());
             }
@@ -123,18 +148,29 @@ final class SpaceReclaimer {
                 hasPutOff = true;
                 return false;
             }
-            int worthMovingAt = now < file.lifetime().dyingFromMillis() ? 2 : 16;
             Map<FileSummary.Item, BlockSuffix> suffixes = blockTrimmer
-                    .cutToFit(key.file(), needed, file.bytes() / worthMovingAt, trimmed)
+                    .cutToFit(key.file(), needed, mostBytesWorthMoving(file, trimmed), trimmed)
                     .orElse(null);
             if (suffixes == null
                     || (suffixes.isEmpty() && file.keptBytes() == 0 && isWhole)
-                    || !move(key.file(), needed, suffixes, file.lifetime())) {
+                    || !move(key.file(), needed, suffixes, file.lifetime(), () -> mayGoOnMoving(key.file()))) {
                 return false;
             }
         }
         delete(key, file);
         return true;
+    }
+
+    /** What remains of a file is moved if it takes no more than this. */
+    private long mostBytesWorthMoving(FileSummary file, TrimState trimmed) {
+        long bytes = file.bytes() / (file.lifetime().isDyingAt(trimmed.newestMillis()) ? 16 : 2);
+        // On a full disk nothing is published until space is freed, so any gain is worth a move. A deleted topic may
+        // have
+        // only a small part of each file.
+        boolean isAnyGainEnough = !archive.hasRoom()
+                && file.items().stream()
+                        .anyMatch(block -> block.firstHeight() <= trimmed.startHeight(block.partition()));
+        return isAnyGainEnough ? Math.max(bytes, file.leastBytes() - 1) : bytes;
     }
 
     /** Makes up for one archive pass that had no time to sort, unless its data is about to expire. */
@@ -145,13 +181,14 @@ final class SpaceReclaimer {
         FileSummary file = key == null ? null : index.summary(key).orElse(null);
         if (key != null
                 && file != null
-                && trimmed.newestMillis() < file.lifetime().dyingFromMillis()) {
+                && !file.lifetime().isDyingAt(trimmed.newestMillis())
+                && hasRoomFor(file.bytes())) {
             // It is read once and written once.
             if (!budget.spend(2 * file.bytes())) {
                 return;
             }
             KeptSegments.warm(disk, key.file());
-            if (move(key.file(), neededOf(file, trimmed), Map.of(), file.lifetime())) {
+            if (move(key.file(), neededOf(file, trimmed), Map.of(), file.lifetime(), () -> mayGoOnMoving(key.file()))) {
                 delete(key, file);
             }
         }
@@ -171,9 +208,9 @@ final class SpaceReclaimer {
     boolean checkNextDirectory(Consumer<String> notes) throws IOException {
         ArchiveIndex.FileKey key = index.fileFrom(nextToCheck).orElse(null);
         nextToCheck = key == null ? ArchiveIndex.FileKey.FIRST : key.next();
-        if (key != null && directoryOf(key.file()).isEmpty()) {
+        if (key != null && key.file() != beingMoved && directoryOf(key.file()).isEmpty()) {
             FileSummary file = index.summary(key).orElse(null);
-            if (file != null && move(key.file(), file.items(), Map.of(), file.lifetime())) {
+            if (file != null && move(key.file(), file.items(), Map.of(), file.lifetime(), () -> true)) {
                 delete(key, file);
                 notes.accept("The scrub found the directory of " + disk.describe(HistoryFile.NAMES.name(key.file()))
                         + " damaged, and has written the file anew. Nothing is lost. Check the disk.");
@@ -189,35 +226,95 @@ final class SpaceReclaimer {
         freedInTurn++;
     }
 
-    /** @param suffixes what to write instead of some of the blocks; the others are copied as they are */
+    /**
+     * Returns whether all the blocks now have a copy in other files.
+     *
+     * @param suffixes what to write instead of some of the blocks; the others are copied as they are
+     * @param mayGoOn asked between files
+     */
     private boolean move(
             long from,
             List<FileSummary.Item> needed,
             Map<FileSummary.Item, BlockSuffix> suffixes,
-            FileLifetime lifetime)
+            FileLifetime lifetime,
+            BooleanSupplier mayGoOn)
             throws IOException {
-        var blocks = new ArrayList<BlockEntry>();
+        var moves = new ArrayList<Move>();
         for (FileSummary.Item item : needed) {
-            index.block(from, item).ifPresent(blocks::add);
+            BlockEntry block = index.block(from, item).orElse(null);
+            if (block == null) {
+                return false;
+            } else if (!hasNewerCopy(block)) {
+                moves.add(new Move(block, suffixes.get(item)));
+            }
         }
-        if (blocks.size() < needed.size() || !exists(from)) {
+        long bytes = moves.stream().mapToLong(Move::bytes).sum();
+        if (!exists(from) || !hasRoomFor(bytes)) {
             return false;
         }
+        // Kept segments can hold a whole journal, which unpacks to several times its size.
+        long bytesEach = isOneFile(bytes) ? Long.MAX_VALUE : fileBytes;
+        for (var rest = new ArrayDeque<>(moves); !rest.isEmpty(); ) {
+            writeFile(rest, bytesEach, lifetime);
+            if (!rest.isEmpty() && !mayGoOn.getAsBoolean()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void writeFile(Queue<Move> moves, long maxBytes, FileLifetime lifetime) throws IOException {
         HistoryFile.Writer file = archive.newFile();
         var bytes = new ByteWriter();
-        for (int i = 0; i < blocks.size(); i++) {
-            BlockEntry block = blocks.get(i);
-            BlockSuffix suffix = suffixes.get(needed.get(i));
-            movedInTurnBytes += suffix != null ? suffix.batchBytes() : block.batchBytes();
+        long written = 0;
+        while (written < maxBytes && !moves.isEmpty()) {
+            Move move = moves.remove();
+            BlockEntry block = move.block();
+            BlockSuffix suffix = move.suffix();
             if (suffix != null) {
                 file.add(suffix.start(), suffix.batchCount(), suffix.batchBytes(), suffix.bytes());
             } else {
                 archive.blockAt(block).copyTo(bytes.clear());
                 file.add(block.start(), block.batchCount(), block.batchBytes(), bytes);
             }
+            written += move.bytes();
         }
         archive.adopt(file.finish(lifetime, 0));
-        return true;
+        movedInTurnBytes += written;
+    }
+
+    /** A move that was cut short leaves such copies, and each new attempt would add to them. One counts only if it can be read. */
+    private boolean hasNewerCopy(BlockEntry block) throws IOException {
+        BlockEntry copy = index.newestEndingLike(block).orElse(block);
+        if (copy.file() == block.file()
+                || copy.batchCount() < block.batchCount()
+                || copy.start().skippedTo() != block.start().skippedTo()) {
+            return false;
+        }
+        try {
+            return archive.blockAt(copy).readAll().batches().size() == copy.batchCount();
+        } catch (IOException | MalformedException damage) {
+            return false;
+        }
+    }
+
+    private boolean isOneFile(long bytes) {
+        return bytes <= 2L * fileBytes;
+    }
+
+    /** Archive passes come in between the files of a long move, so that leaves room for them. */
+    private boolean hasRoomFor(long bytes) throws IOException {
+        boolean hasRoom = disk.freeBytes() - bytes >= (long) fileBytes * (isOneFile(bytes) ? 1 : FILES_OF_A_RESERVE);
+        hasPutOff |= !hasRoom;
+        return hasRoom;
+    }
+
+    /** Gives way in the middle of a move. */
+    private boolean mayGoOnMoving(long file) {
+        beingMoved = file;
+        boolean mayGoOn = mayGoOn();
+        beingMoved = NO_FILE;
+        return mayGoOn;
     }
 
     private Optional<HistoryFile> directoryOf(long file) {
