@@ -1,7 +1,6 @@
 package org.tallystick.consensus.catchup;
 
 import java.util.List;
-import org.tallystick.consensus.core.Chain;
 import org.tallystick.consensus.core.Core;
 import org.tallystick.consensus.env.Environment;
 import org.tallystick.consensus.health.DiskState;
@@ -11,6 +10,7 @@ import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.HistoryQuery.Purpose;
 import org.tallystick.consensus.message.HistoryReply;
+import org.tallystick.consensus.rules.Chain;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.proof.CertifiedRange;
