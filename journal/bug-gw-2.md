@@ -7,6 +7,8 @@
 **Fix.** At a conflict `PinnedBatch` sends the records once more with the timestamp that was logged. It first tries the producer's last logged timestamp, and otherwise reads it from the log.
 The library's proof still acknowledges each record, and it sends whatever part was not logged. Kafka's way, to go by the numbers alone, was not taken: it acknowledges a record with another value, which is then lost.
 
+**What is left.** See [NEW-GATEWAY-2](bug-new-gateway-2.md).
+
 **Test.** `KafkajsRetryTest`, on real processes: kafkajs itself, a retry to the next gateway with a timestamp for each record, and an app that may not read the topic.
 
 **Cost.** Such a retry takes one more round trip to a member, or a read and a round trip for each distinct timestamp.

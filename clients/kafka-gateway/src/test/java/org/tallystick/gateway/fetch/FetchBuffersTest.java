@@ -10,6 +10,8 @@ import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Position;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.wire.GatewayApp;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.roster.AppId;
 
 class FetchBuffersTest {
@@ -31,11 +33,13 @@ class FetchBuffersTest {
     }
 
     @Test
-    @SuppressWarnings("NullAway")
     void aConsumerOnALostBranchIsToldUntilItSeeksElsewhere() {
         buffers.at(PARTITION, 5);
 
-        buffers.onError(new ClientException(Failure.DIVERGED, "lost", new Position(PARTITION, 5, null)));
+        buffers.onError(new ClientException(
+                Failure.DIVERGED,
+                "lost",
+                Position.after(PARTITION, new ChainHead(1, 1, 5, 0, 0, Records.hashOf(new byte[0])))));
 
         assertThat(fetch(5)).isEqualTo(Errors.CORRUPT_MESSAGE);
         assertThat(fetch(5)).isEqualTo(Errors.CORRUPT_MESSAGE);

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.client.model.Message;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.CreateTopic;
@@ -81,6 +82,17 @@ class KafkajsRetryTest {
         assertThat(produce(topic, 0, 1_000, "a")).isEqualTo("0");
         assertThat(produce(topic, 0, 2_000, "a")).isEqualTo("0");
         assertThat(produce(topic, 1, 3_000, "b")).isEqualTo("1");
+    }
+
+    @Test
+    @KnownBug("NEW-GATEWAY-2")
+    void andTheNextGatewayRecognisesThatOneToo() throws IOException {
+        String topic = writeOnlyTopic();
+        produce(topic, 0, 1_000, "a");
+
+        gatewayRig.killAndRestartGateway();
+
+        assertThat(produce(topic, 0, 2_000, "a")).isEqualTo("0");
     }
 
     private static String writeOnlyTopic() {
