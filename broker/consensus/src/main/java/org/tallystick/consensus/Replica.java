@@ -60,6 +60,7 @@ import org.tallystick.consensus.intake.RelaySender;
 import org.tallystick.consensus.intake.RequestTimers;
 import org.tallystick.consensus.intake.Requests;
 import org.tallystick.consensus.message.BadSignature;
+import org.tallystick.consensus.message.CheckpointsWanted;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.EvidenceNotice;
 import org.tallystick.consensus.message.Heartbeat;
@@ -256,6 +257,7 @@ public final class Replica {
         switch (inspected.message()) {
             case Relay _ -> inspected.slices().forEach(slice -> requests.add(slice, sender));
             case BadSignature _ -> {}
+            case CheckpointsWanted wanted -> checkpointSchedule.onWanted(wanted);
             case Proposal proposal -> {
                 catchUp.onProposal(proposal);
                 for (Proposal.Entry entry : proposal.entries()) {
@@ -499,6 +501,11 @@ public final class Replica {
     /** How many batches some honest peer has certified that this replica has not, trimmed ones included. */
     public long batchesBehind() {
         return lag.batchesBehind();
+    }
+
+    /** In how many partitions it is seconds behind an honest peer, so that no quorum could count on it there. */
+    public int partitionsFarBehind() {
+        return lag.partitionsFarBehind();
     }
 
     /** The size of the ranges that it has taken from peers in catching up, since this start. */

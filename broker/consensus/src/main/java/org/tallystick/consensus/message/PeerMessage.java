@@ -18,6 +18,7 @@ public sealed interface PeerMessage extends Encodable
                 HistoryQuery,
                 HistoryReply,
                 BadSignature,
+                CheckpointsWanted,
                 EvidenceNotice,
                 LeaderVote,
                 LaneProbe {
@@ -25,7 +26,7 @@ public sealed interface PeerMessage extends Encodable
         return switch (this) {
             case Envelope _, Heartbeat _ -> Lane.VOTES;
             case Proposal _ -> Lane.PROPOSALS;
-            case Relay _ -> Lane.REQUESTS;
+            case Relay _, CheckpointsWanted _ -> Lane.REQUESTS;
             case LaneProbe probe -> probe.isEcho() ? Lane.VOTES : probe.probed();
             // A bad signature may call for a new view, and must not wait behind the slices that it is to stop.
             case BadSignature _,
@@ -63,6 +64,7 @@ public sealed interface PeerMessage extends Encodable
             case EvidenceNotice.TYPE -> EvidenceNotice.readBody(in);
             case LeaderVote.TYPE -> LeaderVote.readBody(in);
             case LaneProbe.TYPE -> LaneProbe.readBody(in);
+            case CheckpointsWanted.TYPE -> CheckpointsWanted.readBody(in);
             default -> throw new MalformedException("unknown kind of peer message");
         };
     }

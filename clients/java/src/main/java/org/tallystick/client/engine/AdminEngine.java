@@ -251,9 +251,11 @@ public final class AdminEngine {
                     Roster roster = catalog.roster();
                     boolean isNext = charter.number() == roster.groups().size();
                     if (!(isNext ? charter.isSignedByAllOf(roster) : charter.wasSignedByAllOf(roster))) {
-                        result.completeExceptionally(new ClientException(
-                                Failure.NOT_AUTHENTIC,
-                                "Not every member has signed the charter, so nothing was sent."));
+                        scheduler.fail(
+                                result,
+                                new ClientException(
+                                        Failure.NOT_AUTHENTIC,
+                                        "Not every member has signed the charter, so nothing was sent."));
                     } else if (isNext) {
                         logCommand(
                                 new AddGroup(charter),
@@ -299,17 +301,16 @@ public final class AdminEngine {
                             + Courier.MAX_COMMAND_BYTES + "."));
             return;
         }
-        // A slice may hold only one long command, so each has a publisher to itself.
-        boolean isLong = record.length > maxBytes;
-        PublisherEngine publisher = isLong || commands == null ? newPublisher.get() : commands;
-        if (!isLong) {
-            commands = publisher;
+        topics.denials.ifRoomFor(
+                command, scheduler.wallMillis(), () -> send(command, result, whenRead), result::completeExceptionally);
+    }
+
+    private void send(Encodable command, CompletableFuture<?> result, ObjLongConsumer<Catalog> whenRead) {
+        if (commands == null) {
+            commands = newPublisher.get();
         }
-        publisher.sendCommand(command).whenComplete((height, error) -> {
-            if (isLong) {
-                publisher.close();
-            }
-            if (error instanceof ClientException refusal && refusal.failure() == Failure.OVER_QUOTA) {
+        commands.sendCommand(command).whenComplete((height, error) -> {
+            if (error instanceof ClientException refusal && refusal.isDueTo(Failure.OVER_QUOTA)) {
                 topics.denials.explainQuota(command, refusal, result::completeExceptionally);
                 return;
             }

@@ -62,6 +62,11 @@ public final class Sequencer<M extends OutgoingRecord> {
 
         boolean hasSurelyExpired(PublisherId publisher, int partition);
 
+        /** True if a wrong clock dated the ID, so that its slices cannot be logged for a long time. Nothing waits for those. */
+        default boolean isFarAhead(PublisherId publisher, int partition) {
+            return false;
+        }
+
         long firstSession();
 
         /** Whether the application has chosen the session, which then must not overtake another. */
@@ -207,7 +212,9 @@ public final class Sequencer<M extends OutgoingRecord> {
 
     private boolean shouldRenew() {
         return !publisher.equals(ids.current(partition))
-                && (!hasLooseSlices || ids.hasSurelyExpired(publisher, partition));
+                && (!hasLooseSlices
+                        || ids.hasSurelyExpired(publisher, partition)
+                        || ids.isFarAhead(publisher, partition));
     }
 
     /**
@@ -251,7 +258,9 @@ public final class Sequencer<M extends OutgoingRecord> {
             if (last == null || !last.sharesRunWith(next)) {
                 bytes += next.bytesInSlice();
                 boolean fits = bytes <= maxBytes && taken.size() + next.recordsInSlice() <= Limits.MAX_SLICE_RECORDS;
-                if (last != null && (!fits || next.isPinned() || last.isPinned())) {
+                // A slice of the governance log may hold only one long command, and an enactment must be alone.
+                boolean isCommand = partition == Catalog.GOVERNANCE_PARTITION;
+                if (last != null && (!fits || isCommand || next.isPinned() || last.isPinned())) {
                     break;
                 }
             }
@@ -405,7 +414,7 @@ public final class Sequencer<M extends OutgoingRecord> {
             } else {
                 renumber(oldest);
             }
-            if (ownsNumbers) {
+            if (ownsNumbers || (ids.isSessionFixed() && last.session() > session)) {
                 fence(last.session(), last.nextSequence(), proof);
             }
         }
@@ -473,7 +482,7 @@ public final class Sequencer<M extends OutgoingRecord> {
     /**
      * P6: a refusal is one member's word. It ends a slice only if enough members give it, and it never renumbers one.
      *
-     * @param isInUse whether the client publishes through this member
+     * @param isInUse whether the client publishes through this member, or has hedged with it
      * @return whether the slice has ended
      */
     public boolean onRefused(InFlightSlice<M> slice, int member, Refusal reason, boolean isInUse) {
