@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.NotEnoughReplicasException;
@@ -84,7 +85,7 @@ record IncomingBatch(
                     .limit(batch.sizeInBytes())
                     .position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
             if (!batch.isCompressed()) {
-                return read(batch, count, body, sender);
+                return read(batch, count, body, sender, _ -> {});
             }
             if (!allowance.hasSomeLeft()) {
                 return refused(
@@ -92,15 +93,7 @@ record IncomingBatch(
                         sender,
                         new NotEnoughReplicasException("This user's batches unpack to over 128 MiB a second."));
             }
-            // One that proves too large or malformed may have cost as much as the largest.
-            long cost = MAX_UNPACKED_BYTES;
-            try {
-                IncomingBatch unpacked = unpack(batch, count, body, sender);
-                cost = unpacked.refusal == null ? unpacked.bytes : cost;
-                return unpacked;
-            } finally {
-                allowance.spend(cost);
-            }
+            return unpack(batch, count, body, sender, allowance);
         } catch (ApiException e) {
             throw e;
         } catch (IOException | RuntimeException e) {
@@ -124,17 +117,25 @@ record IncomingBatch(
     }
 
     /** Kafka's own iterators would allocate whatever a compressed record claims to need. */
-    private static IncomingBatch unpack(DefaultRecordBatch batch, int count, ByteBuffer packed, ClientSoftware sender)
+    private static IncomingBatch unpack(
+            DefaultRecordBatch batch, int count, ByteBuffer packed, ClientSoftware sender, UnpackingAllowance allowance)
             throws IOException {
-        if (batch.compressionType() == CompressionType.SNAPPY && ClaimedSizes.ofSnappy(packed) > MAX_UNPACKED_BYTES) {
+        boolean isSnappy = batch.compressionType() == CompressionType.SNAPPY;
+        long claimed = isSnappy ? ClaimedSizes.ofSnappy(packed) : 0;
+        if (claimed > MAX_UNPACKED_BYTES) {
             return refused(batch, sender, tooLarge());
         }
+        // The work is paid for as it is done, since the batch may yet prove malformed.
+        allowance.spend(claimed);
         try (InputStream unpacked = batch.recordInputStream(BUFFERS.get())) {
-            return read(batch, count, ByteBuffer.wrap(unpacked.readNBytes(MAX_UNPACKED_BYTES + 1)), sender);
+            byte[] body = (isSnappy ? unpacked : allowance.spendingOn(unpacked)).readNBytes(MAX_UNPACKED_BYTES + 1);
+            return read(batch, count, ByteBuffer.wrap(body), sender, allowance::spend);
         }
     }
 
-    private static IncomingBatch read(DefaultRecordBatch batch, int count, ByteBuffer body, ClientSoftware sender) {
+    /** @param onGrowth hears how much more than their bytes the records will take */
+    private static IncomingBatch read(
+            DefaultRecordBatch batch, int count, ByteBuffer body, ClientSoftware sender, LongConsumer onGrowth) {
         if (body.remaining() > MAX_UNPACKED_BYTES) {
             return refused(batch, sender, tooLarge());
         }
@@ -143,6 +144,7 @@ record IncomingBatch(
             return refused(batch, sender, tooLarge());
         }
         int bytes = body.remaining() + count * BYTES_AROUND_A_RECORD + (int) headers * BYTES_AROUND_A_HEADER;
+        onGrowth.accept(bytes - body.remaining());
         var contents = new ArrayList<Content>(count);
         for (int i = 0; i < count; i++) {
             contents.add(contentOf(DefaultRecord.readFrom(body, 0, batch.baseTimestamp(), 0, null)));

@@ -1,5 +1,8 @@
 package org.tallystick.gateway.wire;
 
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.tallystick.ledger.log.Limits;
@@ -33,5 +36,17 @@ public final class UnpackingAllowance {
     public synchronized void spend(long bytes) {
         long now = clockNanos.getAsLong();
         wholeAtNanos = now + Math.max(0, wholeAtNanos - now) + bytes * SECOND_NANOS / BYTES;
+    }
+
+    /** The same stream, which spends whatever is read from it in blocks. */
+    public InputStream spendingOn(InputStream unpacked) {
+        return new FilterInputStream(unpacked) {
+            @Override
+            public int read(byte[] into, int from, int length) throws IOException {
+                int count = super.read(into, from, length);
+                spend(Math.max(0, count));
+                return count;
+            }
+        };
     }
 }
