@@ -153,7 +153,7 @@ final class IdempotentProducers implements ProducerState.Runs {
             short epoch = (short) in.u16();
             var partition = new TopicPartition(in.string(Names.MAX_LENGTH), in.u32());
             var run = new SequenceRun(new SharedIds.Id(in.u64(), in.u64()), in.u64(), in.u64(), false);
-            long lateUpTo = in.u64();
+            long lateUpTo = in.i64();
             ProducerState state = stateOf(new Key(producerId, partition));
             SequenceRun holder = holders.get(new Place(run.id, partition));
             if (lateUpTo > 0 && holder != null && state.isLastRun(holder)) {
