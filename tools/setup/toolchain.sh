@@ -11,6 +11,21 @@ java_major_version() {
     sed -n 's/^JAVA_VERSION="\([0-9]*\).*/\1/p' "$1/release" 2>/dev/null || true
 }
 
+# Java decodes its arguments by the locale. Without one, as under cron or in a bare container, it would lose all but ASCII.
+prefer_utf8() {
+    if [ "$(locale charmap 2>/dev/null)" = ANSI_X3.4-1968 ]; then
+        { export LC_ALL=C.UTF-8; } 2>/dev/null
+    fi
+}
+
+# A node's options start it with 1,344 MiB of heap, and Java refuses a smaller -Xmx beside that. This adds to $options.
+fit_small_heap() {
+    local small='-Xmx(1[gG]|1?[0-9]{1,3}[mM])( |$)'
+    if [[ ${TALLY_JAVA_OPTS:-} =~ $small && $TALLY_JAVA_OPTS != *-Xms* ]]; then
+        options+=(-Xms128m -XX:NewSize=64m -XX:MaxNewSize=128m)
+    fi
+}
+
 jdk_candidates() {
     echo "${JAVA_HOME:-}"
     if command -v "$java_tool" >/dev/null; then
