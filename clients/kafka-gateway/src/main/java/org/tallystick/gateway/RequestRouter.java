@@ -26,6 +26,7 @@ import org.tallystick.gateway.fetch.FetchHandler;
 import org.tallystick.gateway.fetch.ListOffsetsHandler;
 import org.tallystick.gateway.groups.GroupCoordinator;
 import org.tallystick.gateway.produce.ProduceHandler;
+import org.tallystick.gateway.wire.ClientSoftware;
 import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.MemoryShare;
 import org.tallystick.gateway.wire.RequestHandler;
@@ -40,6 +41,7 @@ final class RequestRouter implements RequestHandler {
     private final Shared shared;
     private final ClusterMetadata cluster;
     private final String clientHost;
+
     private final FetchHandler fetchHandler;
     private final MemoryShare memory;
     private final StepQueue producing = new StepQueue();
@@ -59,7 +61,8 @@ final class RequestRouter implements RequestHandler {
     }
 
     @Override
-    public CompletableFuture<? extends ApiMessage> answer(RequestHeader header, AbstractRequest request) {
+    public CompletableFuture<? extends ApiMessage> answer(
+            RequestHeader header, AbstractRequest request, ClientSoftware software) {
         ServedElsewhereException end = shared.claim.lost().getNow(null);
         if (end != null) {
             // That closes the connection, and the client looks for another gateway.
@@ -67,7 +70,8 @@ final class RequestRouter implements RequestHandler {
         }
         GatewayApp app = shared.app;
         return switch (request) {
-            case ProduceRequest produce -> shared.produce.answer(produce, memory, producing);
+            case ProduceRequest produce ->
+                shared.produce.answer(produce, new ProduceHandler.Caller(software, memory, producing));
             case FetchRequest fetch -> fetchHandler.answer(fetch);
             case ListOffsetsRequest offsets -> ListOffsetsHandler.answer(app, offsets);
             case InitProducerIdRequest producer ->

@@ -1,6 +1,7 @@
 package org.tallystick.gateway.fetch;
 
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.errors.ReplicaNotAvailableException;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
@@ -33,16 +34,27 @@ public final class ListOffsetsHandler {
             GatewayApp app, String topic, ListOffsetsPartition asked) {
         return app.partition(ReceiptTopics.topicBehind(topic), asked.partitionIndex(), Right.READ)
                 .thenCompose(partition -> find(app.client(), partition, asked.timestamp()))
-                .exceptionally(error -> new ListOffsetsPartitionResponse().setErrorCode(codeForReaders(error)))
+                .exceptionally(error -> {
+                    app.onError(error);
+                    return new ListOffsetsPartitionResponse().setErrorCode(codeForReaders(error));
+                })
                 .thenApply(found -> found.setPartitionIndex(asked.partitionIndex()));
     }
 
     private static CompletableFuture<ListOffsetsPartitionResponse> find(
             TallyClient client, TopicPartition partition, long time) {
         if (time >= 0) {
-            return client.offsetAt(partition, time).thenCompose(offset -> messageAt(client, partition, offset));
+            return client.offsetAt(partition, time)
+                    .thenCompose(offset -> messageAt(client, partition, offset))
+                    // If that offset was the end, an older record may have arrived there since.
+                    .thenApply(found -> found.timestamp() < time ? new ListOffsetsPartitionResponse() : found);
         }
         return client.span(partition).thenCompose(span -> {
+            if (span.possiblyStale()
+                    && (time == ListOffsetsRequest.LATEST_TIMESTAMP || time == ListOffsetsRequest.MAX_TIMESTAMP)) {
+                // Kafka's answer has no room for the mark, and this end may lie before an acknowledged record.
+                throw new ReplicaNotAvailableException("Too few members answer to tell where the log ends.");
+            }
             if (time == ListOffsetsRequest.MAX_TIMESTAMP) {
                 return messageAt(client, partition, span.end().nextOffset() - 1);
             }
@@ -54,10 +66,18 @@ public final class ListOffsetsHandler {
     private static CompletableFuture<ListOffsetsPartitionResponse> messageAt(
             TallyClient client, TopicPartition partition, long offset) {
         return client.receiptAt(partition, offset)
-                .thenApply(found -> found.map(receipt -> new ListOffsetsPartitionResponse()
-                                .setOffset(offset)
-                                .setTimestamp(receipt.timeMillis()))
-                        .orElseGet(ListOffsetsPartitionResponse::new));
+                .thenCompose(found -> found.map(
+                                receipt -> CompletableFuture.completedFuture(new ListOffsetsPartitionResponse()
+                                        .setOffset(offset)
+                                        .setTimestamp(receipt.timeMillis())))
+                        .orElseGet(() -> client.span(partition).thenApply(span -> {
+                            // "None" makes the caller skip to the end, past the records that are still kept.
+                            if (offset < span.start().nextOffset()
+                                    && span.start().nextOffset() < span.end().nextOffset()) {
+                                throw new ReplicaNotAvailableException("The record has just expired.");
+                            }
+                            return new ListOffsetsPartitionResponse();
+                        })));
     }
 
     /** Consumers retry fewer errors than producers do, and all of them retry this one. */

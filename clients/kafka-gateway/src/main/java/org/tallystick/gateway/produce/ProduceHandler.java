@@ -3,6 +3,7 @@ package org.tallystick.gateway.produce;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -10,7 +11,6 @@ import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.errors.NotEnoughReplicasException;
-import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
@@ -19,16 +19,17 @@ import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
 import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponseCollection;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.InitProducerIdRequest;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.Publisher;
 import org.tallystick.client.model.ClientException;
-import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.claim.ServingClaim;
+import org.tallystick.gateway.wire.ClientSoftware;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.KafkaErrors;
@@ -42,14 +43,23 @@ public final class ProduceHandler {
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private static final int MAX_PARTITIONS = 16_384;
+
+    /** The Java client knows this value alone. */
     private static final long UNKNOWN_OFFSET = -1;
+
+    /** Other clients count on from whatever they are given, so theirs stays negative over the largest batch. */
+    private static final long UNKNOWN_OFFSETS = -1_000_000;
+
+    /**
+     * The connection on which a request came.
+     *
+     * @param order its batches must reach the publishers as they came
+     */
+    public record Caller(ClientSoftware software, MemoryShare memory, StepQueue order) {}
 
     private final GatewayApp app;
     private final IdempotentProducers idempotent;
     private @Nullable Publisher plain;
-
-    /** Set once the governance log has shown it. A revocation is for good. */
-    private volatile @Nullable ApiException revocation;
 
     /** @param thread the claim's */
     public ProduceHandler(GatewayApp app, ServingClaim claim, Executor thread, Duration producerIdle) {
@@ -72,8 +82,7 @@ public final class ProduceHandler {
                         .setProducerEpoch((short) 0);
     }
 
-    /** @param order of the connection, whose batches must reach the publishers as they came */
-    public CompletableFuture<ProduceResponseData> answer(ProduceRequest request, MemoryShare memory, StepQueue order) {
+    public CompletableFuture<ProduceResponseData> answer(ProduceRequest request, Caller caller) {
         if (request.data().topicData().stream()
                         .mapToLong(topic -> Math.max(1, topic.partitionData().size()))
                         .sum()
@@ -84,7 +93,7 @@ public final class ProduceHandler {
                         request.data().topicData(),
                         topic -> Futures.forEach(
                                         topic.partitionData(),
-                                        part -> answer(topic.name(), part, request.timeout(), memory, order))
+                                        part -> answer(topic.name(), part, request.timeout(), caller))
                                 .thenApply(parts -> new TopicProduceResponse()
                                         .setName(topic.name())
                                         .setPartitionResponses(parts)))
@@ -93,15 +102,16 @@ public final class ProduceHandler {
     }
 
     private CompletableFuture<PartitionProduceResponse> answer(
-            String topic, PartitionProduceData part, int timeoutMillis, MemoryShare memory, StepQueue order) {
-        var response = new PartitionProduceResponse().setIndex(part.index()).setBaseOffset(UNKNOWN_OFFSET);
-        var isToldToRetry = new CompletableFuture<Boolean>();
-        return Futures.attempt(() -> publish(topic, part, memory, order, isToldToRetry))
-                .thenApply(ProduceHandler::baseOffsetOf)
+            String topic, PartitionProduceData part, int timeoutMillis, Caller caller) {
+        long unknown = caller.software() == ClientSoftware.JAVA ? UNKNOWN_OFFSET : UNKNOWN_OFFSETS;
+        var response = new PartitionProduceResponse().setIndex(part.index()).setBaseOffset(unknown);
+        var answered = new CompletableFuture<Errors>();
+        return Futures.attempt(() -> publish(topic, part, caller, answered))
+                .thenApply(base -> base.orElse(unknown))
                 .orTimeout(Math.max(timeoutMillis, 1), TimeUnit.MILLISECONDS)
                 .handle((offset, error) -> {
                     ApiException cause = error == null ? null : answerFor(error);
-                    isToldToRetry.complete(cause instanceof RetriableException);
+                    answered.complete(cause == null ? Errors.NONE : Errors.forException(cause));
                     if (cause == null) {
                         return response.setBaseOffset(offset);
                     }
@@ -111,55 +121,47 @@ public final class ProduceHandler {
 
     /**
      * A batch that was under way when the app lost its right may still be logged, so its outcome is unknown. Only a batch that
-     * {@link #permitted} stops here is refused for good.
+     * {@link GatewayApp#partition} stops is refused for good.
      */
     private ApiException answerFor(Throwable error) {
         ApiException cause = KafkaErrors.asKafkas(error);
-        if (KafkaErrors.is(Failure.REVOKED, error)) {
-            revocation = cause;
-        }
+        app.onError(error);
         boolean wasUnderWay = KafkaErrors.causeOf(error) instanceof ClientException;
         return wasUnderWay && cause instanceof AuthorizationException
                 ? new TimeoutException("The batch may or may not be logged. " + cause.getMessage())
                 : cause;
     }
 
-    private CompletableFuture<TopicPartition> permitted(String topic, int index) {
-        ApiException revoked = revocation;
-        return revoked != null ? CompletableFuture.failedFuture(revoked) : app.partition(topic, index, Right.PUBLISH);
-    }
-
     /** A batch stays with the client library after its request has timed out or its connection has closed, and is charged as long. */
-    private CompletableFuture<List<Receipt>> publish(
-            String topic,
-            PartitionProduceData part,
-            MemoryShare memory,
-            StepQueue order,
-            CompletableFuture<Boolean> isToldToRetry) {
-        IncomingBatch batch = IncomingBatch.of(part.records());
-        boolean isTaken = !batch.isTooLarge() && memory.takeForBatch(batch.bytes());
+    private CompletableFuture<OptionalLong> publish(
+            String topic, PartitionProduceData part, Caller caller, CompletableFuture<Errors> answered) {
+        MemoryShare memory = caller.memory();
+        IncomingBatch batch = IncomingBatch.of(part.records(), caller.software(), memory.unpacking());
+        ApiException refusal = batch.refusal();
+        boolean isTaken = refusal == null && memory.takeForBatch(batch.bytes());
         int charged = isTaken ? batch.bytes() : 0;
         CompletableFuture<TopicPartition> allowed = isTaken
-                ? permitted(topic, part.index())
+                ? app.partition(topic, part.index(), Right.PUBLISH)
                 : CompletableFuture.failedFuture(
-                        batch.isTooLarge()
-                                ? IncomingBatch.tooLarge()
-                                : new NotEnoughReplicasException(memory.describeLack()));
+                        refusal != null ? refusal : new NotEnoughReplicasException(memory.describeLack()));
         // Even a batch that is refused must be noted, as its producer's next one may not overtake it.
         CompletableFuture<List<Receipt>> receipts = batch.isIdempotent() && Names.isValid(topic) && part.index() >= 0
                 ? idempotent.publish(
                         new TopicPartition(topic, part.index()),
                         batch,
                         allowed.thenCompose(_ -> app.topic(topic)),
-                        isToldToRetry)
-                : order.then(() -> allowed.thenApply(partition -> publishPlainly(partition, batch)))
+                        answered)
+                : caller.order()
+                        .then(() -> allowed.thenApply(partition -> publishPlainly(partition, batch)))
                         .thenCompose(sent -> sent);
-        return receipts.whenComplete((_, _) -> memory.give(charged));
+        int count = batch.contents().size();
+        return receipts.whenComplete((_, _) -> memory.give(charged)).thenApply(logged -> baseOffsetOf(logged, count));
     }
 
     /** Producers that are not idempotent share one publisher, whose IDs the client library draws and renews. */
     private CompletableFuture<List<Receipt>> publishPlainly(TopicPartition partition, IncomingBatch batch) {
-        return Futures.forEach(plainPublisher().sendTogether(partition, null, batch.contents()), receipt -> receipt);
+        return BatchOutcome.of(plainPublisher().sendTogether(partition, null, batch.contents()))
+                .thenApply(BatchOutcome::receiptsOrThrow);
     }
 
     private synchronized Publisher plainPublisher() {
@@ -169,9 +171,14 @@ public final class ProduceHandler {
         return plain;
     }
 
-    /** Kafka's clients count on from it. A batch too large for one slice may have had others' messages put in between. */
-    private static long baseOffsetOf(List<Receipt> receipts) {
-        long first = receipts.getFirst().offset();
-        return receipts.getLast().offset() == first + receipts.size() - 1 ? first : UNKNOWN_OFFSET;
+    /**
+     * Kafka's clients count on from it. A batch too large for one slice may have had others' messages put in between, and records
+     * that have been trimmed have no receipts.
+     */
+    private static OptionalLong baseOffsetOf(List<Receipt> receipts, int count) {
+        return receipts.size() == count
+                        && receipts.getLast().offset() == receipts.getFirst().offset() + count - 1
+                ? OptionalLong.of(receipts.getFirst().offset())
+                : OptionalLong.empty();
     }
 }
