@@ -64,12 +64,25 @@ public record Heartbeat(
      * @param echoMicros the receiver's last such time, plus how long the sender has had it, which shows the round trip
      * @param heard the boot of the receiver's last heartbeat that the sender has had, plus that heartbeat's number. It shows
      *     without any clock that this one was sent later
+     * @param fitness only for what operators are shown
      */
     public record Opinion(
-            long accused, boolean isStopping, long strainMicros, long clockMicros, long echoMicros, long heard)
+            long accused,
+            boolean isStopping,
+            long strainMicros,
+            long clockMicros,
+            long echoMicros,
+            long heard,
+            Fitness fitness)
             implements Encodable {
         public Opinion {
             requireU64(strainMicros);
+        }
+
+        /** From a node that says nothing of its disk and its clock. */
+        public Opinion(
+                long accused, boolean isStopping, long strainMicros, long clockMicros, long echoMicros, long heard) {
+            this(accused, isStopping, strainMicros, clockMicros, echoMicros, heard, new Fitness(true, 0));
         }
 
         /** From a node that has had no heartbeat of the receiver's. */
@@ -78,7 +91,8 @@ public record Heartbeat(
         }
 
         static Opinion read(ByteReader in) {
-            return new Opinion(in.i64(), in.bool(), in.u64(), in.i64(), in.i64(), in.i64());
+            return new Opinion(
+                    in.i64(), in.bool(), in.u64(), in.i64(), in.i64(), in.i64(), new Fitness(in.bool(), in.i64()));
         }
 
         @Override
@@ -89,8 +103,16 @@ public record Heartbeat(
                     .i64(clockMicros)
                     .i64(echoMicros)
                     .i64(heard);
+            out.bool(fitness.hasRoom).i64(fitness.wallMillis);
         }
     }
+
+    /**
+     * What else a node needs to vote for a batch.
+     *
+     * @param wallMillis its time of day, or 0 if it does not say
+     */
+    public record Fitness(boolean hasRoom, long wallMillis) {}
 
     public Heartbeat {
         requireU64(number);
