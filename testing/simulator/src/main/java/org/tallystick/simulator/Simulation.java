@@ -178,6 +178,11 @@ public final class Simulation {
         world.record(Milestone.PROGRESS_RESUMED, "calm");
         memory.forEach(MemoryAudit::awaitRelease);
         if (dice.chance(0.3)) {
+            if (RandomFaults.leavesClocksApart(world)) {
+                // A checkpoint must first become late. It then marks half a minute ahead, of a clock that may be as far
+                // ahead itself.
+                exchange.runFor(90 * World.SECOND);
+            }
             traffic.topics().stream()
                     .filter(topic -> topic.retention().millis() < 10_000)
                     .forEach(exchange::runUntilExpired);

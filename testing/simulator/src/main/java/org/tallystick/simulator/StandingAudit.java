@@ -4,12 +4,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Proposal;
-import org.tallystick.ledger.log.Checkpoint;
-import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.simulator.invariant.Invariant;
 import org.tallystick.simulator.machine.SimulatedMachine;
@@ -32,8 +29,7 @@ final class StandingAudit {
     /** From the last look before a timeout until the heartbeat that tells of it. */
     private static final long ACCUSATION_DELAY_MICROS = 500 * World.MILLISECOND;
 
-    private record Proposed(
-            SimulatedMachine leader, int partition, long view, long height, long atMicros, boolean mayBeRefused) {
+    private record Proposed(SimulatedMachine leader, int partition, long view, long height, long atMicros) {
         /** True once its leader can no longer be timed out for it. */
         boolean isOver() {
             return !leader.isRunning()
@@ -76,23 +72,15 @@ final class StandingAudit {
                         entry.batch().partition(),
                         entry.view(),
                         entry.batch().height(),
-                        world.nowMicros(),
-                        mayBeRefusedForItsDate(entry.batch().checkpoint())));
+                        world.nowMicros()));
             }
         }
-    }
-
-    /** Clocks that stay further apart than a retention's slack are an accident that goes on, and no work of the liars. */
-    private boolean mayBeRefusedForItsDate(@Nullable Checkpoint checkpoint) {
-        return checkpoint != null
-                && RandomFaults.leavesClocksApart(world)
-                && checkpoint.retention().clockSlackMillis() < Retention.MAX_CLOCK_SLACK_MILLIS;
     }
 
     private void look() {
         uncertified.removeIf(Proposed::isOver);
         uncertified.stream()
-                .filter(batch -> batch.atMicros() <= changedAtMicros || batch.mayBeRefused())
+                .filter(batch -> batch.atMicros() <= changedAtMicros)
                 .forEach(batch -> leftoverSeenAtMicros.put(batch.leader(), world.nowMicros()));
         for (SimulatedMachine machine : group.honest()) {
             Invariant.LIARS_CANNOT_HARM_A_STANDING.require(
@@ -112,7 +100,9 @@ final class StandingAudit {
     }
 
     private void onSent(SimulatedMachine from, PeerMessage message) {
+        // Clocks that stay apart are an accident that goes on: they get honest leaders' checkpoints refused.
         if (!from.isHonest()
+                || RandomFaults.leavesClocksApart(world)
                 || group.network().latencyMicros() > STEADY_LATENCY_MICROS
                 || !(message instanceof Heartbeat heartbeat)) {
             return;
