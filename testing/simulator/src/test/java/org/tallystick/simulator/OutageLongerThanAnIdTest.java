@@ -93,7 +93,7 @@ class OutageLongerThanAnIdTest extends SevenMemberStory {
                 exchange,
                 exchange.newApp(EAST_BANK, "teller"),
                 PublisherOptions.DEFAULT.withId(7, exchange.context().world().trueDateMillis() + 3 * MINUTE / 1000));
-        sender.send(topicOf("other", 1), 0, "before").await();
+        sender.send(releases, 0, "before").await();
         sender.process.loseAnswers(answer -> answer instanceof ToClient.Refused);
         exchange.enact(
                 EAST_BANK, List.of(new DeleteTopic(releases.name())), () -> sender.send(releases, 0, "too late"));
