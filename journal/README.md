@@ -156,3 +156,130 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [baseline](baseline.md) | The first figures, beside Kafka's. | **Superseded** by [runs-on-one-machine](runs-on-one-machine.md) |
 | [steady-under-load](steady-under-load.md) | The first changes that kept the baseline from collapsing. | Amended by [how-votes-travel](how-votes-travel.md), [choosing-a-collector](choosing-a-collector.md) and [leader-changes-that-do-not-feed-themselves](leader-changes-that-do-not-feed-themselves.md) |
 | [the-fault-workloads](the-fault-workloads.md) | The first runs of the three fault workloads. | **Superseded** by [runs-on-one-machine](runs-on-one-machine.md) |
+
+## Bugs
+
+Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. Where one of these contradicts a page above, it holds.
+The bugs that are still open are in the [README](../README.md#known-issues).
+
+| Page | What went wrong |
+|---|---|
+| [bug-chk-2](bug-chk-2.md) | CHK-2: a dead or censoring leader kept out every message whose ID had under a minute to live |
+| [bug-chk-6](bug-chk-6.md) | CHK-6: a rotten block of the index stopped the node with wrong advice |
+| [bug-chk-7](bug-chk-7.md) | CHK-7: Kafka's Java producer doubled a record after it had given up on another |
+| [bug-ci-1](bug-ci-1.md) | CI-1: `kcat -L` now and then had no metadata within 5 s |
+| [bug-ci-2](bug-ci-2.md) | CI-2: killing several nodes at once deadlocked the benchmark, and keepers then killed strangers |
+| [bug-con-1](bug-con-1.md) | CON-1: a wiped member voted again in a partition that it had forgotten |
+| [bug-con-2](bug-con-2.md) | CON-2: one liar stalled the group with messages that each held the replica's thread for seconds |
+| [bug-con-3](bug-con-3.md) | CON-3: after a recovery, no node could catch up across a trim point |
+| [bug-con-4](bug-con-4.md) | CON-4: padded bundles and dribbled votes filled honest nodes' heaps and journals |
+| [bug-con-5](bug-con-5.md) | CON-5: a recovery that showed no loss wedged a partition |
+| [bug-con-6](bug-con-6.md) | CON-6: a recovery dropped certified messages that an honest member supplied |
+| [bug-con-7](bug-con-7.md) | CON-7: a lying leader kept a message out for good, in a topic with a small size limit |
+| [bug-con-8](bug-con-8.md) | CON-8: a lying leader escaped its member's rate |
+| [bug-con-9](bug-con-9.md) | CON-9: one app got honest leaders sentenced, one after another |
+| [bug-con-10](bug-con-10.md) | CON-10: after a restart, voters took any stale governance height |
+| [bug-con-11](bug-con-11.md) | CON-11: a recovery's uncertified base could be left with nobody |
+| [bug-fork-1](bug-fork-1.md) | FORK-1: an honest wiped leader signed evidence against itself |
+| [bug-fork-2](bug-fork-2.md) | FORK-2: one retired key that leaked after its change was complete forked the log |
+| [bug-fork-3](bug-fork-3.md) | FORK-3: in a following group, a recovery did not close the old views |
+| [bug-fork-4](bug-fork-4.md) | FORK-4: after a recovery, a wiped member voted again in a lost topic |
+| [bug-fork-5](bug-fork-5.md) | FORK-5: a clock that was once ahead hid an old disk from six truthful peers |
+| [bug-fork-6](bug-fork-6.md) | FORK-6: a recovery that lost a revocation let kept messages be logged again |
+| [bug-gw-1](bug-gw-1.md) | GW-1: an idempotent librdkafka producer's record was logged twice |
+| [bug-gw-2](bug-gw-2.md) | GW-2: one lost acknowledgement stopped an idempotent kafkajs producer for good |
+| [bug-gw-3](bug-gw-3.md) | GW-3: librdkafka was told the offsets of other people's records |
+| [bug-gw-4](bug-gw-4.md) | GW-4: librdkafka never returned to a gateway that it had left |
+| [bug-gw-5](bug-gw-5.md) | GW-5: a replaced gateway called a logged batch out of order |
+| [bug-gw-7](bug-gw-7.md) | GW-7: a partition's next owner resumed before a confirmed commit |
+| [bug-gw-8](bug-gw-8.md) | GW-8: with the app's own member down, a gateway needed minutes to take over |
+| [bug-gw-9](bug-gw-9.md) | GW-9: after a restart, a sleeping producer could not write to a topic that is limited by bytes |
+| [bug-gw-10](bug-gw-10.md) | GW-10: offsets by time named a record that was older than the time asked for |
+| [bug-gw-11](bug-gw-11.md) | GW-11: with a revoked credential, consumers hung in silence and idempotent producers only timed out |
+| [bug-gw-12](bug-gw-12.md) | GW-12: 89 bytes used up the gateway's heap, and one request stopped it for minutes |
+| [bug-gw-13](bug-gw-13.md) | GW-13: after a gateway's restart, two live consumers of a group owned one partition |
+| [bug-gw-14](bug-gw-14.md) | GW-14: the end offset could lie before a record that was just acknowledged |
+| [bug-gw-15](bug-gw-15.md) | GW-15: describing over 2,000 groups at once never succeeded |
+| [bug-gw-16](bug-gw-16.md) | GW-16: `__receipts` topics could not be read from one member |
+| [bug-gw-17](bug-gw-17.md) | GW-17: a dry run of CreateTopics approved what would be refused |
+| [bug-gw-r1](bug-gw-r1.md) | GW-R1: a batch could be acknowledged though only its first slice was logged |
+| [bug-gw-r2](bug-gw-r2.md) | GW-R2: batches that waited for a lost claim stayed charged to their user |
+| [bug-gw-r3](bug-gw-r3.md) | GW-R3: with a short retention, a retry could be logged again |
+| [bug-kn-1](bug-kn-1.md) | KN-1: a quorum of members denied a message that had been acknowledged |
+| [bug-kn-2](bug-kn-2.md) | KN-2: with clocks seconds apart, deleted topics were never trimmed and key changes never completed |
+| [bug-kn-3](bug-kn-3.md) | KN-3: in a following group, a node that had lost its disk voted twice |
+| [bug-kn-4](bug-kn-4.md) | KN-4: a message that had failed with `OVER_QUOTA` was logged after all |
+| [bug-kn-5](bug-kn-5.md) | KN-5: after a long outage the default publisher dropped the message under way, and logged the next |
+| [bug-kn-6](bug-kn-6.md) | KN-6: a publisher whose clock was ahead at its start never resumed |
+| [bug-kn-7](bug-kn-7.md) | KN-7: with no fit leader, views changed as fast as the network allowed |
+| [bug-kn-8](bug-kn-8.md) | KN-8: a liar took a new member's namespace while its admission was voted on |
+| [bug-kn-11](bug-kn-11.md) | KN-11: history took 3.4 times its charge in partitions with many rows |
+| [bug-kn-12](bug-kn-12.md) | KN-12: a member with more than about 50 nodes could not be replaced |
+| [bug-kn-13](bug-kn-13.md) | KN-13: an honest leader was accused after a power cut in which it alone had entered the next view |
+| [bug-lib-1](bug-lib-1.md) | LIB-1: once about 900 saves had piled up, all later ones hung in silence |
+| [bug-lib-2](bug-lib-2.md) | LIB-2: after a fenced save, the next save erased confirmed positions and commits |
+| [bug-lib-3](bug-lib-3.md) | LIB-3: `Start.earliest()` skipped expired messages and reported no gap |
+| [bug-lib-6](bug-lib-6.md) | LIB-6: a silent home kept a message out, behind an older one that could not be logged |
+| [bug-lib-7](bug-lib-7.md) | LIB-7: a silent home kept a default publisher out of a partition whose time was ahead |
+| [bug-lib-8](bug-lib-8.md) | LIB-8: a lying home trickled or hid the governance log, so that a client found no topic |
+| [bug-lib-10](bug-lib-10.md) | LIB-10: one liar made `Start.end()` start at offset 0 |
+| [bug-lib-12](bug-lib-12.md) | LIB-12: a publisher that had been paused stayed with a frozen home |
+| [bug-lib-13](bug-lib-13.md) | LIB-13: a fenced publisher with a given session resent its slice for ever |
+| [bug-lib-15](bug-lib-15.md) | LIB-15: closing a subscriber failed the client's other calls |
+| [bug-lib-16](bug-lib-16.md) | LIB-16: one long note made all of a reader's saved positions unreadable |
+| [bug-lib-17](bug-lib-17.md) | LIB-17: a register stored whatever the application's array held later |
+| [bug-lib-18](bug-lib-18.md) | LIB-18: a seek that raced with its topic's creation never completed |
+| [bug-lib-19](bug-lib-19.md) | LIB-19: `poll` withheld an error for as long as another partition was busy |
+| [bug-lib-20](bug-lib-20.md) | LIB-20: a handler's `Error` stranded the messages behind it |
+| [bug-lib-21](bug-lib-21.md) | LIB-21: `createTopic` said "created" of a rival's topic |
+| [bug-lib-22](bug-lib-22.md) | LIB-22: without a quorum, `offsetAt` gave a stale end |
+| [bug-lib-23](bug-lib-23.md) | LIB-23: the second of two `status()` calls said that no member answered |
+| [bug-net-1](bug-net-1.md) | NET-1: a distant member that missed seconds of a busy partition never caught up, and called itself ready |
+| [bug-net-2](bug-net-2.md) | NET-2: a burst of large messages filled narrow links with copies, and all partitions stopped for minutes |
+| [bug-new-commands-1](bug-new-commands-1.md) | NEW-COMMANDS-1: a node started with a heap that two liars could fill |
+| [bug-new-commands-2](bug-new-commands-2.md) | NEW-COMMANDS-2: small faults of the commands and the node's process |
+| [bug-new-gateway-1](bug-new-gateway-1.md) | NEW-GATEWAY-1: batches that a recovery had lost could reach a Kafka consumer unmarked |
+| [bug-new-gateway-2](bug-new-gateway-2.md) | NEW-GATEWAY-2: after a restart, a retry with new timestamps is not recognised if the app may not read the topic |
+| [bug-new-library-1](bug-new-library-1.md) | NEW-LIBRARY-1: `Register.replace` could overwrite a value that `latest` had not shown |
+| [bug-new-library-2](bug-new-library-2.md) | NEW-LIBRARY-2: two long governance commands could share a slice, and `proveExtension` called the start of a log expired |
+| [bug-new-library-3](bug-new-library-3.md) | NEW-LIBRARY-3: one member could make an export or an audit last for weeks |
+| [bug-new-publishing-1](bug-new-publishing-1.md) | NEW-PUBLISHING-1: two governance commands of one client could share a slice |
+| [bug-ops-1](bug-ops-1.md) | OPS-1: one member's apps could run a node out of memory by pinging and not reading |
+| [bug-ops-3](bug-ops-3.md) | OPS-3: `tally subscribe --group` skipped messages, and exited 0 |
+| [bug-ops-7](bug-ops-7.md) | OPS-7: "Too few members answered" just after a topic was created |
+| [bug-ops-8](bug-ops-8.md) | OPS-8: `tally dev` wrote over an exchange's secret keys |
+| [bug-ops-9](bug-ops-9.md) | OPS-9: a node that booted before its name resolved stayed down |
+| [bug-ops-10](bug-ops-10.md) | OPS-10: `/ready`, the metrics and the alerts counted members with full disks as voters |
+| [bug-ops-11](bug-ops-11.md) | OPS-11: `doctor` found no problem with a frozen node, or with another program on both ports |
+| [bug-ops-12](bug-ops-12.md) | OPS-12: `tally subscribe` printed raw escapes if its input was not a terminal |
+| [bug-rec-2](bug-rec-2.md) | REC-2: retired node keys forged a message, or blocked the plan, through a recovery report |
+| [bug-rec-3](bug-rec-3.md) | REC-3: an oversized lock in a report wedged a partition, or spoiled the rebuilt nodes' copy |
+| [bug-rec-5](bug-rec-5.md) | REC-5: after a loss in the governance log, other groups stayed on the lost branch in silence |
+| [bug-rec-6](bug-rec-6.md) | REC-6: backups from before a change of the roster wedged the governance log, while `sign` showed no loss |
+| [bug-rec-7](bug-rec-7.md) | REC-7: an honest report from an old backup was called invalid |
+| [bug-rec-9](bug-rec-9.md) | REC-9: `tally audit FOLDER` called a sound folder NOT SOUND |
+| [bug-rec-10](bug-rec-10.md) | REC-10: a newcomer's check of the true roster failed once a group had been added |
+| [bug-rec-11](bug-rec-11.md) | REC-11: `tally group add` called a charter unsigned that every member had signed |
+| [bug-sec-1](bug-sec-1.md) | SEC-1: two silent name servers kept the other five members from reconnecting |
+| [bug-sec-2](bug-sec-2.md) | SEC-2: a link in the recovery folder made `tally recover` overwrite the member's private keys |
+| [bug-sec-3](bug-sec-3.md) | SEC-3: audit and export took the governance log for a topic's |
+| [bug-sec-4](bug-sec-4.md) | SEC-4: export and audit took history that retired keys had forged |
+| [bug-sec-5](bug-sec-5.md) | SEC-5: a Fetch that waited in the queue outlived the right to read |
+| [bug-sec-6](bug-sec-6.md) | SEC-6: in the browser's verifier, the files being checked could replace the roster |
+| [bug-sec-7](bug-sec-7.md) | SEC-7: one damaged TLS record left a link open and deaf, and got an honest member called MISBEHAVED |
+| [bug-sec-8](bug-sec-8.md) | SEC-8: whoever combined a charter could change it after it was signed |
+| [bug-sec-9](bug-sec-9.md) | SEC-9: any app could read the checkpoints of a closed topic |
+| [bug-sec-10](bug-sec-10.md) | SEC-10: `tally publish` logged a mangled key, dropped a header, and exited 0 |
+| [bug-sec-11](bug-sec-11.md) | SEC-11: a rival's text could steer the reader's terminal |
+| [bug-sec-12](bug-sec-12.md) | SEC-12: two commands wrote over files, a key or a receipt among them |
+| [bug-st-1](bug-st-1.md) | ST-1: all publishing stopped while many files were freed |
+| [bug-st-2](bug-st-2.md) | ST-2: a node could not run on a file system with blocks above 4 KiB |
+| [bug-st-3](bug-st-3.md) | ST-3: one unreadable sector stopped the node at every start |
+| [bug-st-4](bug-st-4.md) | ST-4: shortening a retention could trim nothing |
+| [bug-st-5](bug-st-5.md) | ST-5: space was not freed |
+| [bug-st-6](bug-st-6.md) | ST-6: sorting overflowed a 2 GiB file, at every start |
+| [bug-st-7](bug-st-7.md) | ST-7: the reserve did not hold an archive pass |
+| [bug-st-8](bug-st-8.md) | ST-8: a partition with over 32,768 publisher IDs made blocks that nobody accepts |
+| [bug-st-9](bug-st-9.md) | ST-9: one busy partition held the scrub for ever |
+| [bug-st-10](bug-st-10.md) | ST-10: the archive pass hung once the state passed 1 GiB |
+| [bug-st-11](bug-st-11.md) | ST-11: a repair accepted batches of another branch |
