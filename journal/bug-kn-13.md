@@ -4,7 +4,8 @@
 
 **Cause.** The others took a leader's planned ask as its word to leave, but not its ViewChange for a later view.
 
-**Fix.** That ViewChange now counts as such a word too, and the others join the view without blame.
+**Fix.** That ViewChange now counts as such a word too, for the replicas that once asked for that view. They are more than f if the leader tells the truth, so all enter it without blame.
+At first it counted for every replica, and the longest delay in the story `spam`, whose liars send false ViewChanges, rose above its target.
 
 **Test.** `LeaderAheadAloneTest`, which is that seed as a story.
 

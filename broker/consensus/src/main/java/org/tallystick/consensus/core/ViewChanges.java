@@ -79,8 +79,11 @@ final class ViewChanges {
      */
     void onViewChange(Partition partition, Statement.ViewChange viewChange, Envelope envelope, int index) {
         onAsk(envelope.signer(), partition, viewChange.view(), true);
-        if (envelope.signer() == partition.leader() && viewChange.view() > partition.view()) {
-            // It has left the present view for good, which is as much its own word as a planned ask is.
+        if (envelope.signer() == partition.leader()
+                && viewChange.view() > partition.view()
+                && viewChange.view() <= partition.askedView()) {
+            // It has left the present view for good, which is as much its own word as a planned ask is. If that is
+            // true, a quorum has asked, so the more than f honest ones among them are enough to ask again.
             listener.onAsk(envelope.signer(), partition, viewChange.view(), false);
         }
         if (viewChange.view() >= partition.view()
