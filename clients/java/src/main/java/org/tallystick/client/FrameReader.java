@@ -147,6 +147,11 @@ final class FrameReader implements ConnectionHandler {
     }
 
     @Override
+    public void onPartOfFrame(Connection connection) {
+        join(connection, 0).input = Network.Receiver::onPartOfMessage;
+    }
+
+    @Override
     public void onFramesRead(Connection connection) {
         if (!isOnEngineThread) {
             driver.execute(() -> handOver(connection));

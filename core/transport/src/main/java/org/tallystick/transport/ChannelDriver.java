@@ -243,6 +243,9 @@ final class ChannelDriver extends ChannelDuplexHandler implements FrameDecoder.S
         sliceLeftNanos = TIME_SLICE_NANOS;
         ConnectionHandler handler = connection.handler();
         if (handler != null) {
+            if (decoder.takeProgress()) {
+                handler.onPartOfFrame(connection);
+            }
             handler.onFramesRead(connection);
         }
     }

@@ -15,6 +15,9 @@ public interface ConnectionHandler {
         onFrame(connection, payload);
     }
 
+    /** At least 8 KiB more of a frame have arrived, but not its end. {@link #onFramesRead} follows. */
+    default void onPartOfFrame(Connection connection) {}
+
     /** All that had arrived has been given to {@link #onFrame}: the time to pass on what was collected. */
     default void onFramesRead(Connection connection) {}
 

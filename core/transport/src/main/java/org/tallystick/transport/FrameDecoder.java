@@ -14,6 +14,9 @@ final class FrameDecoder {
     /** What each connection may hold without the budget, so that small frames pass even when it is spent. */
     private static final int FREE_BYTES = 32 * Limits.KIB;
 
+    /** Less than this is no sign that a frame is on its way, since a sender could keep that up at no cost. */
+    private static final int PROGRESS_BYTES = 8 * Limits.KIB;
+
     private static final byte[] NOTHING = {};
 
     interface Sink {
@@ -34,6 +37,7 @@ final class FrameDecoder {
     private int length;
     private byte[] partial = NOTHING;
     private int filled;
+    private int reported;
 
     FrameDecoder(AtomicLong budgetBytes) {
         this.budgetBytes = budgetBytes;
@@ -65,6 +69,13 @@ final class FrameDecoder {
         return lengthBytesRead > 0;
     }
 
+    /** Whether the unfinished frame has grown noticeably since this last said so. */
+    boolean takeProgress() {
+        boolean hasGrown = filled - reported >= PROGRESS_BYTES;
+        reported = hasGrown ? filled : reported;
+        return hasGrown;
+    }
+
     boolean drawsOnBudget() {
         return partial.length > FREE_BYTES;
     }
@@ -80,6 +91,7 @@ final class FrameDecoder {
         lengthBytesRead = 0;
         length = 0;
         filled = 0;
+        reported = 0;
     }
 
     private boolean readLength(ByteBuffer in, Sink sink) throws TransportException {

@@ -157,6 +157,10 @@ public final class ScriptedNode {
             }
         }
 
+        public void sayPartOfAMessage() {
+            toClient.accept(Network.Receiver::onPartOfMessage);
+        }
+
         private void answer(ToNode request) {
             if (request instanceof ToNode.Publish publish) {
                 received.addAll(publish.submissions());

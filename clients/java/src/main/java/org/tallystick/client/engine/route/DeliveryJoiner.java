@@ -74,6 +74,11 @@ final class DeliveryJoiner implements Network.Receiver {
     }
 
     @Override
+    public void onPartOfMessage() {
+        link.onPartOfMessage();
+    }
+
+    @Override
     public void onMalformed(String problem) {
         release();
         link.onMalformed(problem);

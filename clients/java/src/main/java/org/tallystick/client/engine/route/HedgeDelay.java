@@ -4,6 +4,7 @@ import static org.tallystick.client.engine.time.ClientTimings.MAX_PATIENCE_MICRO
 import static org.tallystick.client.engine.time.ClientTimings.MEMORY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.PATIENCE_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.QUIET_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
 
 import org.tallystick.client.engine.time.Scheduler;
 
@@ -20,10 +21,15 @@ public final class HedgeDelay {
     /** A ping and its pong take two of the client's own turns, and so do a slice and its acknowledgement. */
     private static final int TIMES_OWN_LATENESS = 4;
 
+    /** The time for a long message grows by this factor, and is remembered for as many times its length. */
+    private static final int LONG_MESSAGE_FACTOR = 4;
+
     private final Scheduler scheduler;
     private long usualMicros;
     private long patienceMicros = PATIENCE_MICROS;
     private long raisedAtMicros;
+    private long longMessageMicros;
+    private long lengthenedAtMicros;
 
     HedgeDelay(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -67,6 +73,21 @@ public final class HedgeDelay {
     /** How long a member that is not silent gets. */
     public long patienceMicros() {
         return rememberedMicros() + ownDelayMicros();
+    }
+
+    /** How long a member gets while a message of it is arriving. It is nothing until one has been cut short. */
+    public long longMessageMicros() {
+        return scheduler.now() - lengthenedAtMicros > LONG_MESSAGE_FACTOR * longMessageMicros ? 0 : longMessageMicros;
+    }
+
+    public void allowLongerMessages() {
+        longMessageMicros =
+                Math.min(Math.max(SLOW_RETRY_MICROS, LONG_MESSAGE_FACTOR * longMessageMicros()), MEMORY_MICROS);
+        lengthenedAtMicros = scheduler.now();
+    }
+
+    public void forgetLongMessages() {
+        longMessageMicros = 0;
     }
 
     boolean isCalm() {

@@ -1,6 +1,8 @@
 package org.tallystick.client.engine.route;
 
+import static org.tallystick.client.engine.time.ClientTimings.MEMORY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
 
 import java.util.ArrayDeque;
@@ -55,6 +57,9 @@ public final class Link implements Network.Receiver {
     private @Nullable Standing standing;
     private long openedAtMicros;
     private long changedAtMicros = Long.MIN_VALUE / 2;
+    private long unsettledAtMicros = Long.MIN_VALUE / 2;
+    private long catchingUpAtMicros = Long.MIN_VALUE / 2;
+    private long partAtMicros = Long.MIN_VALUE / 2;
     private long pongDueMicros = Scheduler.NEVER;
     private int recovery;
     private long heardAtMicros;
@@ -133,6 +138,21 @@ public final class Link implements Network.Receiver {
         return changedAtMicros;
     }
 
+    /** Like {@link #changedAtMicros}, but not renewed soon after it has begun to catch up, or a liar could be about to settle for ever. */
+    long unsettledAtMicros() {
+        return unsettledAtMicros;
+    }
+
+    /** Whether a long message is arriving, behind which any pong or answer has to wait. */
+    public boolean isReceiving() {
+        return scheduler.now() - partAtMicros < SLOW_RETRY_MICROS;
+    }
+
+    @Override
+    public void onPartOfMessage() {
+        partAtMicros = scheduler.now();
+    }
+
     long heardAtMicros() {
         return heardAtMicros;
     }
@@ -196,6 +216,12 @@ public final class Link implements Network.Receiver {
                 if (standing == null) {
                     openedAtMicros = scheduler.now();
                 } else if (standing != news.standing()) {
+                    if (scheduler.now() - catchingUpAtMicros > TIMEOUT_MICROS) {
+                        unsettledAtMicros = scheduler.now();
+                    }
+                    if (news.standing() == Standing.CATCHING_UP) {
+                        catchingUpAtMicros = scheduler.now();
+                    }
                     changedAtMicros = scheduler.now();
                 }
                 standing = news.standing();
@@ -268,13 +294,14 @@ public final class Link implements Network.Receiver {
 
     /** Runs while the link is not the route's own or has questions open, so that an idle client has no timer. */
     private void check() {
+        long allowedMicros = TIMEOUT_MICROS + (isReceiving() ? MEMORY_MICROS : 0);
         if (standing == null && scheduler.now() - madeAtMicros > TIMEOUT_MICROS) {
             fail(Reason.FROZEN, "it did not answer the connection");
-        } else if (pongDueMicros < scheduler.now() - TIMEOUT_MICROS) {
+        } else if (pongDueMicros < scheduler.now() - allowedMicros) {
             fail(
                     Reason.FROZEN,
                     "it has been silent for " + (scheduler.now() - heardAtMicros) / Scheduler.MILLIS + " ms");
-        } else if (!open.isEmpty() && longestWaitMicros() > TIMEOUT_MICROS) {
+        } else if (!open.isEmpty() && longestWaitMicros() > allowedMicros) {
             fail(Reason.SLOW, "it left a question unanswered");
         } else if (standing != null && open.isEmpty() && idleMicros() > TIMEOUT_MICROS && !route.uses(this)) {
             close();

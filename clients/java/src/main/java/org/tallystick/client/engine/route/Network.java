@@ -29,6 +29,9 @@ public interface Network {
     interface Receiver {
         void onMessage(ToClient message);
 
+        /** Some further kibibytes of a message have arrived, but not its end. */
+        default void onPartOfMessage() {}
+
         /** The node, whose key was proven, sent bytes that do not decode. */
         void onMalformed(String problem);
 

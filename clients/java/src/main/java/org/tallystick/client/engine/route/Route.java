@@ -290,7 +290,7 @@ public final class Route {
         }
         // When a split ends, all members recover within moments. The one in use gets that long to follow.
         long changedAtMicros = Math.max(
-                link.changedAtMicros(), offered == Standing.CURRENT ? Long.MIN_VALUE : current.changedAtMicros());
+                link.changedAtMicros(), offered == Standing.CURRENT ? Long.MIN_VALUE : current.unsettledAtMicros());
         long settlingMicros = changedAtMicros + PATIENCE_MICROS - scheduler.now();
         if (settlingMicros > 0) {
             search.setIn(settlingMicros);

@@ -1,5 +1,6 @@
 package org.tallystick.client.engine.subscribe;
 
+import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.verify.Cursor;
 import org.tallystick.client.model.Start;
 
@@ -25,6 +26,12 @@ final class Assignment {
 
     boolean isSubscribed;
     int refusals;
+    /** Whether a quorum is being asked, or has shown, that the log reaches the position from which it starts. */
+    boolean isStartChecked;
+
+    long receivedBytes;
+    /** The oldest proven batch that the member in use has yet to deliver, if a standby has proved one. */
+    Fetcher.@Nullable Debt debt;
 
     Assignment(Cursor cursor, Fetcher fetcher, Start start) {
         this.cursor = cursor;

@@ -1,5 +1,6 @@
 package org.tallystick.client.engine.subscribe;
 
+import static org.tallystick.client.engine.time.ClientTimings.MEMORY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.QUIET_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
 
@@ -48,6 +49,14 @@ final class Fetcher implements RouteUser {
     /** A member may lag a moment behind the one that a new topic was learnt from. */
     private static final int REFUSALS_TOLERATED = 8;
 
+    /** What a member may deliver of each other partition before one that waits has its turn. */
+    private static final int TURN_BYTES = Limits.MIB;
+    /** What a partition must have been given for that to count as its turn. */
+    private static final int LEAST_TURN_BYTES = 32 * Limits.KIB;
+
+    /** A proven batch, with the bytes that the subscriber and its partition had received by then. */
+    record Debt(long height, long atMicros, long allBytes, long ownBytes) {}
+
     final Route route;
     final CatchUpSpell catchUp = new CatchUpSpell();
     final RecoveryCheck recoveryCheck;
@@ -69,6 +78,9 @@ final class Fetcher implements RouteUser {
     private final ReadHedge hedge;
     private final StripedReader stripedReader;
     private @Nullable Link link;
+    /** The same, or the one before while there is none. */
+    private @Nullable Link lastLink;
+
     private int windowBytes = MIN_WINDOW_BYTES;
     private long grantedAtMicros;
     private long receivedBytes;
@@ -127,8 +139,44 @@ final class Fetcher implements RouteUser {
         return firstLateMicros;
     }
 
+    void onProven(Assignment assignment, long height) {
+        if (assignment.debt == null || assignment.cursor.height() >= assignment.debt.height) {
+            assignment.debt = new Debt(height, scheduler.now(), receivedBytes, assignment.receivedBytes);
+        }
+    }
+
+    /**
+     * An application that is slower than its feed is nearly always paused, which ends every race. But partitions take turns at an
+     * honest member. So one that has been owed a batch for a minute, while the others had far more than their turns, is being withheld.
+     */
+    boolean isPassedOver(Assignment assignment) {
+        Debt debt = assignment.debt;
+        if (debt == null
+                || assignment.cursor.height() >= debt.height
+                || scheduler.now() - debt.atMicros < MEMORY_MICROS) {
+            return false;
+        }
+        long ownBytes = assignment.receivedBytes - debt.ownBytes;
+        long roundBytes = MIN_WINDOW_BYTES + (long) assignments.size() * TURN_BYTES;
+        return (receivedBytes - debt.allBytes - ownBytes) / roundBytes > ownBytes / LEAST_TURN_BYTES;
+    }
+
+    /** False while it is paused and nothing comes, as then no member is at fault. */
+    boolean isWorthWatching() {
+        return link != null
+                && link.equals(route.reader())
+                && (!isPaused() || scheduler.now() - deliveredAtMicros() < TIMEOUT_MICROS);
+    }
+
     private boolean isBehind() {
         return scheduler.now() - lastLateMicros <= TIMEOUT_MICROS;
+    }
+
+    private boolean isLongOwed(Assignment assignment) {
+        Debt debt = assignment.debt;
+        return debt != null
+                && assignment.cursor.height() < debt.height
+                && scheduler.now() - debt.atMicros > TIMEOUT_MICROS;
     }
 
     boolean readsFrom(Link other) {
@@ -217,9 +265,22 @@ final class Fetcher implements RouteUser {
 
     private void moveTo(@Nullable Link reader) {
         link = reader;
-        // A new link has no credit.
-        receivedAtGrantBytes = receivedBytes - MIN_WINDOW_BYTES;
-        onFree();
+        if (reader != null && !reader.equals(lastLink)) {
+            lastLink = reader;
+            // A new link has no credit.
+            receivedAtGrantBytes = receivedBytes - MIN_WINDOW_BYTES;
+            onFree();
+            for (Assignment assignment : assignments.values()) {
+                Debt inherited = assignment.debt;
+                assignment.debt = null;
+                if (inherited != null) {
+                    onProven(assignment, inherited.height);
+                }
+            }
+        } else {
+            // A member's own change of standing ends no race, or it could end them all.
+            catchUp.onReading(deliveredAtMicros(), scheduler.now());
+        }
         unconfirmed.clear();
         refused.clear();
         stripedReader.end(0);
@@ -352,6 +413,7 @@ final class Fetcher implements RouteUser {
     private void enqueue(Assignment assignment, @Nullable MessageIterator wanted, int bytes) {
         assignment.refusals = 0;
         receivedBytes += bytes;
+        assignment.receivedBytes += bytes;
         hedge.onDelivery();
         if (wanted != null) {
             subscriber.enqueue(assignment, wanted);
@@ -387,6 +449,7 @@ final class Fetcher implements RouteUser {
                 // A liar has a minute in which to trickle history, so it must not get a subscriber back that is
                 // catching up.
                 answer -> !isBehind()
+                        && assignments.values().stream().noneMatch(this::isLongOwed)
                         && answer instanceof ToClient.Heads heads
                         && heads.heights().size() == reached.size()
                         && IntStream.range(0, reached.size())

@@ -59,7 +59,7 @@ final class ReadHedge {
         }
         if (scheduler.now() >= dueMicros()) {
             askedAtMicros = scheduler.now();
-            if (!fetcher.isPaused() && fetcher.hasBeenFreeSince(scheduler.now())) {
+            if (fetcher.isWorthWatching()) {
                 route.wake();
                 askStandbys();
             }

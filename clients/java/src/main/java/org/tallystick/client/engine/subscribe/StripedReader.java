@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.route.Link;
+import org.tallystick.client.engine.time.ClientTimings;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.TrustedRoster;
 import org.tallystick.client.engine.verify.VerifiedRange;
@@ -36,6 +37,13 @@ final class StripedReader {
     private static final long LOOK_AGAIN_MICROS = Scheduler.SECONDS;
     private static final long COOL_OFF_MICROS = 30 * Scheduler.SECONDS;
 
+    /** Members can trickle just in time, and no race judges them here. So stripes must bring this much in each trial. */
+    private static final long LEAST_BYTES_IN_A_TRIAL = 40L * Limits.MIB;
+
+    private static final long TRIAL_MICROS = ClientTimings.TIMEOUT_MICROS;
+    /** After a failed trial, the subscription has the partition for long enough to judge two members. */
+    private static final long AFTER_FAILED_TRIAL_MICROS = 3 * ClientTimings.MEMORY_MICROS;
+
     private record Fetched(VerifiedRange range, int bytes, Message.Source source) {}
 
     private static final class Stripe {
@@ -59,6 +67,7 @@ final class StripedReader {
     private final Fetcher fetcher;
     private final Scheduler.DeferredTask step;
     private final Scheduler.Alarm check;
+    private final Scheduler.Alarm trial;
     private final Deque<Stripe> stripes = new ArrayDeque<>(1);
 
     /** By member, how long its answers take. Slow and failing members get no more requests than they deserve. */
@@ -69,6 +78,7 @@ final class StripedReader {
     private long claimedHeight;
     private long batchBytes;
     private long heldBytes;
+    private long trialBytes;
     private long lookAtMicros = Long.MIN_VALUE;
 
     StripedReader(Scheduler scheduler, TrustedRoster trusted, Fetcher fetcher) {
@@ -77,6 +87,7 @@ final class StripedReader {
         this.fetcher = fetcher;
         this.step = scheduler.deferred(this::step);
         this.check = scheduler.alarm(this::check);
+        this.trial = scheduler.alarm(this::endTrial);
         this.answerMicros = new long[trusted.roster().members().size()];
     }
 
@@ -103,8 +114,24 @@ final class StripedReader {
             plannedHeight = behind.cursor.height();
             claimedHeight = height;
             batchBytes = typicalBytes;
-            Arrays.fill(answerMicros, Scheduler.MILLIS);
-            proceed();
+            beginTrial();
+        }
+    }
+
+    /** Every member gets a new chance, because one slow answer may have been a busy moment. */
+    private void beginTrial() {
+        Arrays.fill(answerMicros, Scheduler.MILLIS);
+        trialBytes = 0;
+        trial.setIn(TRIAL_MICROS);
+        proceed();
+    }
+
+    /** An application that is itself too slow for that gains nothing from stripes either. */
+    private void endTrial() {
+        if (trialBytes >= LEAST_BYTES_IN_A_TRIAL) {
+            beginTrial();
+        } else {
+            end(AFTER_FAILED_TRIAL_MICROS);
         }
     }
 
@@ -143,6 +170,7 @@ final class StripedReader {
         Fetched next = first.fetched.poll();
         if (next != null) {
             heldBytes -= next.bytes;
+            trialBytes += next.bytes;
             fetcher.take(reading, next.range, next.bytes, next.source);
             step.request();
         } else if (first.afterHeight >= first.untilHeight) {
@@ -194,7 +222,11 @@ final class StripedReader {
             stripe.afterHeight = range.last().height();
             heldBytes += bytes;
             batchBytes = (3 * batchBytes + bytes / range.batches().size()) / 4;
-            answerMicros[link.member] = 1 + (3 * answerMicros[link.member] + scheduler.now() - request.atMicros) / 4;
+            // By the time for a full range, or a member could win every request with tiny ones. A stripe's last may be
+            // short.
+            long times = stripe.afterHeight >= stripe.untilHeight ? 1 : Math.max(1, RANGE_BYTES / bytes);
+            answerMicros[link.member] =
+                    1 + (3 * answerMicros[link.member] + times * (scheduler.now() - request.atMicros)) / 4;
         } else if (answer instanceof ToClient.Trimmed trimmed) {
             // What is held lies before the trim point, and is dropped with the rest: the gap begins at the assignment.
             fetcher.skip(reading, trimmed.proof(), request.afterHeight);
@@ -235,6 +267,7 @@ final class StripedReader {
         stripes.clear();
         heldBytes = 0;
         check.cancel();
+        trial.cancel();
         lookAtMicros = scheduler.now() + coolOffMicros;
         if (fetcher.holds(ended)) {
             fetcher.add(ended);

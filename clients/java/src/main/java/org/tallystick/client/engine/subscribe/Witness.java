@@ -1,9 +1,14 @@
 package org.tallystick.client.engine.subscribe;
 
 import static org.tallystick.client.engine.time.ClientTimings.MEMORY_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.route.Link;
 import org.tallystick.client.engine.route.Route;
@@ -39,6 +44,9 @@ final class Witness {
     private final Fetcher fetcher;
     private final Route route;
     private final Scheduler.Alarm check;
+    /** By partition, the height of the oldest claim that the member in use has not met, oldest first. */
+    private final Map<Integer, Long> standingClaims = new LinkedHashMap<>(2);
+
     private boolean isAsking;
     private long askedAtMicros;
     private @Nullable Race race;
@@ -64,10 +72,22 @@ final class Witness {
     /** Members learn of a batch at slightly different times, so a claim has to stand for as long as a pong may take, unless that has passed. */
     private void onHeads(@Nullable ToClient answer) {
         List<PartitionHeight> ahead = answer instanceof ToClient.Heads heads ? unreached(heads.heights()) : List.of();
+        standingClaims.entrySet().removeIf(claim -> !isUnreached(claim.getKey(), claim.getValue()));
+        ahead.forEach(claim -> standingClaims.putIfAbsent(claim.partition(), claim.height()));
+        for (PartitionHeight claim : ahead) {
+            Assignment assignment = Objects.requireNonNull(fetcher.assignments().get(claim.partition()));
+            if (fetcher.isPassedOver(assignment) && fetcher.isWorthWatching()) {
+                route.moveTo(
+                        link,
+                        Reason.STALE,
+                        "it has delivered only other partitions than " + assignment.cursor.name + " for a minute");
+                break;
+            }
+        }
         isAsking = !ahead.isEmpty() && race == null;
         if (isAsking) {
             route.probe(Long.MIN_VALUE);
-            scheduler.alarm(() -> askForProof(unreached(ahead))).setIn(route.isSilent() ? 0 : route.delay.pongMicros());
+            scheduler.alarm(this::askForProof).setIn(route.isSilent() ? 0 : route.delay.pongMicros());
         } else if (ahead.isEmpty() && answer != null) {
             route.delay.onTimely(scheduler.now() - askedAtMicros);
         }
@@ -75,20 +95,24 @@ final class Witness {
 
     private List<PartitionHeight> unreached(List<PartitionHeight> claims) {
         return claims.stream()
-                .filter(claim -> {
-                    Assignment assignment = fetcher.assignments().get(claim.partition());
-                    return assignment != null && assignment.cursor.height() < claim.height();
-                })
+                .filter(claim -> isUnreached(claim.partition(), claim.height()))
                 .toList();
     }
 
-    /** One proof at a time, so false claims cost the client little. It is of any partition, so that none can be hidden. */
-    private void askForProof(List<PartitionHeight> claims) {
-        if (claims.isEmpty()) {
+    private boolean isUnreached(int partition, long height) {
+        Assignment assignment = fetcher.assignments().get(partition);
+        return assignment != null && assignment.cursor.height() < height && !fetcher.readsInStripes(assignment);
+    }
+
+    /** One proof at a time, so false claims cost the client little. It is of the oldest claim, so busy partitions hide no other. */
+    private void askForProof() {
+        standingClaims.entrySet().removeIf(claim -> !isUnreached(claim.getKey(), claim.getValue()));
+        if (standingClaims.isEmpty()) {
             isAsking = false;
             return;
         }
-        int partition = claims.get(scheduler.random().nextInt(claims.size())).partition();
+        int partition = standingClaims.keySet().iterator().next();
+        standingClaims.remove(partition);
         var newest = new ProvenHead(trusted, partition);
         route.countHedge();
         link.ask(newest::question, answer -> {
@@ -108,6 +132,7 @@ final class Witness {
         race = new Race(assignment, proven.height(), isBacklog, scheduler.now(), fetcher.receivedBytes());
         isOverdue = false;
         fetcher.catchUp.onProven(proven.timeMillis());
+        fetcher.onProven(assignment, proven.height());
         check();
     }
 
@@ -120,7 +145,9 @@ final class Witness {
         }
         long leftMicros = deadlineMicros(running) - scheduler.now();
         long untilSilentMicros = route.probe(Long.MIN_VALUE);
-        if (untilSilentMicros == 0) {
+        if (isHeldUpByTheLine(running, reader)) {
+            check.setIn(route.delay.quietMicros());
+        } else if (untilSilentMicros == 0) {
             win(running, Reason.FROZEN);
         } else if (leftMicros > 0) {
             check.setIn(Math.min(leftMicros, untilSilentMicros));
@@ -132,6 +159,27 @@ final class Witness {
         } else {
             win(running, Reason.STALE);
         }
+    }
+
+    /** A new connection gets a moment for the first part to cross. */
+    private boolean isHeldUpByTheLine(Race running, Link reader) {
+        long ageMicros = scheduler.now() - running.atMicros;
+        return ageMicros < route.delay.longMessageMicros() && (reader.isReceiving() || ageMicros < RETRY_MICROS);
+    }
+
+    /**
+     * If the client's own line is slow, every member is left in the middle of the same message, so the next gets longer. A liar can
+     * trickle a message too, so that is taken back as soon as the next member shows that the line is fast.
+     */
+    private void onLeftInMidMessage(Race ended) {
+        route.delay.allowLongerMessages();
+        scheduler
+                .alarm(() -> {
+                    if (ended.assignment.cursor.height() >= ended.height) {
+                        route.delay.forgetLongMessages();
+                    }
+                })
+                .setIn(SLOW_RETRY_MICROS);
     }
 
     private boolean isOpen(Race running) {
@@ -170,6 +218,10 @@ final class Witness {
         race = null;
         check.cancel();
         if (isOpen(ended)) {
+            Link reader = route.reader();
+            if (reader != null && reader.isReceiving()) {
+                onLeftInMidMessage(ended);
+            }
             if (reason == Reason.STALE) {
                 // If the client or every member is too slow, none will do better, so it moves ever more rarely.
                 route.delay.backOffTo(2 * route.delay.patienceMicros());

@@ -215,6 +215,29 @@ public final class Cursor {
         }
     }
 
+    /** True while it has yet to be shown the batch of its saved position, which lies beyond what the last recovery kept. */
+    public boolean mayAwaitALostBatch() {
+        KeptHead kept = known.keptOf(partition);
+        return kept != null
+                && head == null
+                && start instanceof Position position
+                && position.batch().height()
+                        > (kept.line().isEmpty() ? 0 : kept.line().get(0).height());
+    }
+
+    /**
+     * The position's batch was certified before the quorum was asked. So if the log ends below it, that batch is a lost one.
+     *
+     * @param end what a quorum has answered, none of them possibly stale
+     */
+    public void checkPositionIsWithin(ProvenHead end) {
+        if (mayAwaitALostBatch()
+                && start instanceof Position position
+                && end.head().height() < position.batch().height()) {
+            throw diverged(position);
+        }
+    }
+
     private Message.Source marked(Message.Source source) {
         return known.isSureOf(partition) ? source : new Message.Source(source.member(), true);
     }

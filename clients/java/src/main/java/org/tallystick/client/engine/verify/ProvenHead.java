@@ -39,6 +39,10 @@ public final class ProvenHead implements Inquiry {
         return newest == null ? 0 : newest.recovery();
     }
 
+    public boolean knowsWhatWasKept() {
+        return kept() != null;
+    }
+
     @Nullable
     KeptHead kept() {
         return witnesses.agreed();
