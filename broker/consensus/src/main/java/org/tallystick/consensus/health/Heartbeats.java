@@ -1,9 +1,12 @@
 package org.tallystick.consensus.health;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.tallystick.consensus.core.Core;
 import org.tallystick.consensus.core.Partition;
+import org.tallystick.consensus.env.DiskSpace;
 import org.tallystick.consensus.env.Environment;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.Height;
@@ -17,18 +20,27 @@ public final class Heartbeats {
     private final HeightTable certified;
     private final Peers peers;
     private final Strain strain;
+    private final DiskState disk;
     private final LaneQueues lanes;
 
     private long number;
     private boolean saidFit;
     private long saidAccused;
 
-    public Heartbeats(Environment env, Core core, HeightTable certified, Peers peers, Strain strain, LaneQueues lanes) {
+    public Heartbeats(
+            Environment env,
+            Core core,
+            HeightTable certified,
+            Peers peers,
+            Strain strain,
+            LaneQueues lanes,
+            DiskState disk) {
         this.env = env;
         this.core = core;
         this.certified = certified;
         this.peers = peers;
         this.strain = strain;
+        this.disk = disk;
         this.lanes = lanes;
     }
 
@@ -54,6 +66,7 @@ public final class Heartbeats {
         saidFit = isFit;
         saidAccused = accused;
         number++;
+        var fitness = new Heartbeat.Fitness(hasRoom(), env.wallMillis());
         core.onSendingHeartbeat(number);
         // A slice is queued twice, as a relay and in a proposal.
         long strainMicros = strain.micros() + 2 * lanes.sharedMicros();
@@ -69,10 +82,36 @@ public final class Heartbeats {
                     strainMicros,
                     env.now(),
                     env.now() + peer.clockOffsetMicros,
-                    peer.boot + peer.heartbeatNumber);
+                    peer.boot + peer.heartbeatNumber,
+                    fitness);
             env.effects()
                     .send(peer.member, new Heartbeat(env.boot(), number, isFit, wantsSurvey, survey, opinion, heights));
         }
+    }
+
+    private boolean hasRoom() {
+        return disk.space() == DiskSpace.ENOUGH;
+    }
+
+    /**
+     * By member, the most that could vote for one leader's batch, by their own word: they are current, remember their votes, have
+     * room and agree on the time. It is for operators. The protocol goes by {@link Peers#isVoting}.
+     */
+    public List<Boolean> voters() {
+        List<Integer> able = IntStream.range(0, env.seat().size())
+                .filter(member ->
+                        peers.isVoting(member) && (member == env.self() ? hasRoom() : peers.get(member).hasRoom))
+                .boxed()
+                .toList();
+        List<Integer> most = able.stream()
+                .map(leader -> able.stream()
+                        .filter(member ->
+                                Math.abs(peers.get(member).wallAheadMillis - peers.get(leader).wallAheadMillis)
+                                        <= env.tuning().clockToleranceMillis())
+                        .toList())
+                .max(Comparator.comparingInt(List::size))
+                .orElse(List.of());
+        return IntStream.range(0, env.seat().size()).mapToObj(most::contains).toList();
     }
 
     public void receive(Peer peer, Heartbeat heartbeat) {
@@ -87,6 +126,10 @@ public final class Heartbeats {
         peer.missesThisNode = heartbeat.wantsSurvey() && (heartbeat.opinion().accused() >> env.self() & 1) != 0;
         peers.onSaidFit(peer, heartbeat.fitToLead());
         peer.hear(heartbeat.opinion(), env.now());
+        Heartbeat.Fitness fitness = heartbeat.opinion().fitness();
+        peer.hasRoom = fitness.hasRoom();
+        peer.wallAheadMillis =
+                fitness.wallMillis() <= 0 ? 0 : Math.min(fitness.wallMillis(), 1L << 61) - env.wallMillis();
         // Heights are listed by partition, so that of the governance log comes first if at all.
         List<Height> heights = heartbeat.heights();
         if (!heights.isEmpty() && heights.getFirst().partition() == Catalog.GOVERNANCE_PARTITION) {
