@@ -15,7 +15,7 @@ A member in use that brings none meanwhile is left. A following group's heads ar
 - A home that states a height which does not exist held a listing for 2.5 s. Once another member has nothing to add, all are asked, and their proofs replace the claim.
 - A client asked only one following group in its life. If that and group 0 give nothing for 4 s, it now asks the others, one at a time.
 - `topic()` found a deleted topic in a log that came in parts. A look-up now ends only when the log has stopped coming.
-- A successor's app could be told `REVOKED` for a revocation by the seat's earlier holder, while the log was replayed up to that holder. That is now ruled out. It was found by reading, and has no test.
+- A successor's app could be told `REVOKED` for a revocation by the seat's earlier holder, while the log was replayed up to that holder. That is now ruled out (`TopicDirectoryTest#aSuccessorsAppIsNotRevokedByTheSeatsEarlierHolder`).
 
 **Tests.** `TrickledGovernanceTest`, `TopicLookUpWithoutAQuorumTest`, `TopicHiddenWhileGroupZeroIsDownTest` and `TopicDirectoryTest#aHomeCannotHoldAListingWithAHeightThatDoesNotExist`.
 A second reproducer, `LookUpWhileGroupZeroIsDownTest`, passed once on the fix and was not kept.

@@ -7,6 +7,9 @@
 **Fix.** The transport reports each 8 KiB of an unfinished frame. A link that is receiving is not closed for silence for another minute. Each member that is left in the middle of a message gives the next longer
 for one: 2 s, 8 s, 32 s, and then the minute that the transport allows a frame. A liar can trickle a frame too, so the first member gets nothing extra, and the extra is taken back as soon as the next delivers promptly.
 
+**Sibling.** If the same client published, its acknowledgements waited behind the message too, and its publisher moved the route each time. It now leaves a new member that is sending a long message alone for as
+long, and 2 s more. Its hedges get its slices logged meanwhile.
+
 **Test.** `SlowLineTest`, in simulated time. The case was not rerun with the command line behind `tc`.
 
 **Cost.** A second liar in a row can hold a subscriber for 2 s. On a slow line, about 10 s of download are wasted before the first large message.

@@ -287,7 +287,9 @@ final class PublishHedge {
     }
 
     private void moveTo(Link winner, Reason reason, String detail) {
-        route.delay.reset();
-        route.moveTo(winner, reason, detail);
+        if (!route.isTakenUpByALongMessage()) {
+            route.delay.reset();
+            route.moveTo(winner, reason, detail);
+        }
     }
 }

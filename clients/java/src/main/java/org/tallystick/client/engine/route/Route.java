@@ -3,6 +3,7 @@ package org.tallystick.client.engine.route;
 import static org.tallystick.client.engine.time.ClientTimings.FIRST_PAUSE_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.PATIENCE_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
 
 import java.util.Arrays;
 import java.util.Comparator;
@@ -317,6 +318,16 @@ public final class Route {
         } else {
             moveTo(link, Reason.CATCHING_UP, "it is fetching what it missed");
         }
+    }
+
+    /**
+     * True for a while after a move, if a long message is arriving. On a slow line acknowledgements wait behind it at any member,
+     * so a publisher that moved for that would cut the message short for ever. Its hedges still get its slices logged.
+     */
+    public boolean isTakenUpByALongMessage() {
+        return current != null
+                && current.isReceiving()
+                && scheduler.now() - adoptedAtMicros < delay.longMessageMicros() + SLOW_RETRY_MICROS;
     }
 
     /** Leaves the member in use, for the reason given, in favour of a link that has answered. */

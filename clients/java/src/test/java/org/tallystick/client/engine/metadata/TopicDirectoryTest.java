@@ -6,6 +6,7 @@ import static org.tallystick.client.engine.ScriptedExchange.TOPIC;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.tallystick.client.engine.ScriptedExchange;
@@ -14,8 +15,14 @@ import org.tallystick.client.engine.ScriptedNode;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.TopicCreation;
 import org.tallystick.client.model.TopicList;
+import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Motion;
+import org.tallystick.ledger.governance.Revoke;
+import org.tallystick.ledger.roster.Amendment;
 import org.tallystick.ledger.roster.Charter;
+import org.tallystick.ledger.roster.Member;
+import org.tallystick.ledger.roster.SeatChange;
 import org.tallystick.ledger.wire.PartitionHeight;
 import org.tallystick.ledger.wire.QueryError;
 import org.tallystick.ledger.wire.ToClient;
@@ -115,6 +122,21 @@ class TopicDirectoryTest {
         assertThat(exchange.home().received)
                 .isNotEmpty()
                 .allMatch(sent -> sent.header().count() == 1);
+    }
+
+    /** The part of the log that has been read so far ends before the seat changed hands. */
+    @Test
+    void aSuccessorsAppIsNotRevokedByTheSeatsEarlierHolder() {
+        var revoke = new Revoke("member-0", app.identity.credential().app().name(), null);
+        var motion = new Motion(0, 1, exchange.wallMillis() + 60_000, "", List.of(revoke));
+        exchange.write(
+                Catalog.GOVERNANCE_PARTITION, List.of(exchange.log.open(motion).encode()));
+        var newcomer = new Member(
+                "railway", SigningKey.generate(new SplittableRandom(7)).verifyingKey());
+        var change = new SeatChange(1, ScriptedExchange.HOME, newcomer, false, List.of());
+        exchange.latestRoster = exchange.log.roster.with(new Amendment(change, 1_000, out -> {}));
+
+        assertThat(exchange.await(app.engine.topic(TOPIC)).name()).isEqualTo(TOPIC);
     }
 
     /** An audit lists the topics, and then questions every member for as long as it takes. */

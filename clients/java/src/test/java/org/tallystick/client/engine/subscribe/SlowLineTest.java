@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.client.engine.ScriptedExchange;
 import org.tallystick.client.engine.ScriptedExchange.App;
 import org.tallystick.client.engine.ScriptedNode;
+import org.tallystick.client.engine.publish.PublisherEngine;
 import org.tallystick.client.model.Start;
 import org.tallystick.ledger.wire.ToClient;
 
@@ -21,6 +22,8 @@ class SlowLineTest {
 
     private final ScriptedExchange exchange = new ScriptedExchange();
     private final App app = exchange.app();
+
+    private Runnable eachSecond = () -> {};
 
     private final class Line {
         private final List<ToClient> queued = new ArrayList<>();
@@ -64,6 +67,9 @@ class SlowLineTest {
         for (; app.messages.size() == before && millis < 300_000; millis += STEP_MILLIS) {
             exchange.runFor(STEP_MILLIS);
             lines.forEach(Line::step);
+            if (millis % 1_000 == 0) {
+                eachSecond.run();
+            }
         }
         return millis;
     }
@@ -82,6 +88,16 @@ class SlowLineTest {
                 .toList();
 
         assertThat(millisToRead(lines)).isLessThan(3L * crossingMillis + 5_000);
+    }
+
+    /** The acknowledgements wait behind the message too. */
+    @ParameterizedTest
+    @ValueSource(ints = {3_000, 17_000, 50_000})
+    void soItDoesWhileTheSameClientPublishes(int crossingMillis) {
+        PublisherEngine publisher = app.publisher();
+        eachSecond = () -> publisher.send(ScriptedExchange.text("reply").withPartition(1));
+
+        theMessageGetsThrough(crossingMillis);
     }
 
     @Test
