@@ -2,12 +2,16 @@ package org.tallystick.gateway.claim;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongFunction;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.gateway.wire.Futures;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
@@ -24,8 +28,13 @@ public final class HandoverLog {
     /** An entry is kept until its time has passed, or this many have followed it. */
     public static final int MAX_ENTRIES = 200_000;
 
+    public static final int MAX_NOTE_BYTES = 256 * Limits.KIB;
+
     private static final int ENTRIES_PER_PAGE = 200;
     private static final int MAX_ENTRIES_PER_WRITE = 2000;
+
+    /** A member that does not answer costs each read a wait, and there may be a thousand. This many are still no flood. */
+    private static final int PAGES_AT_ONCE = 16;
 
     private record Entry(byte[] bytes, long keepUntilMillis) implements Encodable {
         static Entry read(ByteReader in) {
@@ -50,14 +59,16 @@ public final class HandoverLog {
         }
     }
 
-    private record Contents(List<Page> pages, List<Entry> newest) {
+    private record Contents(List<Page> pages, List<Entry> newest, byte[] note) {
         static Contents of(byte[] bytes) {
             return bytes.length == 0
-                    ? new Contents(List.of(), List.of())
+                    ? new Contents(List.of(), List.of(), bytes)
                     : ByteReader.decode(
                             bytes,
                             in -> new Contents(
-                                    in.list(MAX_ENTRIES, Page::read), in.list(MAX_ENTRIES_PER_WRITE, Entry::read)));
+                                    in.list(MAX_ENTRIES, Page::read),
+                                    in.list(MAX_ENTRIES_PER_WRITE, Entry::read),
+                                    in.bytes(MAX_NOTE_BYTES)));
         }
     }
 
@@ -71,17 +82,51 @@ public final class HandoverLog {
     private final List<CompletableFuture<Void>> beingWritten = new ArrayList<>();
     private final List<byte[]> inherited = new ArrayList<>();
 
+    private byte[] note = {};
+
+    /** Completes once the note is certified. */
+    private CompletableFuture<Void> noted = CompletableFuture.completedFuture(null);
+
+    private boolean isNoteUnwritten;
+
+    /** Why nothing will be written any more. */
+    private @Nullable Throwable end;
+
     HandoverLog(LongFunction<CompletableFuture<Optional<byte[]>>> earlierWrites, Runnable onAppended) {
         this.earlierWrites = earlierWrites;
         this.onAppended = onAppended;
     }
 
-    /** Completes, on the claim's thread, once the entry is certified. It fails only if the claim is lost. */
+    /** Completes, on the claim's thread, once the entry is certified. It fails only if the claim is lost, or the app revoked. */
     public CompletableFuture<Void> append(byte[] entry, long keepUntilMillis) {
+        if (end != null) {
+            return CompletableFuture.failedFuture(end);
+        }
         var written = new CompletableFuture<Void>();
         unwritten.add(new Unwritten(new Entry(entry, keepUntilMillis), written));
         onAppended.run();
         return written;
+    }
+
+    /** One value that every write repeats. It is the last holder's until {@link #setNote} is called. */
+    public byte[] note() {
+        return note;
+    }
+
+    /** Completes, like {@link #append}, once this note or a later one is certified. */
+    public CompletableFuture<Void> setNote(byte[] bytes) {
+        if (end != null) {
+            return CompletableFuture.failedFuture(end);
+        }
+        if (!Arrays.equals(bytes, note)) {
+            note = bytes;
+            if (!isNoteUnwritten) {
+                isNoteUnwritten = true;
+                noted = new CompletableFuture<>();
+                onAppended.run();
+            }
+        }
+        return noted;
     }
 
     /** What earlier gateways appended, oldest first. Only the first call returns any. */
@@ -92,7 +137,7 @@ public final class HandoverLog {
     }
 
     boolean hasUnwritten() {
-        return !unwritten.isEmpty();
+        return !unwritten.isEmpty() || isNoteUnwritten;
     }
 
     byte[] encode() {
@@ -101,12 +146,16 @@ public final class HandoverLog {
         pages.subList(0, Math.max(0, pages.size() - MAX_ENTRIES / ENTRIES_PER_PAGE))
                 .clear();
         newest.removeIf(entry -> entry.keepUntilMillis < now);
-        while (hasUnwritten() && newest.size() < MAX_ENTRIES_PER_WRITE) {
+        while (!unwritten.isEmpty() && newest.size() < MAX_ENTRIES_PER_WRITE) {
             Unwritten next = unwritten.remove();
             newest.add(next.entry);
             beingWritten.add(next.written);
         }
-        return new ByteWriter().list(pages).list(newest).toArray();
+        if (isNoteUnwritten) {
+            isNoteUnwritten = false;
+            beingWritten.add(noted);
+        }
+        return new ByteWriter().list(pages).list(newest).bytes(note).toArray();
     }
 
     /** What {@link #encode} returned last is certified at this offset. */
@@ -123,26 +172,32 @@ public final class HandoverLog {
     }
 
     void fail(Throwable error) {
+        end = error;
         var waiting = new ArrayList<>(beingWritten);
+        waiting.add(noted);
         unwritten.forEach(entry -> waiting.add(entry.written));
         waiting.forEach(written -> written.completeExceptionally(error));
     }
 
-    /** Goes on from what the last holder wrote. The pages are read one by one, which no member takes for a flood. */
+    /** Goes on from what the last holder wrote. */
     CompletableFuture<Void> restore(byte[] bytes, Executor thread) {
         Contents last = Contents.of(bytes);
+        long now = System.currentTimeMillis();
+        List<Page> kept =
+                last.pages.stream().filter(page -> page.keepUntilMillis >= now).toList();
         var entries = new ArrayList<Entry>();
         CompletableFuture<Void> read = CompletableFuture.completedFuture(null);
-        for (Page page : last.pages) {
-            if (page.keepUntilMillis >= System.currentTimeMillis()) {
-                read = read.thenCompose(_ -> earlierWrites.apply(page.offset))
-                        .thenAccept(value -> value.ifPresent(earlier -> entries.addAll(Contents.of(earlier).newest)));
-            }
+        for (List<Page> some :
+                kept.stream().gather(Gatherers.windowFixed(PAGES_AT_ONCE)).toList()) {
+            read = read.thenCompose(_ -> Futures.forEach(some, page -> earlierWrites.apply(page.offset)))
+                    .thenAccept(values -> values.forEach(
+                            value -> value.ifPresent(earlier -> entries.addAll(Contents.of(earlier).newest))));
         }
         return read.thenRunAsync(
                 () -> {
                     pages.clear();
                     pages.addAll(last.pages);
+                    note = last.note;
                     newest.clear();
                     newest.addAll(last.newest);
                     entries.addAll(last.newest);

@@ -8,12 +8,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.OutOfOrderSequenceException;
+import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.protocol.Errors;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.claim.HandoverLog;
 import org.tallystick.gateway.claim.ServingClaim;
+import org.tallystick.gateway.wire.ClientSoftware;
 import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
@@ -35,6 +41,7 @@ final class IdempotentProducers implements ProducerState.Runs {
     private final Executor thread;
     private final Duration idle;
     private final SharedIds ids;
+    private final Doubts doubts;
 
     /** The one that was used the longest ago comes first. */
     private final Map<Key, ProducerState> states = new LinkedHashMap<>(16, 0.75f, true);
@@ -47,32 +54,39 @@ final class IdempotentProducers implements ProducerState.Runs {
         this.thread = thread;
         this.idle = idle;
         this.ids = new SharedIds(client, claim, thread, idle);
+        this.doubts = new Doubts(thread, idle);
     }
 
     /**
      * @param allowed fails if the batch must not be sent
-     * @param isToldToRetry completes when the batch is answered
+     * @param answered completes when the batch is answered
      */
     CompletableFuture<List<Receipt>> publish(
             TopicPartition partition,
             IncomingBatch batch,
             CompletableFuture<Topic> allowed,
-            CompletableFuture<Boolean> isToldToRetry) {
+            CompletableFuture<Errors> answered) {
         return CompletableFuture.supplyAsync(
                         () -> {
                             // The claim need not be confirmed again: a gateway that has been replaced can begin no run.
                             if (inherited.isCompletedExceptionally()) {
-                                inherited = claim.confirmed().thenRunAsync(this::inherit, thread);
+                                inherited = asTheHolder().thenRunAsync(this::inherit, thread);
                             }
                             CompletableFuture<Void> loaded = inherited;
                             forgetIdle();
                             ProducerState state = stateOf(new Key(batch.producerId(), partition));
                             CompletableFuture<Topic> ready = allowed.thenCompose(topic -> loaded.thenApply(_ -> topic));
-                            return state.refusals.putOffIfEarly(batch, state.publish(batch, ready), isToldToRetry);
+                            CompletableFuture<List<Receipt>> outcome =
+                                    state.publish(batch, ready).exceptionallyCompose(this::failAsTheHolder);
+                            // The Java client renumbers one partition only, and does not say when it has given a batch
+                            // up.
+                            if (batch.sender() != ClientSoftware.JAVA) {
+                                outcome = doubts.putOffIfEarly(partition, batch, outcome, answered);
+                            }
+                            return state.refusals.putOffIfEarly(batch, outcome, answered);
                         },
                         thread)
-                .thenCompose(receipts -> receipts)
-                .exceptionallyCompose(this::failAsTheHolder);
+                .thenCompose(receipts -> receipts);
     }
 
     /**
@@ -80,9 +94,24 @@ final class IdempotentProducers implements ProducerState.Runs {
      * renumbers it, while a gateway that has been replaced does not know what its successor has logged.
      */
     private <T> CompletableFuture<T> failAsTheHolder(Throwable error) {
-        return KafkaErrors.causeOf(error) instanceof OutOfOrderSequenceException
-                ? claim.confirmed().thenCompose(_ -> CompletableFuture.failedFuture(error))
+        return KafkaErrors.asKafkas(error) instanceof OutOfOrderSequenceException
+                ? asTheHolder().thenCompose(_ -> CompletableFuture.failedFuture(error))
                 : CompletableFuture.failedFuture(error);
+    }
+
+    /**
+     * P4: an error of the claim speaks of the claim's register. A producer would take a conflict there for one of its batch, and a
+     * trimmed write for its acknowledgement, so it is only told to retry. If the register cannot even be created, no gateway has
+     * ever sent its batch, and it is told why.
+     */
+    private CompletableFuture<Void> asTheHolder() {
+        return claim.confirmed().exceptionally(error -> {
+            ApiException cause = KafkaErrors.asKafkas(error);
+            throw cause instanceof RetriableException || cause instanceof PolicyViolationException
+                    ? cause
+                    : new TimeoutException(
+                            "This gateway cannot tell whether it still serves the app. " + cause.getMessage());
+        });
     }
 
     private ProducerState stateOf(Key key) {
@@ -98,19 +127,21 @@ final class IdempotentProducers implements ProducerState.Runs {
             }
             if (!state.isBusy()) {
                 oldestFirst.remove();
+                doubts.forget(state.producerId, state.partition);
             }
         }
     }
 
     @Override
-    public CompletableFuture<Void> store(ProducerState producer, SequenceRun run) {
+    public CompletableFuture<Void> store(ProducerState producer, SequenceRun run, long lateUpTo) {
         runCount++;
         var out = new ByteWriter().i64(producer.producerId).u16(producer.epoch());
         out.string(producer.partition.topic()).u32(producer.partition.partition());
         out.i64(run.id.instance())
                 .i64(run.id.expiresAtMillis())
                 .i64(run.firstPosition)
-                .i64(run.firstSequence);
+                .i64(run.firstSequence)
+                .i64(lateUpTo);
         return claim.handover().append(out.toArray(), ids.forgottenAtMillis(run.id));
     }
 
@@ -122,7 +153,15 @@ final class IdempotentProducers implements ProducerState.Runs {
             short epoch = (short) in.u16();
             var partition = new TopicPartition(in.string(Names.MAX_LENGTH), in.u32());
             var run = new SequenceRun(new SharedIds.Id(in.u64(), in.u64()), in.u64(), in.u64(), false);
-            stateOf(new Key(producerId, partition)).inherit(epoch, run);
+            long lateUpTo = in.i64();
+            ProducerState state = stateOf(new Key(producerId, partition));
+            SequenceRun holder = holders.get(new Place(run.id, partition));
+            if (lateUpTo > 0 && holder != null && state.isLastRun(holder)) {
+                holder.inheritLate(lateUpTo);
+                continue;
+            }
+            run.inheritLate(lateUpTo);
+            state.inherit(epoch, run);
             // An ID is passed on only when all before is acknowledged, so the earlier run ends just where this one
             // begins.
             SequenceRun earlier = holders.put(new Place(run.id, partition), run);

@@ -18,6 +18,7 @@ import org.apache.kafka.common.errors.NotEnoughReplicasException;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.Publisher;
 import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.Content;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
@@ -25,6 +26,7 @@ import org.tallystick.gateway.claim.ServingClaim;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.StepQueue;
 import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.RowRemoval;
 
 /**
  * The few expiring publisher IDs that all of an app's idempotent producers share. A partition has room for only so many, and
@@ -102,6 +104,17 @@ final class SharedIds {
     /** A successor may send under an ID until it expires, and such a batch too must be recognised when it comes again. */
     long forgottenAtMillis(Id id) {
         return id.expiresAtMillis + halfLifeMillis;
+    }
+
+    /** No member's clock can still take it for valid. */
+    static boolean isLongExpired(Id id) {
+        return System.currentTimeMillis() > id.expiresAtMillis + RowRemoval.GRACE_MILLIS;
+    }
+
+    /** The log can prove how far an expired ID came only for as long as it keeps the checkpoint that followed. */
+    CompletableFuture<Boolean> isTrimmedPastExpiry(Id id, TopicPartition partition) {
+        return Futures.on(thread, client.span(partition))
+                .thenApply(span -> span.start().batch().timeMillis() >= id.expiresAtMillis);
     }
 
     /**
@@ -218,6 +231,10 @@ final class SharedIds {
                 id,
                 _ -> client.newPublisher(PublisherOptions.DEFAULT.withId(
                         id.instance, id.expiresAtMillis, claim.term() * SESSIONS_PER_TERM)));
+    }
+
+    PinnedBatch pin(Id id, TopicPartition partition, long firstSequence, List<Content> contents) {
+        return new PinnedBatch(client, publisherOf(id), partition, firstSequence, contents);
     }
 
     /** If so, no slice of an earlier gateway can follow it under that ID in that partition. */

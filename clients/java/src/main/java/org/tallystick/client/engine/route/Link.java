@@ -153,7 +153,7 @@ public final class Link implements Network.Receiver {
         partAtMicros = scheduler.now();
     }
 
-    long heardAtMicros() {
+    public long heardAtMicros() {
         return heardAtMicros;
     }
 
