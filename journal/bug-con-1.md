@@ -21,5 +21,9 @@ Random seeds missed it too, because a disk was seldom lost just after a placemen
 With the old rule (`rejoins-on-a-lock-in-a-storm`) the first seed to fail was 166, in which an honest leader proposed twice. All runs also check that amnesia ends only above every view that the node had voted in.
 Random runs still have no recoveries.
 
+**Progress.** With this rule and those of FORK-2 to FORK-4, `ProgressTest` passes, in about the time that it took before. Of about 1,700 seeds, spread over `--rosters`, `--politics`, `--amnesia` and
+up to three groups, none broke a rule of safety, and none was stuck on a rejoin. Eight failed because an honest leader was accused, or expired records stayed too long. All eight are among the third of the seeds whose clocks
+stay up to 28 s apart in the calm, and the five that were run again with closer clocks passed. Their cause has not been confirmed.
+
 **Cost.** Where the view in which a node rejoins inherits an uncertified batch, the node waits for that batch's certificate. The q members that echo are enough to make it.
 If an echoed lock is never certified, the node asks for another view after three periods, as it does when an echo is lost.
