@@ -23,3 +23,6 @@ Random runs still have no recoveries.
 
 **Cost.** Where the view in which a node rejoins inherits an uncertified batch, the node waits for that batch's certificate. The q members that echo are enough to make it.
 If an echoed lock is never certified, the node asks for another view after three periods, as it does when an echo is lost.
+
+**Second reading.** By reading, the rule holds through a second loss, and through locks that a recovery has reset. `RejoinPastALoneLockTest` gives one member alone a lock in an idle partition. The wiped node then rejoined
+in 1 s, or in 30 s under a leader that left the lock out. But a leader that made a new such lock in every view kept it out: see [NEW-CORE-3](bug-new-core-3.md).

@@ -18,3 +18,6 @@ As first written, that test demanded that the victim cast its first vote on the 
 no longer demands it, and in the control a quorum has the topic before the link fails. Both still demand exactly one PREPARE in the end, and with the old rule the test finds two.
 
 **Cost.** A heartbeat has 8 bytes more. In a following group a node speaks up to two heartbeats (200 ms) later in a new topic and after its start, and its batches name a new governance height that much later. Group 0 is not affected.
+
+**Second reading.** The changed reproducer was compared with the first. Its last assertion is the same, the control still demands the first vote, and the vote that it no longer demands is the one that was unsafe. The proof took for granted that
+every loss of a height is noticed and made good. Tests found two that were not: [NEW-CORE-1](bug-new-core-1.md) and [NEW-CORE-2](bug-new-core-2.md).

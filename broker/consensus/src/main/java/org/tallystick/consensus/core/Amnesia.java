@@ -140,20 +140,24 @@ public final class Amnesia {
      * forgotten help is locked by one of the members that echo, so the node must have certified as much as each has locked.
      * A lock of its own would not do: it must also know again what that batch decided, such as a placement or a change of keys.
      * Heights say nothing in the views of a recovery that it does not know, where its log may be a lost branch.
+     * An earlier view's echoes still count, or a lying leader could lock one member further ahead in each new view (P8).
      */
     void rejoinIfSafe(Partition partition) {
         if (!partition.hasForgotten() || eligibility.recovery().enacted().endsBefore(partition.view())) {
             return;
         }
         var nonce = new Statement.Echo(seat.member(), boot);
-        long covered = partition.viewVotes().viewChangesFor(partition.view()).stream()
+        ViewVotes votes = partition.viewVotes();
+        votes.viewChangesFor(partition.view()).stream()
                 .filter(signed -> signed.signer() != seat.member())
                 .map(Signed::statement)
                 .filter(viewChange -> viewChange.echoes().contains(nonce))
-                .map(Statement.ViewChange::lock)
-                .filter(lock -> lock.height() <= partition.certifiedHeight())
-                .count();
-        if (covered >= seat.quorum()) {
+                .mapToLong(viewChange -> viewChange.lock().height())
+                .sorted()
+                .skip(seat.quorum() - 1)
+                .findFirst()
+                .ifPresent(height -> votes.heightToRejoin = Math.min(votes.heightToRejoin, height));
+        if (votes.heightToRejoin <= partition.certifiedHeight()) {
             partition.rejoin();
         }
     }

@@ -145,7 +145,9 @@ public final class Core {
     public void onHeartbeat(int member, Heartbeat heartbeat) {
         Heartbeat.Survey survey = heartbeat.survey();
         if (survey != null && survey.askerBoot() == boot) {
-            recoveries.onSurvey(member, survey.recovery());
+            if (recoveries.onSurvey(member, survey.recovery()) && follower != null) {
+                follower.onRecoveryLearned();
+            }
             amnesia.onSurvey(member, survey);
         }
         if (follower != null) {
@@ -158,6 +160,11 @@ public final class Core {
         if (follower != null) {
             follower.onSendingHeartbeat(number);
         }
+    }
+
+    /** True if its heartbeats may say which of a peer's it has had, and so stand for its governance height. Otherwise it sees to that. */
+    public boolean ensureHeightSigned() {
+        return follower == null || follower.ensureHeightSigned();
     }
 
     public void onNewView(Partition partition, NewView start, int keysThrough) {

@@ -25,8 +25,11 @@ final class GovernanceFollower {
     /** The height that each of the next two flushes will put on the disk. The log may grow during every one of them. */
     private final Map<Long, Long> heightByFlush = new HashMap<>();
 
-    private final SharedHeight sharedHeight;
+    private SharedHeight sharedHeight;
     private long syncedHeight;
+
+    /** The flush that put that height on the disk, or the first if it was there at the start. */
+    private long syncedByFlush;
 
     GovernanceFollower(
             Partitions partitions,
@@ -62,6 +65,8 @@ final class GovernanceFollower {
         }
         groupCommit.record(new JournalRecord.Adopted(range.certificate().bare()));
         heightByFlush.put(groupCommit.flushOfLatestRecord(), partitions.governanceHeight());
+        // The envelope goes with the same sync, so that a growing log never keeps this node from confirming heartbeats.
+        ensureSignedSince(groupCommit.flushOfLatestRecord());
         effects.certified(range.batches(), () -> range);
     }
 
@@ -75,7 +80,27 @@ final class GovernanceFollower {
 
     void onSynced(long height) {
         syncedHeight = height;
+        syncedByFlush = height == 0 ? 0 : Math.max(1, shared.groupCommit().flushesDone());
         shared.listener().onGovernanceSynced(height);
+    }
+
+    /**
+     * Peers rely on its height once it confirms their heartbeats. A disk that lacks that height must then be known for an old one, and
+     * only an envelope that was signed since can show that. A node may otherwise sign none for as long as its group is idle (P7).
+     */
+    boolean ensureHeightSigned() {
+        return ensureSignedSince(syncedByFlush);
+    }
+
+    /** No envelope may raise the counter of a disk that may yet prove to be an old one. */
+    private boolean ensureSignedSince(long flush) {
+        return shared.eligibility().isDiskVouchedFor() && shared.groupCommit().ensureSignedSince(flush);
+    }
+
+    /** A recovery excuses the loss of its reporters' disks, so they need not get back what they had before it (P7). */
+    void onRecoveryLearned() {
+        sharedHeight = new SharedHeight(shared.seat());
+        shared.eligibility().onGovernanceShared(0);
     }
 
     void onSendingHeartbeat(long number) {

@@ -23,16 +23,19 @@ final class Recoveries {
         this.effects = effects;
     }
 
-    /** A node that missed a recovery, or has lost its disk since, takes it from f + 1 peers, one of which is honest. */
-    void onSurvey(int member, RecoveryBases theirs) {
+    /** A node that missed a recovery, or has lost its disk since, takes it from f + 1 peers, one of which is honest. Returns true if it does so now. */
+    boolean onSurvey(int member, RecoveryBases theirs) {
         if (theirs.number() <= shared.eligibility().recovery().enacted().number()) {
-            return;
+            return false;
         }
         claimed.put(member, theirs);
-        if (Collections.frequency(claimed.values(), theirs) > shared.seat().maxFaulty()) {
+        boolean isBelieved =
+                Collections.frequency(claimed.values(), theirs) > shared.seat().maxFaulty();
+        if (isBelieved) {
             claimed.values().removeIf(other -> other.number() <= theirs.number());
             follow(theirs);
         }
+        return isBelieved;
     }
 
     /** True if the member has stated, since this start, a recovery that this replica does not know. */

@@ -25,6 +25,9 @@ public final class ViewVotes {
     @Nullable
     NewView start;
 
+    /** With amnesia: the least certified height that covers the locks in a quorum's echoes for one view. See {@link Amnesia}. */
+    long heightToRejoin = Long.MAX_VALUE;
+
     private final @Nullable Ask[] asks;
 
     ViewVotes(int members) {

@@ -68,6 +68,7 @@ public final class Heartbeats {
         number++;
         var fitness = new Heartbeat.Fitness(hasRoom(), env.wallMillis());
         core.onSendingHeartbeat(number);
+        boolean mayConfirm = core.ensureHeightSigned();
         // A slice is queued twice, as a relay and in a proposal.
         long strainMicros = strain.micros() + 2 * lanes.sharedMicros();
         List<Height> changed = PackedHeights.of(certified.takeUnannounced());
@@ -82,7 +83,7 @@ public final class Heartbeats {
                     strainMicros,
                     env.now(),
                     env.now() + peer.clockOffsetMicros,
-                    peer.boot + peer.heartbeatNumber,
+                    peer.boot + (mayConfirm ? peer.heartbeatNumber : 0),
                     fitness);
             env.effects()
                     .send(peer.member, new Heartbeat(env.boot(), number, isFit, wantsSurvey, survey, opinion, heights));

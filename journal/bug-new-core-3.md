@@ -1,0 +1,13 @@
+# NEW-CORE-3: one lying leader kept a wiped member from rejoining
+
+**How it showed.** In a test, written after reading the fix of [CON-1](bug-con-1.md). One liar led an idle partition, and gave the wiped node no echo. In each view it certified one batch, and gave one honest member alone a lock on three more.
+The wiped node had not rejoined after 15 views, and nothing would have ended that. Until it does, it leads nothing and is no witness for another's rejoining.
+
+**Cause.** The node had to certify as high as the locks that were echoed for its *present* view. Each attempt to rejoin brought a new view, and with it a higher lock. A lock that is stuck is shown to the others after 30 s, but each certificate restarts that wait.
+
+**Fix.** The node keeps the lowest height that any one view's quorum of echoes has demanded (`ViewVotes.heightToRejoin`). The proof of P7 asks no more: views only rise, so the node is still above all that it has forgotten.
+Now the liar must either certify up to that height, or let the lock be shown.
+
+**Test.** `RejoinPastALoneLockTest#andIfItCertifiesOneBatchInEachViewAndLocksThatMemberFurtherAhead`, which failed before the fix.
+
+**Cost.** None. A liar can still delay the rejoining, by up to 30 s for each of the at most 256 batches that a lock may be ahead.
