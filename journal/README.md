@@ -213,6 +213,7 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-kn-6](bug-kn-6.md) | KN-6: a publisher whose clock was ahead at its start never resumed |
 | [bug-kn-7](bug-kn-7.md) | KN-7: with no fit leader, views changed as fast as the network allowed |
 | [bug-kn-8](bug-kn-8.md) | KN-8: a liar took a new member's namespace while its admission was voted on |
+| [bug-kn-10](bug-kn-10.md) | KN-10: a subscriber with a position on a lost branch waited in silence |
 | [bug-kn-11](bug-kn-11.md) | KN-11: history took 3.4 times its charge in partitions with many rows |
 | [bug-kn-12](bug-kn-12.md) | KN-12: a member with more than about 50 nodes could not be replaced |
 | [bug-kn-13](bug-kn-13.md) | KN-13: an honest leader was accused after a power cut in which it alone had entered the next view |
@@ -222,9 +223,12 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-lib-6](bug-lib-6.md) | LIB-6: a silent home kept a message out, behind an older one that could not be logged |
 | [bug-lib-7](bug-lib-7.md) | LIB-7: a silent home kept a default publisher out of a partition whose time was ahead |
 | [bug-lib-8](bug-lib-8.md) | LIB-8: a lying home trickled or hid the governance log, so that a client found no topic |
+| [bug-lib-9](bug-lib-9.md) | LIB-9: a home could trickle a backlog that was read in stripes |
 | [bug-lib-10](bug-lib-10.md) | LIB-10: one liar made `Start.end()` start at offset 0 |
+| [bug-lib-11](bug-lib-11.md) | LIB-11: a home that kept changing its standing held a subscriber for ever |
 | [bug-lib-12](bug-lib-12.md) | LIB-12: a publisher that had been paused stayed with a frozen home |
 | [bug-lib-13](bug-lib-13.md) | LIB-13: a fenced publisher with a given session resent its slice for ever |
+| [bug-lib-14](bug-lib-14.md) | LIB-14: a home could hide one partition among busy ones, or from a slow reader |
 | [bug-lib-15](bug-lib-15.md) | LIB-15: closing a subscriber failed the client's other calls |
 | [bug-lib-16](bug-lib-16.md) | LIB-16: one long note made all of a reader's saved positions unreadable |
 | [bug-lib-17](bug-lib-17.md) | LIB-17: a register stored whatever the application's array held later |
@@ -236,12 +240,16 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-lib-23](bug-lib-23.md) | LIB-23: the second of two `status()` calls said that no member answered |
 | [bug-net-1](bug-net-1.md) | NET-1: a distant member that missed seconds of a busy partition never caught up, and called itself ready |
 | [bug-net-2](bug-net-2.md) | NET-2: a burst of large messages filled narrow links with copies, and all partitions stopped for minutes |
+| [bug-net-3](bug-net-3.md) | NET-3: a subscriber on a slow line never got past a large message |
 | [bug-new-commands-1](bug-new-commands-1.md) | NEW-COMMANDS-1: a node started with a heap that two liars could fill |
 | [bug-new-commands-2](bug-new-commands-2.md) | NEW-COMMANDS-2: small faults of the commands and the node's process |
+| [bug-new-core-1](bug-new-core-1.md) | NEW-CORE-1: in a following group, a restored backup made another member vote twice |
+| [bug-new-core-2](bug-new-core-2.md) | NEW-CORE-2: in a following group, a node relied on disks whose loss a recovery had excused |
+| [bug-new-core-3](bug-new-core-3.md) | NEW-CORE-3: one lying leader kept a wiped member from rejoining |
 | [bug-new-gateway-1](bug-new-gateway-1.md) | NEW-GATEWAY-1: batches that a recovery had lost could reach a Kafka consumer unmarked |
 | [bug-new-gateway-2](bug-new-gateway-2.md) | NEW-GATEWAY-2: after a restart, a retry with new timestamps is not recognised if the app may not read the topic |
 | [bug-new-library-1](bug-new-library-1.md) | NEW-LIBRARY-1: `Register.replace` could overwrite a value that `latest` had not shown |
-| [bug-new-library-2](bug-new-library-2.md) | NEW-LIBRARY-2: two long governance commands could share a slice, and `proveExtension` called the start of a log expired |
+| [bug-new-library-2](bug-new-library-2.md) | NEW-LIBRARY-2: `proveExtension` called the start of a log expired |
 | [bug-new-library-3](bug-new-library-3.md) | NEW-LIBRARY-3: one member could make an export or an audit last for weeks |
 | [bug-new-publishing-1](bug-new-publishing-1.md) | NEW-PUBLISHING-1: two governance commands of one client could share a slice |
 | [bug-ops-1](bug-ops-1.md) | OPS-1: one member's apps could run a node out of memory by pinging and not reading |
