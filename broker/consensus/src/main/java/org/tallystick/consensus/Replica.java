@@ -625,6 +625,7 @@ public final class Replica {
         @Override
         public void onAbandoned(Batch batch, int member) {
             uncertifiedBytes.onAbandoned(member, batch, clock.now);
+            partitions.ifHosted(batch.partition(), checkpointSchedule::onAbandoned);
         }
 
         @Override

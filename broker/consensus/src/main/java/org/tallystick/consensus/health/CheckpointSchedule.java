@@ -56,6 +56,25 @@ public final class CheckpointSchedule {
                                 >= timeout.timesOf(partition).backOff(QUIET_MICROS));
     }
 
+    /**
+     * Liars may hold a lock on a batch that this replica has let go of, and no share or rate can refuse a lock. Any later certificate makes
+     * it void, so a checkpoint is wanted if none comes. Otherwise they could save one up in every idle partition, and show them all when they liked (P9).
+     */
+    public void onAbandoned(Partition partition) {
+        PartitionTimes times = timeout.timesOf(partition);
+        times.abandonedAt = times.abandonedAt == Clock.NEVER ? env.now() : times.abandonedAt;
+    }
+
+    private void wantIfAbandoned(Partition partition, PartitionTimes times) {
+        long lastMillis = partition.chain.lastCheckpointMillis();
+        if (times.abandonedAt != Clock.NEVER
+                && env.since(times.abandonedAt) > Timings.LONGEST_DELAY_MICROS
+                && times.wantedMillis <= lastMillis) {
+            // A liar may have dated the last one ahead.
+            times.wantedMillis = Math.max(env.wallMillis(), lastMillis + 1);
+        }
+    }
+
     public void onWanted(CheckpointsWanted wanted) {
         for (CheckpointsWanted.Entry entry : wanted.entries()) {
             partitions.ifHosted(entry.partition(), partition -> {
@@ -67,7 +86,7 @@ public final class CheckpointSchedule {
         }
     }
 
-    /** True if a publisher waits for a checkpoint to prove that its ID has expired, and voters would take one with this time. */
+    /** True if a checkpoint is wanted, to prove that an ID has expired or to make a lock void, and voters would take one with this time. */
     private boolean isWantedAt(Partition partition, long timeMillis) {
         long wantedMillis = timeout.timesOf(partition).wantedMillis;
         long lastMillis = partition.chain.lastCheckpointMillis();
@@ -92,6 +111,7 @@ public final class CheckpointSchedule {
             cursor = (cursor + 1) % all.size();
             Partition partition = all.get(cursor);
             PartitionTimes times = timeout.timesOf(partition);
+            wantIfAbandoned(partition, times);
             boolean isDue = mayBeDue(partition, partitions.governanceHeightToPropose());
             boolean wasDue = times.checkpointDueSince != Clock.NEVER;
             if (isDue != wasDue) {

@@ -44,6 +44,9 @@ public final class PartitionTimes {
 
     long remindedAt = Clock.NEVER;
 
+    /** When this replica first let go of a batch since the last certificate, or NEVER. */
+    long abandonedAt = Clock.NEVER;
+
     /** The leaders in a row that have been replaced with blame, and left work waiting. */
     int leadersLeft;
 
@@ -110,6 +113,7 @@ public final class PartitionTimes {
 
     public void onCertificate(long now, List<Batch> batches) {
         certifiedAt = now;
+        abandonedAt = Clock.NEVER;
         unfinishedSince = Clock.NEVER;
         for (int i = 0; i < batches.size(); i++) {
             checkpointDueSince = batches.get(i).checkpoint() == null ? checkpointDueSince : Clock.NEVER;

@@ -1,0 +1,92 @@
+package org.tallystick.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.LockChain;
+import org.tallystick.consensus.message.Proposal;
+import org.tallystick.consensus.message.Statement;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Submission;
+import org.tallystick.ledger.proof.LeafSet;
+import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.proof.QuorumProof;
+import org.tallystick.ledger.proof.SignedVote;
+
+/**
+ * A lying leader has three honest members prepare a batch in each of its partitions, and keeps the two liars' votes to itself. No share or
+ * rate can refuse such a lock, so it must not stay good for long (P9).
+ */
+class SavedUpLocksTest {
+    private static final long SECOND = 1_000_000;
+    private static final int MEMBERS = 7;
+    private static final int LEADER = 5;
+    private static final int LED = 4;
+    private static final List<Integer> LIARS = List.of(LEADER, 6);
+    private static final List<Integer> PREPARERS = List.of(0, 1, 2);
+
+    private final MemoryGroup group = new MemoryGroup(MEMBERS);
+    private final MemoryGroup.Host leader = group.hosts.get(LEADER);
+
+    @Test
+    void locksThatHaveBeenSavedForMinutesAreVoid() {
+        assertThat(recordsLoggedByLocksShownAfter(420)).isZero();
+    }
+
+    @Test
+    void thoughTheyWereGood() {
+        assertThat(recordsLoggedByLocksShownAfter(5)).isEqualTo(LED);
+    }
+
+    private long recordsLoggedByLocksShownAfter(int seconds) {
+        group.createPartitions(LED * MEMBERS);
+        List<Integer> partitions =
+                IntStream.range(0, LED).mapToObj(i -> LEADER + i * MEMBERS).toList();
+        LIARS.forEach(liar -> group.hosts.get(liar).sends = message -> !(message instanceof Proposal));
+        List<LockChain> locks = partitions.stream().map(this::saveUpALock).toList();
+        for (int second = 0; second < seconds; second++) {
+            group.runFor(SECOND);
+        }
+
+        locks.forEach(leader::broadcast);
+        group.runFor(10 * SECOND);
+
+        return partitions.stream().mapToLong(group.hosts.getFirst()::nextOffset).sum();
+    }
+
+    private LockChain saveUpALock(int partition) {
+        Submission slice = group.firstSlices(LEADER, partition, IntStream.of(0), new byte[1])
+                .getFirst();
+        ChainHead genesis = ChainHead.genesis(group.roster.exchange(), partition);
+        Batch batch = Batch.after(genesis, 0, 0, group.wallMillis(), 2, List.of(slice.slice()));
+        var proposal = new Proposal(List.of(new Proposal.Entry(0, batch, List.of(slice.authenticator()))));
+        var prepare = new Statement.Vote(Phase.PREPARE, proposal.bundle().id(), LeafSet.ALL);
+        var envelopes = new ArrayList<Envelope>();
+        for (int voter : PREPARERS) {
+            group.hosts.get(voter).reaches = (to, message) -> {
+                if (to == LEADER
+                        && message instanceof Envelope envelope
+                        && envelope.statements().contains(prepare)) {
+                    envelopes.add(envelope);
+                }
+                return true;
+            };
+            leader.deliver(voter, proposal);
+            group.runFor(SECOND / 10);
+        }
+        LIARS.forEach(liar ->
+                envelopes.add(Envelope.sign(group.roster, 0, liar, group.signingKeyOf(liar), List.of(prepare))));
+        List<SignedVote> votes = envelopes.stream()
+                .map(envelope -> new SignedVote(
+                        LeafSet.ALL, envelope.proofOf(envelope.statements().indexOf(prepare))))
+                .toList();
+        var proof = new QuorumProof(
+                Phase.PREPARE, proposal.bundle().leaf(0), proposal.bundle().pathOf(0), votes);
+        return new LockChain(proof, List.of(batch));
+    }
+}
