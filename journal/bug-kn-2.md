@@ -10,8 +10,10 @@ This is also REC-4.
 In a busy partition each checkpoint both marks and trims, and no time suits both the fastest clock and the slowest. So one whose records have waited 20 s too long for it is *late*: it marks later and trims earlier by
 the whole tolerance. That follows from the chain alone, so no format changes. We did not widen the slack itself, which would give a lying leader two minutes in which to make no checkpoint.
 
-**Tests.** `ClocksSecondsApartTest`, with a new case for a busy topic, and `RekeyOfADeletedTopicTest`. From 100,000 on, every third seed of the simulator leaves clocks up to 28 s apart when its storm ends, where all left them within 2 s.
+Slices that wait behind a checkpoint which a clock may refuse no longer count towards accusing its leader. They are left to the partition's timer.
 
-**Cost.** The rule for trimming has changed, so all nodes must run the same version. With a retention under 16 minutes, a late checkpoint keeps data for up to a minute longer, and a lying leader can date a trim 30 s early and so delay it.
-While clocks are further apart than the slack, such a partition still changes leader for each checkpoint that is refused, and the leader whose checkpoint is stuck may be accused.
-So in the seeds with such clocks, the simulator does not check accusations, and gives expired data 90 s more to go. The lower seeds are checked as before.
+**Tests.** `ClocksSecondsApartTest`, with new cases for a busy topic and for accusations, and `RekeyOfADeletedTopicTest`. The simulator's new option `--clocks-apart` leaves clocks up to 28 s apart when a storm ends, and `SeedsTest` runs some seeds with it.
+It gives expired data the 110 s more that [the protocol](../docs/reference/protocol.md#retention) allows.
+
+**Cost.** The rule for trimming has changed, so all nodes must run the same version. With a retention under 16 minutes, a late checkpoint keeps data for up to a minute longer, also if an outage and no clock made it late, and a lying leader can date a trim 30 s early and so delay it.
+While clocks are further apart than the slack, such a partition still changes leader for each checkpoint that is refused.

@@ -146,19 +146,15 @@ final class RandomFaults {
                 : Stream.empty();
     }
 
-    /**
-     * P8 asks only that clocks are within 30 s of each other. These seeds leave them nearly so far apart, with room for a batch to travel.
-     * Less can be demanded of such a calm, so the low seeds, which the tests and the planted bugs replay, are not among them.
-     */
-    static boolean leavesClocksApart(World world) {
-        return world.seed() >= 100_000 && world.seed() % 3 == 0;
+    void end() {
+        end(1_000);
     }
 
-    void end() {
+    /** @param clockErrorMillis how wrong each member's clock may stay, either way */
+    void end(long clockErrorMillis) {
         isRaging = false;
         world.trace("storm", () -> "ends");
         network.heal();
-        long clockErrorMillis = leavesClocksApart(world) ? 14_000 : 1_000;
         for (SimulatedMachine machine : exchange.machines()) {
             machine.storage().cancelFailure();
             machine.storage().setSyncTime(World.MILLISECOND);

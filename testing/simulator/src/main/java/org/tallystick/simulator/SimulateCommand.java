@@ -43,6 +43,11 @@ public final class SimulateCommand implements Callable<Integer> {
     private boolean losesManyDisks;
 
     @Option(
+            names = "--clocks-apart",
+            description = "Leave the members' clocks up to 28 s apart after the faults, and not 2 s.")
+    private boolean leavesClocksApart;
+
+    @Option(
             names = "--costs",
             description = "Instead of faults, show what each of seven members' nodes costs with --groups.")
     private boolean showsCosts;
@@ -103,7 +108,13 @@ public final class SimulateCommand implements Callable<Integer> {
     private Simulation.Outcome run(long seed) {
         try {
             return Simulation.run(
-                    seed, groups, hasPolitics, changesRoster, losesManyDisks, traces ? System.out::println : null);
+                    seed,
+                    groups,
+                    hasPolitics,
+                    changesRoster,
+                    losesManyDisks,
+                    leavesClocksApart,
+                    traces ? System.out::println : null);
         } catch (RuntimeException e) {
             throw new IllegalStateException("The simulator itself failed on seed " + seed, e);
         }

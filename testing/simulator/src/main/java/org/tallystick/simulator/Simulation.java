@@ -39,6 +39,9 @@ public final class Simulation {
             Coverage coverage,
             @Nullable InvariantViolation violation) {}
 
+    /** How much later data may go while clocks are apart. See "Retention" in docs/reference/protocol.md. */
+    private static final long LATER_TRIM_MICROS = 110 * World.SECOND;
+
     // The costly kinds of run, as shares of all seeds.
     private static final double LONG_STORMS = 0.1;
     private static final double BULK = 0.015;
@@ -55,14 +58,21 @@ public final class Simulation {
     private final RandomTraffic traffic;
     private final boolean isStormLong;
     private final boolean losesManyDisks;
+    private final boolean leavesClocksApart;
     private final @Nullable RandomGovernance governance;
 
     /** Null in the runs in which the roster stays as it is. */
     private final @Nullable RandomRosterChanges rosterChanges;
 
     private Simulation(
-            World world, int groupCount, boolean hasPolitics, boolean changesRoster, boolean losesManyDisks) {
+            World world,
+            int groupCount,
+            boolean hasPolitics,
+            boolean changesRoster,
+            boolean losesManyDisks,
+            boolean leavesClocksApart) {
         this.losesManyDisks = losesManyDisks;
+        this.leavesClocksApart = leavesClocksApart;
         this.world = world;
         dice = world.dice();
         isStormLong = dice.chance(LONG_STORMS);
@@ -107,8 +117,20 @@ public final class Simulation {
             boolean changesRoster,
             boolean losesManyDisks,
             @Nullable Consumer<String> trace) {
+        return run(seed, groups, hasPolitics, changesRoster, losesManyDisks, false, trace);
+    }
+
+    /** The storm may leave the members' clocks nearly as far apart as P8 allows, for good. */
+    public static Outcome run(
+            long seed,
+            int groups,
+            boolean hasPolitics,
+            boolean changesRoster,
+            boolean losesManyDisks,
+            boolean leavesClocksApart,
+            @Nullable Consumer<String> trace) {
         var world = new World(seed, trace);
-        var simulation = new Simulation(world, groups, hasPolitics, changesRoster, losesManyDisks);
+        var simulation = new Simulation(world, groups, hasPolitics, changesRoster, losesManyDisks, leavesClocksApart);
         InvariantViolation violation = null;
         try {
             simulation.run();
@@ -178,10 +200,8 @@ public final class Simulation {
         world.record(Milestone.PROGRESS_RESUMED, "calm");
         memory.forEach(MemoryAudit::awaitRelease);
         if (dice.chance(0.3)) {
-            if (RandomFaults.leavesClocksApart(world)) {
-                // A checkpoint must first become late. It then marks half a minute ahead, of a clock that may be as far
-                // ahead itself.
-                exchange.runFor(90 * World.SECOND);
+            if (leavesClocksApart) {
+                exchange.runFor(LATER_TRIM_MICROS);
             }
             traffic.topics().stream()
                     .filter(topic -> topic.retention().millis() < 10_000)
@@ -314,7 +334,7 @@ public final class Simulation {
         }
         world.repeat(World.SECOND / 4, () -> true, this::noteRecoveries);
         exchange.runFor(durationMicros);
-        storms.forEach(RandomFaults::end);
+        storms.forEach(storm -> storm.end(leavesClocksApart ? 14_000 : 1_000));
         stormy.forEach(StandingAudit::begin);
         separateTwins();
     }

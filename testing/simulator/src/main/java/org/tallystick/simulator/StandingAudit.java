@@ -100,9 +100,7 @@ final class StandingAudit {
     }
 
     private void onSent(SimulatedMachine from, PeerMessage message) {
-        // Clocks that stay apart are an accident that goes on: they get honest leaders' checkpoints refused.
         if (!from.isHonest()
-                || RandomFaults.leavesClocksApart(world)
                 || group.network().latencyMicros() > STEADY_LATENCY_MICROS
                 || !(message instanceof Heartbeat heartbeat)) {
             return;

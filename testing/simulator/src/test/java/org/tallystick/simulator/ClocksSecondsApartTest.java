@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.consensus.env.DiskSpace;
+import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.ledger.governance.Change;
 import org.tallystick.ledger.governance.DeleteTopic;
 import org.tallystick.ledger.governance.Topic;
@@ -85,6 +88,32 @@ class ClocksSecondsApartTest extends SevenMemberStory {
                 .isGreaterThan(30);
         exchange.runUntilAppsAreDone();
         exchange.runUntilExpired(brief);
+    }
+
+    /** Each leader has so many partitions whose checkpoints are refused that it would pass for stuck. */
+    @Test
+    void noLeaderIsAccusedForCheckpointsThatAClockRefuses() {
+        Topic brief = topicOf("brief", 70, new Retention(10_000, Retention.UNLIMITED));
+        member(EAST_BANK).clock().setDateError(-10_000);
+        exchange.runFor(10 * SECOND);
+        Set<Heartbeat> heartbeats = messagesFrom(CUSTOMS, Heartbeat.class);
+
+        for (int round = 0; round < 20; round++) {
+            for (int partition = 0; partition < 70; partition++) {
+                desk.publish(brief, partition, "price " + round + " " + partition, 20);
+            }
+            exchange.runFor(SECOND / 4);
+        }
+        exchange.runUntilAppsAreDone();
+
+        assertThat(member(CUSTOMS).views().values())
+                .as("checkpoints were refused")
+                .anyMatch(view -> view > 0);
+        assertThat(heartbeats.stream()
+                        .filter(beat -> beat.opinion().accused() != 0)
+                        .count())
+                .as("heartbeats that accuse")
+                .isZero();
     }
 
     private void loseTwoMembersAndSkewAClock(int secondsOff) {

@@ -45,6 +45,17 @@ class SeedsTest {
     }
 
     @Test
+    void clocksThatStayFarApartBreakNothing() {
+        List<Simulation.Outcome> outcomes = IntStream.rangeClosed(1, 8)
+                .parallel()
+                .mapToObj(seed -> Simulation.run(seed, 1, seed % 2 == 0, seed % 4 < 2, false, true, null))
+                .toList();
+
+        assertThat(outcomes)
+                .allSatisfy(outcome -> assertThat(outcome.violation()).isNull());
+    }
+
+    @Test
     void aSeedReplaysExactlyWithOrWithoutATrace() {
         for (long seed = 1; seed <= 6; seed++) {
             var first = new ArrayList<String>();

@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.rules.Chain;
 import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.Checkpoint;
+import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.QuorumProof;
@@ -54,6 +56,12 @@ public final class Slot {
 
     int costBytes() {
         return batch.sizeBytes() + OVERHEAD_BYTES;
+    }
+
+    /** True for a checkpoint that voters may refuse for its date, though all clocks are as close as P8 asks. */
+    public boolean needsCloseClocks() {
+        Checkpoint checkpoint = batch.checkpoint();
+        return checkpoint != null && checkpoint.retention().clockSlackMillis() < Retention.MAX_CLOCK_SLACK_MILLIS;
     }
 
     public int proposer() {

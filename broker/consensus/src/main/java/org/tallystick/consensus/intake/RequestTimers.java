@@ -153,6 +153,7 @@ public final class RequestTimers {
                 boolean isSound = queue.first().isSigned() || queue.first().issuer() == env.self();
                 return Math.max(oldest, isSound ? waited : 0);
             } else if (lag.isBehind(queue.partition)
+                    || waitsForClocks(queue.partition)
                     || (oldest == 0 && !queue.first().slice().provesSigned())) {
                 queues.remove();
             } else {
@@ -173,6 +174,15 @@ public final class RequestTimers {
             }
         }
         return oldest;
+    }
+
+    /** An honest leader's checkpoint may be refused for its date. The slices behind it are left to the partition's timer, which accuses nobody. */
+    private static boolean waitsForClocks(Partition partition) {
+        return partition.slots().stream()
+                .anyMatch(slot -> slot.needsCloseClocks()
+                        && !slot.isLocked()
+                        && !slot.isClosed()
+                        && slot.leaf.view() == partition.view());
     }
 
     /** True if it waits for votes or for a view, and not just for its leader to propose it. */

@@ -31,7 +31,6 @@ public final class World {
 
     private final PriorityQueue<Event> events = new PriorityQueue<>();
     private final Coverage coverage = new Coverage();
-    private final long seed;
     private final Dice dice;
     private final @Nullable Consumer<String> trace;
     private long maxEvents = MAX_EVENTS;
@@ -41,7 +40,6 @@ public final class World {
 
     /** @param trace takes a line for everything that happens; tracing never changes what happens */
     public World(long seed, @Nullable Consumer<String> trace) {
-        this.seed = seed;
         this.dice = new Dice(seed);
         this.trace = trace;
     }
@@ -118,10 +116,6 @@ public final class World {
     /** Folds bytes and the present time into the fingerprint. */
     public void witness(byte[] bytes) {
         fingerprint = (fingerprint * 1_000_003 + nowMicros) * 1_000_003 + Arrays.hashCode(bytes);
-    }
-
-    public long seed() {
-        return seed;
     }
 
     /** Sums up every message so far, and when it was sent. Two runs of one seed have the same. */
