@@ -8,6 +8,6 @@ The one failure on real nodes was not reproduced, so this is its likely cause. [
 
 **Fix.** Giving up a sound connection by choice resets the count, and so does progress in the governance log.
 
-**Test.** `ShortLivedSubscribersTest`. `KafkaClientsTest` is unchanged.
+**Test.** `ShortLivedSubscribersTest`. `KafkaClientsTest` is unchanged, and passed once on the fix.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ for one: 2 s, 8 s, 32 s, and then the minute that the transport allows a frame. 
 **Sibling.** If the same client published, its acknowledgements waited behind the message too, and its publisher moved the route each time. It now leaves a new member that is sending a long message alone for as
 long, and 2 s more. Its hedges get its slices logged meanwhile.
 
-**Test.** `SlowLineTest`, in simulated time. The case was not rerun with the command line behind `tc`.
+**Test.** `SlowLineTest`, in simulated time. The reproducer on real nodes behind a narrow link, `SlowSubscriberLineTest`, passed once on the fix and was not kept. The case was not rerun with the command line behind `tc`.
 
 **Cost.** A second liar in a row can hold a subscriber for 2 s. On a slow line, about 10 s of download are wasted before the first large message.
