@@ -4,7 +4,7 @@
 
 **Cause.** Only a failed publish told the gateway of the revocation. A subscriber's error became one that clients retry, questions to the members look like an outage, and the claim retried its write for ever.
 
-**Fix.** `GatewayApp` keeps the revocation. Subscribers, queries, batches and the claim report their errors to it, and at "unavailable" it reads the governance log. From then on every use of a partition gets
+**Fix.** `GatewayApp` keeps the revocation. Subscribers, queries, batches and the claim report their errors to it, and it reads the governance log at "unavailable", or when the claim has had no answer for 5 s. From then on every use of a partition gets
 `TOPIC_AUTHORIZATION_FAILED`, and the claim fails whoever waits for it, so groups get `GROUP_AUTHORIZATION_FAILED`.
 
 **Test.** `RevokedGatewayTest`, on real processes.

@@ -111,6 +111,7 @@ public final class ServingClaim {
                 offset ->
                         register.valueAt(offset).thenApply(found -> found.map(value -> Holder.decode(value).handover)),
                 () -> thread.execute(this::work));
+        app.revoked().thenAcceptAsync(this::onRevoked, thread);
     }
 
     /** Only this claim's thread may use it, and only once the claim has been confirmed. */
@@ -146,20 +147,40 @@ public final class ServingClaim {
     }
 
     private void work() {
-        if (isWorking || lost.isDone() || nextConfirmation.isCompletedExceptionally()) {
+        if (isWorking || lost.isDone() || app.revoked().isDone()) {
             return;
         }
         isWorking = true;
         if (timer != null) {
             timer.cancel(false);
         }
+        Future<?> overdue = thread.schedule(app::askIfRevoked, ANSWER_WAIT.toMillis(), TimeUnit.MILLISECONDS);
         Version held = own;
         Futures.attempt(() -> held == null ? acquire(MAX_TRIES) : keep(held))
-                .whenCompleteAsync((_, error) -> onWorked(error), thread);
+                .whenCompleteAsync(
+                        (_, error) -> {
+                            overdue.cancel(false);
+                            onWorked(error);
+                        },
+                        thread);
+    }
+
+    /** No write can succeed any more. Whoever asks from now on gets the error from {@link #nextConfirmation}, which stays. */
+    private void onRevoked(ClientException revocation) {
+        validUntilNanos = System.nanoTime();
+        handover.fail(revocation);
+        nextConfirmation.completeExceptionally(revocation);
     }
 
     private void onWorked(@Nullable Throwable error) {
         isWorking = false;
+        if (error != null) {
+            app.onError(error);
+        }
+        if (app.revoked().isDone()) {
+            onRevoked(app.revoked().resultNow());
+            return;
+        }
         CompletableFuture<Void> waiting = nextConfirmation;
         if (error == null) {
             timer = thread.schedule(
@@ -174,15 +195,6 @@ public final class ServingClaim {
         }
         register.close();
         mustReread = true;
-        app.onError(error);
-        ClientException revocation = app.revocation();
-        if (revocation != null) {
-            // No write can succeed any more. Whoever asks from now on gets this from nextConfirmation.
-            validUntilNanos = System.nanoTime();
-            handover.fail(revocation);
-            waiting.completeExceptionally(revocation);
-            return;
-        }
         if (KafkaErrors.causeOf(error) instanceof ServedElsewhereException end) {
             validUntilNanos = System.nanoTime();
             lost.complete(end);

@@ -32,7 +32,7 @@ public final class GatewayApp {
     private CompletableFuture<?> refreshing = CompletableFuture.completedFuture(null);
 
     private CompletableFuture<?> askingIfRevoked = CompletableFuture.completedFuture(null);
-    private volatile @Nullable ClientException revocation;
+    private final CompletableFuture<ClientException> revoked = new CompletableFuture<>();
 
     public GatewayApp(TallyClient client, String member, AppId id) {
         this.client = client;
@@ -52,19 +52,23 @@ public final class GatewayApp {
         return id;
     }
 
-    /** Null unless the governance log has shown that the credential is revoked, which is for good. */
-    public @Nullable ClientException revocation() {
-        return revocation;
+    /** Completes if the governance log shows that the credential is revoked, which is for good. */
+    public CompletableFuture<ClientException> revoked() {
+        return revoked;
     }
 
-    /**
-     * Call it with the library's errors. Members answer no question of a revoked app, which looks like an outage, so then the
-     * governance log is asked.
-     */
-    public synchronized void onError(Throwable error) {
+    /** Call it with the library's errors. */
+    public void onError(Throwable error) {
         noteIfRevoked(error);
-        if (revocation == null && KafkaErrors.is(Failure.UNAVAILABLE, error) && askingIfRevoked.isDone()) {
-            askingIfRevoked = client.governance().read(_ -> true).whenComplete((_, answer) -> noteIfRevoked(answer));
+        if (KafkaErrors.is(Failure.UNAVAILABLE, error)) {
+            askIfRevoked();
+        }
+    }
+
+    /** Members answer no question of a revoked app, which looks like an outage. Only the governance log tells the two apart. */
+    public synchronized void askIfRevoked() {
+        if (!revoked.isDone() && askingIfRevoked.isDone()) {
+            askingIfRevoked = client.governance().read(_ -> true).whenComplete((_, error) -> noteIfRevoked(error));
         }
     }
 
@@ -72,7 +76,7 @@ public final class GatewayApp {
         if (error != null
                 && KafkaErrors.causeOf(error) instanceof ClientException known
                 && known.failure() == Failure.REVOKED) {
-            revocation = known;
+            revoked.complete(known);
         }
     }
 
@@ -117,9 +121,8 @@ public final class GatewayApp {
      * that in any case: this only finds the right error for the client.
      */
     public CompletableFuture<TopicPartition> partition(@Nullable String topic, int index, Right right) {
-        ClientException revoked = revocation;
-        if (revoked != null) {
-            return CompletableFuture.failedFuture(KafkaErrors.asKafkas(revoked));
+        if (revoked.isDone()) {
+            return CompletableFuture.failedFuture(KafkaErrors.asKafkas(revoked.resultNow()));
         }
         return topic(topic)
                 .thenCompose(found -> allows(found, right)
