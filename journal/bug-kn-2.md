@@ -17,3 +17,6 @@ It gives expired data the 110 s more that [the protocol](../docs/reference/proto
 
 **Cost.** The rule for trimming has changed, so all nodes must run the same version. With a retention under 16 minutes, a late checkpoint keeps data for up to a minute longer, also if an outage and no clock made it late, and a lying leader can date a trim 30 s early and so delay it.
 While clocks are further apart than the slack, such a partition still changes leader for each checkpoint that is refused.
+
+**Not settled.** Of 217 seeds with `--clocks-apart`, two still had an honest leader accused (3069 and 3112, with `--amnesia --groups 2`; they replay differently since). Both had drawn the simulator's tiny limit on uncertified batches,
+which a refused checkpoint can fill, so that the leader proposes nothing elsewhere. That is the likely cause, and the real limit is thousands of times larger, but we did not confirm it.

@@ -281,16 +281,23 @@ public final class SimulatedExchange {
 
     /** Until every record that the topic has now is trimmed, as it must be if its retention is short. A liar may add more. */
     public void runUntilExpired(Topic topic) {
+        runUntilExpired(topic, 0);
+    }
+
+    /** @param graceMicros how much longer than the usual patience that may take */
+    void runUntilExpired(Topic topic, long graceMicros) {
         Map<Integer, Long> endOffsets = IntStream.range(0, topic.partitionCount())
                 .mapToObj(topic::partitionId)
                 .collect(Collectors.toMap(
                         partition -> partition, context.checker().apps()::endOffset));
-        await(
-                Invariant.EXPIRED_DATA_GOES,
-                () -> endOffsets.entrySet().stream()
-                        .filter(end -> context.messageRecord().trimmedOffsets(end.getKey()) < end.getValue())
-                        .map(end -> "partition " + end.getKey() + " keeps records that have expired")
-                        .findFirst());
+        Supplier<Optional<String>> kept = () -> endOffsets.entrySet().stream()
+                .filter(end -> context.messageRecord().trimmedOffsets(end.getKey()) < end.getValue())
+                .map(end -> "partition " + end.getKey() + " keeps records that have expired")
+                .findFirst();
+        if (graceMicros > 0) {
+            reaches(() -> kept.get().isEmpty(), graceMicros);
+        }
+        await(Invariant.EXPIRED_DATA_GOES, kept);
     }
 
     /** Until no honest member's history files are much larger than what is not trimmed. The journal has a fixed size. */

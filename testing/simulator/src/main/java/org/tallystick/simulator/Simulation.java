@@ -200,12 +200,10 @@ public final class Simulation {
         world.record(Milestone.PROGRESS_RESUMED, "calm");
         memory.forEach(MemoryAudit::awaitRelease);
         if (dice.chance(0.3)) {
-            if (leavesClocksApart) {
-                exchange.runFor(LATER_TRIM_MICROS);
-            }
+
             traffic.topics().stream()
                     .filter(topic -> topic.retention().millis() < 10_000)
-                    .forEach(exchange::runUntilExpired);
+                    .forEach(topic -> exchange.runUntilExpired(topic, leavesClocksApart ? LATER_TRIM_MICROS : 0));
             groups.forEach(SimulatedExchange::runUntilSpaceIsFreed);
         }
         List<SimulatedMachine> rotten =
