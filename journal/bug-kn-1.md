@@ -15,6 +15,7 @@ Asking the replica replaces the effect `governanceCommitted`, whose copy of the 
 
 **Siblings.** `nextSequence`, the denial of a topic and `Auditor.provenHeight` count only unmarked answers too. `Start.end()` is LIB-10.
 
-**Tests.** `AcknowledgedIsReadTest`, `ReadAfterWriteTest` (with a halted group that has lost three disks), and two in `QueryHandlerTest`.
+**Tests.** `AcknowledgedIsReadTest`, `ReadAfterWriteTest` (with a halted group that has lost three disks), and two in `QueryHandlerTest`. The simulator now demands of every `nextSequence` that it covers what was acknowledged.
+With a `nextSequence` and a `span` after acknowledgements added for the purpose, 243 fresh seeds passed. CHK-1b and CHK-8 were not rerun on real processes.
 
 **Cost.** Latest and HeadProof have one more byte. Each takes a turn of the replica, and in a busy partition up to one round of votes. A member with amnesia no longer counts towards a quorum read. Where a batch cannot be certified, a read takes about 5 s to say so.

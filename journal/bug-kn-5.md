@@ -16,6 +16,7 @@ A slice without records, under the new ID, would have needed no message between 
 **Tests.** `OutageLongerThanAnIdTest` (also with a long halt, a dead leader, a leader that withholds checkpoints and a home that asks for none) and `OutageThatOutlastsAnIdTest`.
 `PublisherIdsTest#withoutAProofTheOutcomeStaysUnknownAndLaterMessagesGoOn` demanded the bug. Its replacement demands the same outcome where the proof really has been trimmed.
 The storms' `ExpiringLoad` no longer allows an unknown outcome in idle partitions or after a halt.
+In one run of the strict `tools/storm outages 1`, all 135,664 messages had an outcome and none had a failure that the storm forbids. A time limit ended it while it read the logs back, so the checker gave no verdict.
 
 **Cost.** A new message between nodes, and one more byte in FinalSequence. A liar, or an app that may publish, can have a checkpoint made once a minute in an idle partition, as a trickle of messages always could.
 Governance commands are not covered: that log is never trimmed, so it makes no checkpoint on request.
