@@ -9,6 +9,7 @@ command. An end or a checkpoint is saved as the position that the subscriber fix
 
 **Siblings.** A first run that prints nothing, and a first run `--from-beginning` followed by one without. A group's name of 70,000 characters is
 refused in words.
+Positions expire 30 days after their last save, so the command saves them again at each start, and daily while it runs.
 
 **Test.** `GroupGoesOnTest`, on real nodes.
 

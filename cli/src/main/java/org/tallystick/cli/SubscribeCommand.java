@@ -30,6 +30,8 @@ final class SubscribeCommand implements Callable<Integer> {
     /** The name is stored with a length of 16 bits, at up to three bytes a character. */
     private static final int MAX_GROUP_CHARACTERS = 10_000;
 
+    private static final Duration RENEWAL = Duration.ofDays(1);
+
     @Parameters(paramLabel = "TOPIC")
     private String topicName = "";
 
@@ -143,7 +145,11 @@ final class SubscribeCommand implements Callable<Integer> {
         OutputStream out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 64 * 1024);
         boolean isTerminal = Terminal.showsOutput();
         long printed = 0;
+        long renewedAtNanos = renew(saved);
         while (printed < max) {
+            if (System.nanoTime() - renewedAtNanos > RENEWAL.toNanos()) {
+                renewedAtNanos = renew(saved);
+            }
             List<Message> messages = poll(subscriber);
             if (messages.isEmpty() && idle != null) {
                 if (max == Long.MAX_VALUE) {
@@ -161,6 +167,14 @@ final class SubscribeCommand implements Callable<Integer> {
                 saved.save(taken.stream().map(Message::positionAfter).toList()).join();
             }
         }
+    }
+
+    /** Positions expire 30 days after their last save. A group of a quiet topic would then start at the end, and skip. */
+    private static long renew(@Nullable SavedPositions saved) {
+        if (saved != null) {
+            saved.save(List.of()).join();
+        }
+        return System.nanoTime();
     }
 
     private void write(Message message, OutputStream out, boolean isTerminal) throws IOException {

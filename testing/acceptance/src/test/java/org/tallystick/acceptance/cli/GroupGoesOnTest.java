@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -13,8 +14,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.tallystick.client.SavedPositions;
 import org.tallystick.client.Subscriber;
 import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.Bookmarks;
+import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Start;
+import org.tallystick.client.model.TopicPartition;
 import org.tallystick.config.ClientProfile;
 
 /** A reader of a group misses nothing that is published while it is away, in whichever partition. */
@@ -74,6 +78,23 @@ class GroupGoesOnTest {
 
         assertThat(rig.tally("subscribe earliest --group app --max 1 --idle 10").lines())
                 .containsExactly("away");
+    }
+
+    /** They would otherwise expire while the topic is quiet. */
+    @Test
+    void aRunThatPrintsNothingSavesThePositionsAgain() {
+        rig.tally("topic create quiet").succeeded();
+        try (TallyClient client =
+                        TallyClient.connect(ClientProfile.read(rig.files().profileFile()), ClientOptions.DEFAULT);
+                SavedPositions saved = client.savedPositions("quiet")) {
+            saved.save(Map.of(new TopicPartition("quiet", 0), new Bookmark(0, null, "")))
+                    .join();
+            Bookmarks before = saved.load().join();
+
+            rig.tally("subscribe quiet --group quiet --max 0").succeeded();
+
+            assertThat(saved.load().join()).isEqualTo(before.asNextNativeSave());
+        }
     }
 
     @Test
