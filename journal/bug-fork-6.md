@@ -12,7 +12,7 @@ lacks that very batch, those credentials may begin no row in that partition. It 
 
 **Siblings.** `ProvenAbsence` no longer takes such a checkpoint as proof that a message was never logged, or the library would have sent it again under a new ID.
 
-**Tests.** `LostRevocationTest`, `EndedRowsTest` for a second decision after the loss, and `SequencerTest#norIfARecoveryHasLostThatRevocation`.
+**Tests.** `LostRevocationTest` for a revocation and a retirement, though not a deletion, `EndedRowsTest` for a second decision after the loss, and `SequencerTest#norIfARecoveryHasLostThatRevocation`.
 
 **Cost.** The format of a checkpoint changed: 4 bytes more, and 57 for each such member. After such a loss, the bar falls on a whole credential, and by chance on one in 64 of that member's others for each one in the set.
 The refusal is `FORBIDDEN`, which the library believes only once the decision has been repeated, so until then its messages time out. A new credential mends it. Without a loss nothing is barred.

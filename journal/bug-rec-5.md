@@ -12,6 +12,6 @@ If decisions are lost all the same, a node logs that a certified batch contradic
 **What remains.** After such a loss, which the authorities must now choose, a rebuilt node that cannot reach the parent group in time, or asks a liar, can still fetch the lost batches, and must then be rebuilt again. That group's topics wait until the governance log is as long as it was.
 `tally status` does not show the contradiction. One copy for each member is asked for, so a group that alone had the very last decisions can be missed.
 
-**Test.** `OtherGroupsAfterALossOfGovernanceTest`, on real processes. It follows the new guide, where the first reproducer followed the old. `LostRevocationTest#aNodeIsRebuiltOnTheKeptBranchThoughItsPeersHostALostTopic` shows the rebuilding.
+**Test.** `OtherGroupsAfterALossOfGovernanceTest`, on real processes. It follows the new guide, where the first reproducer followed the old. `LostRevocationTest#aNodeIsRebuiltOnTheKeptBranchThoughItsPeersHostALostTopic` shows the rebuilding, and the first reproducer passed once on real processes with `--without-other-groups` added.
 
 **Cost.** One more step and one more kind of file in a recovery of group 0. Each member stops one node of another group for it. An empty node that cannot reach the parent group waits 3 s.
