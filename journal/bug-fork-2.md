@@ -14,3 +14,5 @@ By the fix of [CON-1](bug-con-1.md) a peer that has rejoined has the checkpoint 
 
 **Cost.** During a change of keys, a view that rests on the retired key starts at a node only while q − 1 of its peers say that they may vote. Without those no batch could be certified anyway,
 unless some only say so because they are catching up or about to stop. Locks without a retired key are not affected.
+
+**Second reading.** By reading, the rule holds where a peer loses an unsynced rekey certificate, because the honest attesters keep their commits. It did not hold after a recovery that lost the checkpoint, as a test showed: see [NEW-CORE-4](bug-new-core-4.md).

@@ -276,7 +276,9 @@ public final class Replica {
                 for (int i = 0; i < starts.views().size(); i++) {
                     NewView start = starts.views().get(i);
                     int keysThrough = inspected.keysThrough(i);
-                    partitions.ifHosted(start.partition(), in -> core.onNewView(in, start, keysThrough));
+                    int recentKeysThrough = inspected.recentKeysThrough(i);
+                    partitions.ifHosted(
+                            start.partition(), in -> core.onNewView(in, start, keysThrough, recentKeysThrough));
                 }
             }
             case ViewQuery query -> partitions.ifHosted(query.partition(), in -> locks.onViewQuery(sender, in));

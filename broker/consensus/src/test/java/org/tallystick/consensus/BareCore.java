@@ -78,7 +78,7 @@ public final class BareCore implements Clock {
 
     /** The view starts at the next {@link #advance}. */
     public void enter(Partition partition, long view) {
-        core.onNewView(partition, new NewView(view, partition.lock().leaf(), null, List.of()), 0);
+        core.onNewView(partition, new NewView(view, partition.lock().leaf(), null, List.of()), 0, 0);
     }
 
     public void advance() {

@@ -167,14 +167,15 @@ public final class Core {
         return follower == null || follower.ensureHeightSigned();
     }
 
-    public void onNewView(Partition partition, NewView start, int keysThrough) {
-        if (honours(keysThrough, partition)) {
+    public void onNewView(Partition partition, NewView start, int keysThrough, int recentKeysThrough) {
+        if (honours(keysThrough, partition) && !recovery().enacted().disowns(start.view(), recentKeysThrough)) {
             viewChanges.onNewView(partition, start);
         }
     }
 
     public void onLock(int sender, Partition partition, LockChain lock, int keysThrough) {
-        if (honours(keysThrough, partition)) {
+        if (honours(keysThrough, partition)
+                && !recovery().enacted().disowns(lock.proof().leaf().view(), keysThrough)) {
             certification.adopt(partition, lock.proof().bare(), lock.batches(), keysThrough, sender);
         }
     }
@@ -339,10 +340,11 @@ public final class Core {
     /**
      * A quorum had the rekey checkpoint of a change that is complete, and any quorum includes an honest one of them. But one that
      * has lost its disk since has that checkpoint again only once it has rejoined, so only those count who remember their votes.
+     * Nor does one count that has stated a recovery which this replica does not know, as that may have lost the checkpoint.
      */
     private boolean lacksNoCompleteRekeying(Partition partition) {
         long notAhead = IntStream.range(0, seat.size())
-                .filter(member -> member != seat.member())
+                .filter(member -> member != seat.member() && !recoveries.isAhead(member))
                 .filter(member -> peers.remembersItsVotes(member) && peers.holdsAllOf(member, partition))
                 .count();
         return peers.isCurrent() && !partition.hasForgotten() && notAhead + 1 >= seat.quorum();

@@ -25,6 +25,7 @@ public final class InspectedMessage {
     ProvenOffence proven;
 
     List<Integer> keysThrough = List.of();
+    List<Integer> recentKeysThrough = List.of();
     private final List<BadSignature> badSignatures = new ArrayList<>(0);
 
     InspectedMessage(int sender, PeerMessage message, Roster roster) {
@@ -49,6 +50,11 @@ public final class InspectedMessage {
     /** For each new view, or for a lock chain: the last epoch in which none of the keys behind it was retired. */
     public int keysThrough(int index) {
         return keysThrough.get(index);
+    }
+
+    /** For each new view: the same, but without the proof of a base from before that view's recovery. */
+    public int recentKeysThrough(int index) {
+        return recentKeysThrough.get(index);
     }
 
     /** For a proposal: the entries whose slices all come from their publishers. */

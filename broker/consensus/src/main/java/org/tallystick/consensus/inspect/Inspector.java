@@ -155,8 +155,9 @@ public final class Inspector {
             case Heartbeat heartbeat -> verifySurvey(verifier, heartbeat.survey());
             case NewViews views -> {
                 result.keysThrough = new ArrayList<>(views.views().size());
+                result.recentKeysThrough = new ArrayList<>(views.views().size());
                 for (NewView view : views.views()) {
-                    result.keysThrough.add(verifyNewView(verifier, sender, view));
+                    verifyNewView(verifier, view, result);
                 }
             }
             case LockChain chain -> result.keysThrough = List.of(verifyLockChain(verifier, chain));
@@ -253,10 +254,10 @@ public final class Inspector {
      * Whatever was committed in an earlier view is locked by a quorum, and so by an honest member among any quorum of
      * view changes. A real lock that none of those outranks therefore extends it (P1, P2).
      */
-    private int verifyNewView(Verifier verifier, int sender, NewView start) throws InvalidProofException {
+    private void verifyNewView(Verifier verifier, NewView start, InspectedMessage result) throws InvalidProofException {
         Leaf base = start.base();
         check(
-                LeaderSchedule.leader(start.partition(), start.view(), seat.size()) == sender,
+                LeaderSchedule.leader(start.partition(), start.view(), seat.size()) == result.sender(),
                 "a new view is not its leader's");
         check(base.view() < start.view(), "a view starts from a lock that is not earlier");
         check(start.viewChanges().size() >= seat.quorum(), "a new view has too few view changes");
@@ -275,14 +276,17 @@ public final class Inspector {
             keysThrough = Math.min(keysThrough, key.through());
             vouching += viewChange.lock().equals(base) ? 1 : 0;
         }
+        int withBase = keysThrough;
         if (vouching <= seat.maxFaulty()) {
             QuorumProof proof = start.proof();
             if (proof == null || !proof.leaf().equals(base)) {
                 throw new InvalidProofException("a new view does not prove its base");
             }
-            keysThrough = Math.min(keysThrough, verifier.verifyQuorum(seat.groupId(), proof));
+            withBase = Math.min(keysThrough, verifier.verifyQuorum(seat.groupId(), proof));
         }
-        return keysThrough;
+        boolean isBaseRecent = LeaderSchedule.recoveryOf(base.view()) == LeaderSchedule.recoveryOf(start.view());
+        result.keysThrough.add(withBase);
+        result.recentKeysThrough.add(isBaseRecent ? withBase : keysThrough);
     }
 
     private int verifyLockChain(Verifier verifier, LockChain chain) throws InvalidProofException {

@@ -27,8 +27,10 @@ import org.tallystick.ledger.roster.LeaderSchedule;
  * @param earlier the recoveries that the bases descend from, latest first, each without earlier ones of its own. What those gave
  *     up can lie below a base, where the base alone does not tell it from an ancestor
  * @param governanceHeight in group 0, the highest that any base names, if the governance log's own base is lower. Otherwise 0
+ * @param keyEpoch the last epoch that had brought a new key into the group. Keys that were retired by then count for nothing in its views
  */
-public record RecoveryBases(int number, List<Base> bases, List<RecoveryBases> earlier, long governanceHeight)
+public record RecoveryBases(
+        int number, List<Base> bases, List<RecoveryBases> earlier, long governanceHeight, int keyEpoch)
         implements Encodable {
     /** For the last recovery, and again for all earlier ones together, so that a survey fits a frame. */
     public static final int MAX_BASES = Catalog.MAX_PARTITIONS_PER_GROUP + 1;
@@ -82,7 +84,7 @@ public record RecoveryBases(int number, List<Base> bases, List<RecoveryBases> ea
     }
 
     public RecoveryBases(int number, List<Base> bases, List<RecoveryBases> earlier) {
-        this(number, bases, earlier, 0);
+        this(number, bases, earlier, 0, 0);
     }
 
     public RecoveryBases(int number, List<Base> bases) {
@@ -147,6 +149,14 @@ public record RecoveryBases(int number, List<Base> bases, List<RecoveryBases> ea
         return line;
     }
 
+    /**
+     * True if a word about that view rests on a key that was retired before this recovery. No honest node has used such a key in its
+     * views. It may have leaked, and the recovery may have lost the rekey checkpoint that would otherwise rule it out (P2, P6).
+     */
+    public boolean disowns(long view, int keysThrough) {
+        return keysThrough < keyEpoch && LeaderSchedule.recoveryOf(view) >= number;
+    }
+
     /** True if the view belongs to a later recovery than this. */
     public boolean endsBefore(long view) {
         return LeaderSchedule.recoveryOf(view) > number;
@@ -164,7 +174,8 @@ public record RecoveryBases(int number, List<Base> bases, List<RecoveryBases> ea
                 in.list(
                         LeaderSchedule.MAX_RECOVERY,
                         rest -> new RecoveryBases(rest.u32(), rest.list(MAX_BASES, Base::read))),
-                in.u64());
+                in.u64(),
+                in.u32());
     }
 
     @Override
@@ -173,6 +184,6 @@ public record RecoveryBases(int number, List<Base> bases, List<RecoveryBases> ea
         out.list(earlier.stream()
                 .<Encodable>map(other -> rest -> rest.u32(other.number).list(other.bases))
                 .toList());
-        out.i64(governanceHeight);
+        out.i64(governanceHeight).u32(keyEpoch);
     }
 }

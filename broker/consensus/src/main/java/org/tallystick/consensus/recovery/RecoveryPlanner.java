@@ -10,10 +10,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.message.LockChain;
 import org.tallystick.consensus.message.RecoveryBases;
+import org.tallystick.consensus.rules.Chain;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.SignaturePurpose;
 import org.tallystick.ledger.crypto.VerifyingKey;
@@ -272,7 +274,11 @@ public final class RecoveryPlanner {
             }
         }
         long lostHeight = group == GroupTree.ROOT ? lostGovernance(governance, namedHeight, losses) : 0;
-        var kept = new RecoveryBases(number, bases, earlierThan(bases), lostHeight);
+        int keyEpoch = IntStream.range(0, roster.members().size())
+                .map(member -> roster.keyEpoch(group, member))
+                .max()
+                .orElseThrow();
+        var kept = new RecoveryBases(number, bases, earlierThan(bases), lostHeight, keyEpoch);
         var plan = new RecoveryPlan(
                 group,
                 number,
@@ -448,8 +454,23 @@ public final class RecoveryPlanner {
         boolean isHonoured = last.epoch() <= holding.claim.lockKeysThrough()
                 && all.stream()
                         .flatMap(other -> Stream.ofNullable(other.claim.head()))
-                        .allMatch(other -> other.header().epoch() <= holding.claim.lockKeysThrough());
+                        .allMatch(other -> other.header().epoch() <= holding.claim.lockKeysThrough())
+                && all.stream()
+                        .flatMap(other -> Stream.of(other.claim.head(), other.supplied))
+                        .noneMatch(proof ->
+                                proof != null && refutes(proof.certificate().leaf(), lock));
         return isHonoured ? highest.orHigher(new Candidate(lock.proof().leaf(), last.governanceHeight())) : highest;
+    }
+
+    /**
+     * Within one recovery's views, a true lock extends every certified batch that does not outrank it. One that does not was made up
+     * from a few honest votes and keys that have leaked since (P1, P2).
+     */
+    private static boolean refutes(Leaf certified, LockChain lock) {
+        Leaf locked = lock.proof().leaf();
+        return LeaderSchedule.recoveryOf(certified.view()) == LeaderSchedule.recoveryOf(locked.view())
+                && !certified.outranks(locked)
+                && Chain.contradict(lock.batches(), certified.height(), certified.batchHash());
     }
 
     private static Leaf higher(Leaf one, Leaf other) {

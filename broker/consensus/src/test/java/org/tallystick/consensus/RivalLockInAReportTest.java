@@ -1,0 +1,103 @@
+package org.tallystick.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tallystick.consensus.MemoryExchange.MEMBERS;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.LockChain;
+import org.tallystick.consensus.message.Proposal;
+import org.tallystick.consensus.message.RecoveryBases;
+import org.tallystick.consensus.message.Statement;
+import org.tallystick.consensus.recovery.NodeReport;
+import org.tallystick.consensus.recovery.RecoveryPlanner;
+import org.tallystick.consensus.recovery.SuppliedRange;
+import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.log.Submission;
+import org.tallystick.ledger.proof.Bundle;
+import org.tallystick.ledger.proof.CertifiedHeader;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.LeafSet;
+import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.proof.QuorumProof;
+import org.tallystick.ledger.proof.SignedVote;
+import org.tallystick.ledger.roster.Roster;
+
+/**
+ * A lying leader has had two honest members prepare a rival of what the others certified. A key that leaks after its change is complete
+ * makes a lock of that. All that is left at a recovery is one honest member's backup from before the change, which must be kept (P1).
+ */
+class RivalLockInAReportTest {
+    private static final int GROUP = 1;
+    private static final int PARTITION = 2;
+    private static final long PLACED_AT = 2;
+    private static final int LYING_LEADER = 2;
+    private static final int ROTATED = 0;
+    private static final int RESTORED = 3;
+    private static final List<Integer> DECEIVED = List.of(4, 5);
+
+    private final MemoryExchange exchange = new MemoryExchange(2);
+    private final Roster founding = exchange.roster;
+
+    @Test
+    void itDoesNotTakeThePlaceOfACertifiedBatch() throws InvalidProofException {
+        exchange.govern(new CreateTopic("topic", 2, Retention.DEFAULT, false, 2));
+        exchange.network = (_, to, message) -> !(DECEIVED.contains(to) && message instanceof Proposal);
+        exchange.node(GROUP, RESTORED).submit(message("acknowledged", 0));
+        exchange.runUntil(() -> exchange.node(GROUP, RESTORED).height(PARTITION) == 1);
+        CertifiedRange backup = exchange.node(GROUP, RESTORED).log(PARTITION).getLast();
+        exchange.network = (_, _, _) -> true;
+        Map<Integer, NodeReport.Claim> claims = Map.of(
+                RESTORED, new NodeReport.Claim(PARTITION, CertifiedHeader.of(backup, 0), null),
+                LYING_LEADER, new NodeReport.Claim(PARTITION, null, rivalLock(exchange.rotate(GROUP, ROTATED))));
+
+        var planner = new RecoveryPlanner(exchange.roster, GROUP, 1);
+        for (int member = 0; member < MEMBERS; member++) {
+            List<NodeReport.Claim> own = claims.containsKey(member) ? List.of(claims.get(member)) : List.of();
+            var report = new NodeReport(GROUP, member, 1, 1, own, RecoveryBases.NONE);
+            planner.addReport(member, report.signedBy(exchange.signingKeyOf(GROUP, member), founding.exchange()));
+        }
+        planner.addSupplied(RESTORED, new SuppliedRange(null, backup));
+
+        assertThat(planner.plan().bases().of(PARTITION))
+                .isEqualTo(RecoveryBases.Base.of(backup.certificate().leaf()));
+    }
+
+    private LockChain rivalLock(SigningKey leaked) {
+        Batch first = batchAfter(ChainHead.genesis(founding.exchange(), PARTITION));
+        Batch second = batchAfter(first.head());
+        Leaf leaf = Leaf.of(0, second);
+        var bundle = new Bundle(List.of(leaf));
+        List<Statement> vote = List.of(new Statement.Vote(Phase.PREPARE, bundle.id(), LeafSet.ALL));
+        var keys = new TreeMap<>(Map.of(ROTATED, leaked));
+        List.of(LYING_LEADER, 4, 5, 6).forEach(member -> keys.put(member, exchange.signingKeyOf(GROUP, member)));
+        List<SignedVote> votes = keys.entrySet().stream()
+                .map(key -> Envelope.sign(founding, GROUP, key.getKey(), key.getValue(), vote))
+                .map(envelope -> new SignedVote(LeafSet.ALL, envelope.proofOf(0)))
+                .toList();
+        return new LockChain(new QuorumProof(Phase.PREPARE, leaf, bundle.pathOf(0), votes), List.of(first, second));
+    }
+
+    private Batch batchAfter(ChainHead head) {
+        return Batch.after(
+                head,
+                GROUP,
+                0,
+                exchange.wallMillis(),
+                PLACED_AT,
+                List.of(message("rival", head.nextOffset()).slice()));
+    }
+
+    private Submission message(String app, long sequence) {
+        return exchange.slice(GROUP, PARTITION, exchange.app(0, app), 0, sequence, new byte[1]);
+    }
+}
