@@ -7,8 +7,8 @@ At a recovery all that is left is an honest backup from before the change. The p
 
 **Fix.** A lock does not count if it contradicts a reported or supplied certificate of the same recovery's views that does not outrank it (`RecoveryPlanner.refutes`). By Lemmas 1 and 2 no true lock does.
 
-**What remains.** If the backup holds only a lock on the true batch, and no certificate, then the two locks look alike, and the higher is kept. Its slices are genuine, since honest members prepared it.
+**Sibling.** If the backup holds only a lock on the true batch, and no certificate, the two locks look alike. There is then no plan until the authorities leave out one of the two reports, and name its member.
 
-**Test.** `RivalLockInAReportTest`, which failed before the fix.
+**Test.** `RivalLockInAReportTest`, for both.
 
-**Cost.** None.
+**Cost.** Liars who hold such a lock can make the authorities choose.

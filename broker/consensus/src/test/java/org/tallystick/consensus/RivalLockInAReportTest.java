@@ -1,12 +1,15 @@
 package org.tallystick.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tallystick.consensus.MemoryExchange.MEMBERS;
 
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.LockChain;
 import org.tallystick.consensus.message.Proposal;
@@ -47,29 +50,51 @@ class RivalLockInAReportTest {
 
     private final MemoryExchange exchange = new MemoryExchange(2);
     private final Roster founding = exchange.roster;
+    private final CertifiedRange backup;
 
-    @Test
-    void itDoesNotTakeThePlaceOfACertifiedBatch() throws InvalidProofException {
+    RivalLockInAReportTest() {
         exchange.govern(new CreateTopic("topic", 2, Retention.DEFAULT, false, 2));
         exchange.network = (_, to, message) -> !(DECEIVED.contains(to) && message instanceof Proposal);
         exchange.node(GROUP, RESTORED).submit(message("acknowledged", 0));
         exchange.runUntil(() -> exchange.node(GROUP, RESTORED).height(PARTITION) == 1);
-        CertifiedRange backup = exchange.node(GROUP, RESTORED).log(PARTITION).getLast();
+        backup = exchange.node(GROUP, RESTORED).log(PARTITION).getLast();
         exchange.network = (_, _, _) -> true;
-        Map<Integer, NodeReport.Claim> claims = Map.of(
-                RESTORED, new NodeReport.Claim(PARTITION, CertifiedHeader.of(backup, 0), null),
-                LYING_LEADER, new NodeReport.Claim(PARTITION, null, rivalLock(exchange.rotate(GROUP, ROTATED))));
+    }
 
-        var planner = new RecoveryPlanner(exchange.roster, GROUP, 1);
-        for (int member = 0; member < MEMBERS; member++) {
-            List<NodeReport.Claim> own = claims.containsKey(member) ? List.of(claims.get(member)) : List.of();
-            var report = new NodeReport(GROUP, member, 1, 1, own, RecoveryBases.NONE);
-            planner.addReport(member, report.signedBy(exchange.signingKeyOf(GROUP, member), founding.exchange()));
-        }
+    @Test
+    void itDoesNotTakeThePlaceOfACertifiedBatch() throws InvalidProofException {
+        RecoveryPlanner planner = plannerWith(new NodeReport.Claim(PARTITION, CertifiedHeader.of(backup, 0), null));
         planner.addSupplied(RESTORED, new SuppliedRange(null, backup));
 
         assertThat(planner.plan().bases().of(PARTITION))
                 .isEqualTo(RecoveryBases.Base.of(backup.certificate().leaf()));
+    }
+
+    @Test
+    void norOfALockedOneUnlessTheAuthoritiesChooseThat() throws InvalidProofException {
+        QuorumProof prepared = exchange.node(GROUP, RESTORED).journal().stream()
+                .flatMap(record -> record instanceof JournalRecord.Proven proven
+                        ? proven.indexes().stream().mapToObj(proven.quorum()::proofOf)
+                        : Stream.empty())
+                .filter(proof -> proof.phase() == Phase.PREPARE)
+                .findFirst()
+                .orElseThrow();
+        RecoveryPlanner planner =
+                plannerWith(new NodeReport.Claim(PARTITION, null, new LockChain(prepared, backup.batches())));
+
+        assertThatThrownBy(planner::plan).hasMessageContaining("member-2 and member-3 hold rival locks");
+    }
+
+    private RecoveryPlanner plannerWith(NodeReport.Claim restored) throws InvalidProofException {
+        var rival = new NodeReport.Claim(PARTITION, null, rivalLock(exchange.rotate(GROUP, ROTATED)));
+        Map<Integer, List<NodeReport.Claim>> claims = Map.of(RESTORED, List.of(restored), LYING_LEADER, List.of(rival));
+        var planner = new RecoveryPlanner(exchange.roster, GROUP, 1);
+        for (int member = 0; member < MEMBERS; member++) {
+            var report =
+                    new NodeReport(GROUP, member, 1, 1, claims.getOrDefault(member, List.of()), RecoveryBases.NONE);
+            planner.addReport(member, report.signedBy(exchange.signingKeyOf(GROUP, member), founding.exchange()));
+        }
+        return planner;
     }
 
     private LockChain rivalLock(SigningKey leaked) {

@@ -236,7 +236,7 @@ public final class RecoveryPlanner {
     }
 
     /**
-     * @throws InvalidProofException if the number has been used, so that its views are not new, if an earlier recovery is disputed,
+     * @throws InvalidProofException if the number has been used, so that its views are not new, if an earlier recovery or a lock is disputed,
      *     or if the plan would lose a change of the roster
      */
     public Outcome plan() throws InvalidProofException {
@@ -253,6 +253,7 @@ public final class RecoveryPlanner {
             Candidate best =
                     isOfALostTopic(partition, all, governance.height()) ? emptyBase(partition) : baseOf(partition, all);
             Leaf base = best.leaf;
+            requireNoRivalLock(base, all);
             namedHeight = Math.max(namedHeight, best.governanceHeight);
             Leaf proven = higher(base, receipts.getOrDefault(partition, base));
             for (Holding holding : all) {
@@ -305,6 +306,27 @@ public final class RecoveryPlanner {
                 : 0;
         losses.addFirst(new RecoveryPlan.Loss(log, base.height(), Math.max(listed, namedHeight)));
         return namedHeight;
+    }
+
+    /**
+     * The true locks of one view lie on one chain. So one of two rivals was made up with a key that has leaked since, and the other
+     * may hold acknowledged messages. Nothing in them tells which, so only the authorities may choose (P1).
+     */
+    private void requireNoRivalLock(Leaf base, List<Holding> all) throws InvalidProofException {
+        for (Holding kept : all) {
+            LockChain lock = kept.claim.lock();
+            if (lock == null || !lock.proof().leaf().equals(base)) {
+                continue;
+            }
+            for (Holding other : all) {
+                Leaf rival = highestIn(other, all, emptyBase(base.partition())).leaf;
+                check(
+                        rival.height() == 0 || rival.view() != base.view() || !refutes(rival, lock),
+                        "the reports of " + roster.memberName(kept.member) + " and " + roster.memberName(other.member)
+                                + " hold rival locks of one view in partition ID " + base.partition()
+                                + ", so one of them is false. See docs/guides/recovery.md");
+            }
+        }
     }
 
     /** The roster would give the lost enactment's height one epoch and the log another, so no batch there could be valid (P8). */
