@@ -10,3 +10,5 @@ The [fix of CON-6](bug-con-6.md) also removed the likeliest way for a reporter's
 **Test.** `GivenUpLockTest`.
 
 **Cost.** One more small record for each uncertified base.
+
+**Second reading.** By reading only, comparing the store's rule with the replica's. Nothing was found.

@@ -13,3 +13,5 @@ recovery's base while the lock is from before it, which is how a lost branch loo
 **Test.** `RebuildAfterARecoveryTest`. `TrimmedAfterRecoveryTest`, a second reproducer, passed once on the fix and is left out.
 
 **Cost.** None.
+
+**Second reading.** By reading only, including a jump while the lock is one that was given up. Nothing was found.

@@ -14,3 +14,5 @@ below that height would put the kept batch in the wrong epoch.
 **Test.** `LostDecisionsTest#publishingResumesThoughTheFloorNamesLostDecisions`. The first reproducer expected the plan to list no loss. This one expects the loss in the governance log, which there is.
 
 **Cost.** `RecoveryBases` has 8 bytes more. After such a loss, governance and those partitions wait for one checkpoint for each lost height. In the in-memory test rig, 120 heights took about a second.
+
+**Second reading.** By reading, a kept batch of group 0 stays in its epoch, and no placement or right is taken from its lost height. A test showed that other groups' batches do not: see [NEW-CORE-6](bug-new-core-6.md).

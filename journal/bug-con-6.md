@@ -11,3 +11,5 @@ A topic counts as kept if it has a floor, if any of its batches names a height t
 **Tests.** `LostDecisionsTest#aLockThatNamesLostDecisionsDoesNotCostItsHolderWhatItSupplies`, and `#aFirstMessageThatNamesLostDecisionsIsKeptIfItsTopicIs`.
 
 **Cost.** A report of group 0 carries the proof of its node's last placement.
+
+**Second reading.** By reading only. A liar cannot make an honest member's topic count as lost, as it can only add proofs. Nothing was found.

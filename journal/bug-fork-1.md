@@ -8,3 +8,5 @@ the governance log, took the partition for a new one, and proposed in view 0 aga
 **Fix and cost.** Those of CON-1: a node rejoins only once it has certified as much as the echoing members have locked.
 
 **Test.** `ForgottenProposalTest`, which failed before the fix.
+
+**Second reading.** Read with [CON-1](bug-con-1.md), whose rule it shares. Nothing more was found.

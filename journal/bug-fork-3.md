@@ -16,3 +16,6 @@ have not heard of the report, and the authority signs offline. There, and where 
 **Test.** `ForgottenRecoveryTest`, which failed before the fix. The planted bug `follower-forgets-a-recovery` is the old code.
 
 **Cost.** A liar can keep itself out of that count by stating a recovery that never was. It could do so before, by overstating its height.
+
+**Second reading.** By reading, a wiped reporter cannot come back in the old views of a following group, since any q others include an honest reporter. A test found that a node which missed the recovery
+relied on disks that it had excused: see [NEW-CORE-2](bug-new-core-2.md).

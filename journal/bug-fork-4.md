@@ -10,3 +10,5 @@ lost log up to just below the placement, let it rejoin, and fed it the rest. The
 **Test.** `ForgottenLostTopicTest`, which failed before the fix. The planted bug `rejoins-in-an-unknown-recovery` is the old code.
 
 **Cost.** None that shows: the node could not speak in such a view before either.
+
+**Second reading.** By reading only, against a recovery that is learned before, during and after the rejoining. Nothing was found.

@@ -17,3 +17,6 @@ This matters only if none of that peer's surveys reached the second disk, which 
 **Tests.** `ReturningDiskTest`: the fork, the sibling, and a liar that shows old envelopes. The planted bug `old-disk-told-by-counter-alone` is the old rule.
 
 **Cost.** `Progress` has 8 bytes more, in every envelope. The journal has a new record, written once for each start, and the state file holds it: 530 bytes at most.
+
+**Second reading.** By reading only: a third disk, a change of keys, a recovery that is learned in mid-run, start numbers forged with a retired key, and a liar that holds back envelopes of a lost disk. None gave a missed amnesia
+beyond what is said above. Such a liar can cause one more rejoining for each start that it alone has seen, and no more.

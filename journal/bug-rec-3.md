@@ -13,3 +13,5 @@ and its batches would be lost if such a supply did not count. By reading, a read
 **Test.** `OversizedLockInAReportTest`.
 
 **Cost.** None.
+
+**Second reading.** By reading only. Nothing more was found.

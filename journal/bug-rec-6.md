@@ -10,3 +10,5 @@ recover under the roster of the backups. The guide has the steps.
 **Test.** `OldBackupsInARecoveryTest#noPlanLosesAChangeOfTheRoster`. `RecoveryFromBeforeARosterChangeTest`, the reproducer on real processes, passed once on the fix and is left out.
 
 **Cost.** Such a recovery is refused, where it used to seem to work.
+
+**Second reading.** By reading only. Nothing was found.

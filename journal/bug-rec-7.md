@@ -11,3 +11,5 @@
 **Test.** `OldBackupsInARecoveryTest`.
 
 **Cost.** None.
+
+**Second reading.** By reading, a claim that is left out cannot pass unnamed. But such backups lack the rekey checkpoints, which let retired keys back in: see [NEW-CORE-4](bug-new-core-4.md).
