@@ -14,3 +14,5 @@ recovery's base while the lock is from before it, which is how a lost branch loo
 The case was rerun on seven real nodes under load: after each of two recoveries in a row, with two members enacting late, all seven were current again, and no promise was broken.
 
 **Cost.** None.
+
+**Second reading.** By reading only, including a jump while the lock is one that was given up. Nothing was found.
