@@ -217,6 +217,7 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-kn-11](bug-kn-11.md) | KN-11: history took 3.4 times its charge in partitions with many rows |
 | [bug-kn-12](bug-kn-12.md) | KN-12: a member with more than about 50 nodes could not be replaced |
 | [bug-kn-13](bug-kn-13.md) | KN-13: an honest leader was accused after a power cut in which it alone had entered the next view |
+| [bug-kn-locks](bug-kn-locks.md) | KN-LOCKS: a liar could save up locks without end, and overrun its share of the disks with them |
 | [bug-lib-1](bug-lib-1.md) | LIB-1: once about 900 saves had piled up, all later ones hung in silence |
 | [bug-lib-2](bug-lib-2.md) | LIB-2: after a fenced save, the next save erased confirmed positions and commits |
 | [bug-lib-3](bug-lib-3.md) | LIB-3: `Start.earliest()` skipped expired messages and reported no gap |
@@ -246,6 +247,9 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-core-1](bug-new-core-1.md) | NEW-CORE-1: in a following group, a restored backup made another member vote twice |
 | [bug-new-core-2](bug-new-core-2.md) | NEW-CORE-2: in a following group, a node relied on disks whose loss a recovery had excused |
 | [bug-new-core-3](bug-new-core-3.md) | NEW-CORE-3: one lying leader kept a wiped member from rejoining |
+| [bug-new-core-4](bug-new-core-4.md) | NEW-CORE-4: after a recovery, retired keys forged a message |
+| [bug-new-core-5](bug-new-core-5.md) | NEW-CORE-5: one leaked key made a plan keep a rival of an honest member's certified batch |
+| [bug-new-core-6](bug-new-core-6.md) | NEW-CORE-6: after a loss in the governance log, a change of the roster spoils other groups' messages |
 | [bug-new-gateway-1](bug-new-gateway-1.md) | NEW-GATEWAY-1: batches that a recovery had lost could reach a Kafka consumer unmarked |
 | [bug-new-gateway-2](bug-new-gateway-2.md) | NEW-GATEWAY-2: after a restart, a retry with new timestamps is not recognised if the app may not read the topic |
 | [bug-new-library-1](bug-new-library-1.md) | NEW-LIBRARY-1: `Register.replace` could overwrite a value that `latest` had not shown |

@@ -56,6 +56,20 @@ class DocumentsTest {
     }
 
     @Test
+    void theKnownIssuesAreTheBugsWhoseTestsAreExpectedToFail() throws IOException {
+        String section = Files.readString(Path.of("../../README.md"))
+                .split("\n## Known issues\n")[1]
+                .split("\n## ")[0];
+        List<String> listed = Pattern.compile("(?m)^\\| ([A-Z]+-[A-Z0-9-]+) \\|")
+                .matcher(section)
+                .results()
+                .map(row -> row.group(1))
+                .toList();
+
+        assertThat(listed).containsExactlyInAnyOrderElementsOf(Sources.knownBugsUnder(Path.of("../..")));
+    }
+
+    @Test
     void missingFilesHeadingsAndIndexLinesAreFound(@TempDir Path root) throws IOException {
         Files.createDirectory(root.resolve("notes"));
         Files.writeString(root.resolve("notes/listed.md"), "# 1. The `log`, again\n## Why\n## Why\n```\n# Code\n```\n");

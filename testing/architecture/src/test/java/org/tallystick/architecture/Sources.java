@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import javax.tools.JavaCompiler;
 import javax.tools.ToolProvider;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,18 @@ final class Sources {
             }
         }
         return sources;
+    }
+
+    /** The IDs with which tests are marked as expected to fail, outside the module that tests the mark itself. */
+    static Set<String> knownBugsUnder(Path root) throws IOException {
+        var ids = new HashSet<String>();
+        Pattern mark = Pattern.compile("(?m)^ *@KnownBug\\((?:value = )?\"([^\"]+)\"");
+        for (Path file : javaFiles(root.toRealPath(), "test")) {
+            if (!file.getParent().endsWith("knownbugs")) {
+                mark.matcher(Files.readString(file)).results().forEach(found -> ids.add(found.group(1)));
+            }
+        }
+        return ids;
     }
 
     /** It does not enter build output, which other modules write while this runs. */
