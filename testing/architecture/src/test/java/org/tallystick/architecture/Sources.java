@@ -62,7 +62,7 @@ final class Sources {
         var ids = new HashSet<String>();
         Pattern mark = Pattern.compile("(?m)^ *@KnownBug\\((?:value = )?\"([^\"]+)\"");
         for (Path file : javaFiles(root.toRealPath(), "test")) {
-            if (!file.getParent().endsWith("knownbugs")) {
+            if (!file.endsWith("ExpectedFailureTest.java")) {
                 mark.matcher(Files.readString(file)).results().forEach(found -> ids.add(found.group(1)));
             }
         }
