@@ -70,7 +70,7 @@ public final class Heartbeats {
         core.onSendingHeartbeat(number);
         boolean mayConfirm = core.ensureHeightSigned();
         // A slice is queued twice, as a relay and in a proposal.
-        long strainMicros = strain.micros() + 2 * lanes.sharedMicros();
+        long queueMicros = 2 * lanes.sharedMicros();
         List<Height> changed = PackedHeights.of(certified.takeUnannounced());
         for (Peer peer : peers.others()) {
             var survey = peer.wantsSurvey ? core.amnesia().surveyFor(peer.member, peer.boot) : null;
@@ -80,7 +80,8 @@ public final class Heartbeats {
             var opinion = new Heartbeat.Opinion(
                     accused,
                     peers.isLeaving,
-                    strainMicros,
+                    strain.micros(),
+                    queueMicros,
                     env.now(),
                     env.now() + peer.clockOffsetMicros,
                     peer.boot + (mayConfirm ? peer.heartbeatNumber : 0),

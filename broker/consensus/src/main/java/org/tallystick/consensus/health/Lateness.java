@@ -68,10 +68,13 @@ public final class Lateness {
         return allowanceMicros;
     }
 
-    /** A leader is also allowed its distance, and a strain that it owns up to. If that lasts, it steps down by itself. */
+    /**
+     * A leader is also allowed its distance, and a strain that it owns up to. If that lasts, it steps down by itself. It does not for
+     * the queues on its own links, so they earn it no time, or a leader with a slow line would keep its partitions for good.
+     */
     public long allowanceMicros(int leader) {
         Peer peer = usual.peer(leader);
-        long ownStrain = Math.max(0, peer.strainMicros - usual.sharedStrainMicros());
+        long ownStrain = Math.max(0, peer.strainMicros - peer.queueMicros - usual.sharedStrainMicros());
         return allowanceMicros + Math.min(peer.roundTripMicros + ownStrain / 2, Timings.MAX_DISTANCE_MICROS);
     }
 

@@ -47,7 +47,12 @@ public final class Peer {
     // From its latest heartbeat.
     long accused;
     private boolean isLeaving;
+    /** From its disk, its processor and the queues on its links. */
     long strainMicros;
+
+    /** The part of that which is from the queues. */
+    long queueMicros;
+
     long clockOffsetMicros;
     boolean hasRoom = true;
     long wallAheadMillis;
@@ -98,7 +103,8 @@ public final class Peer {
         heartbeatAt = now;
         accused = opinion.accused();
         isLeaving = opinion.isStopping();
-        strainMicros = Math.min(opinion.strainMicros(), Strain.MAX_MICROS);
+        queueMicros = Math.min(opinion.queueMicros(), Strain.MAX_MICROS);
+        strainMicros = Math.min(opinion.strainMicros(), Strain.MAX_MICROS - queueMicros) + queueMicros;
         clockOffsetMicros = opinion.clockMicros() - now;
         // Before the survey, the echo may be of an earlier start's clock.
         if (isSurveyed) {

@@ -60,6 +60,7 @@ public record Heartbeat(
      * @param accused bit m is set if the sender thinks that member m should lead nothing
      * @param isStopping the sender is about to stop, and wants to be handed no partition
      * @param strainMicros how much the sender's own disk and processor delay a slice at present
+     * @param queueMicros how much the queues on its links delay a slice at present
      * @param clockMicros the sender's monotonic time
      * @param echoMicros the receiver's last such time, plus how long the sender has had it, which shows the round trip
      * @param heard the boot of the receiver's last heartbeat that the sender has had, plus that heartbeat's number. It shows
@@ -70,6 +71,7 @@ public record Heartbeat(
             long accused,
             boolean isStopping,
             long strainMicros,
+            long queueMicros,
             long clockMicros,
             long echoMicros,
             long heard,
@@ -77,12 +79,13 @@ public record Heartbeat(
             implements Encodable {
         public Opinion {
             requireU64(strainMicros);
+            requireU64(queueMicros);
         }
 
-        /** From a node that says nothing of its disk and its clock. */
+        /** From a node that says nothing of its links, its disk and its clock. */
         public Opinion(
                 long accused, boolean isStopping, long strainMicros, long clockMicros, long echoMicros, long heard) {
-            this(accused, isStopping, strainMicros, clockMicros, echoMicros, heard, new Fitness(true, 0));
+            this(accused, isStopping, strainMicros, 0, clockMicros, echoMicros, heard, new Fitness(true, 0));
         }
 
         /** From a node that has had no heartbeat of the receiver's. */
@@ -92,7 +95,14 @@ public record Heartbeat(
 
         static Opinion read(ByteReader in) {
             return new Opinion(
-                    in.i64(), in.bool(), in.u64(), in.i64(), in.i64(), in.i64(), new Fitness(in.bool(), in.i64()));
+                    in.i64(),
+                    in.bool(),
+                    in.u64(),
+                    in.u64(),
+                    in.i64(),
+                    in.i64(),
+                    in.i64(),
+                    new Fitness(in.bool(), in.i64()));
         }
 
         @Override
@@ -100,6 +110,7 @@ public record Heartbeat(
             out.i64(accused)
                     .bool(isStopping)
                     .i64(strainMicros)
+                    .i64(queueMicros)
                     .i64(clockMicros)
                     .i64(echoMicros)
                     .i64(heard);

@@ -107,7 +107,8 @@ final class Processor {
     void thaw() {
         advance();
         freezes--;
-        threads.forEach(TimedThread::wake);
+        // Waking runs a task, which may start another thread.
+        List.copyOf(threads).forEach(TimedThread::wake);
         setAlarm();
     }
 

@@ -72,6 +72,17 @@ class ProcessorTest {
     }
 
     @Test
+    void theFirstTaskAfterAPauseMayStartAThread() {
+        var processor = new Processor(world, 1, false);
+        processor.freeze();
+        processor.newThread("first").add(() -> processor.newThread("started"));
+        work(processor, processor.newThread("second"));
+        processor.thaw();
+
+        assertEndsAt(WORK_MICROS);
+    }
+
+    @Test
     void whatAKilledProcessHasNotPaidForIsNeverSeen() {
         var processor = new Processor(world, 1, false);
         work(processor, processor.newThread("only"));
