@@ -46,7 +46,9 @@ public final class LogSummary implements Encodable {
     /** The size of the batches between the first mark and the last. */
     private long markedBytes;
 
+    /** Checkpoints do not count. Any node can have one made each minute, and could so push records past a size limit (P1). */
     private long totalBytes;
+
     /** The size of the batches of records since the last checkpoint, and the time of the first. */
     private long uncoveredBytes;
 
@@ -134,10 +136,10 @@ public final class LogSummary implements Encodable {
 
     public void add(Batch batch) {
         history.append(batch.hash());
-        totalBytes += batch.sizeBytes();
         long time = batch.header().timeMillis();
         Checkpoint checkpoint = batch.checkpoint();
         if (checkpoint == null) {
+            totalBytes += batch.sizeBytes();
             uncoveredSinceMillis = uncoveredBytes == 0 ? time : uncoveredSinceMillis;
             uncoveredBytes += batch.sizeBytes();
             retained.add(batch, tableBytesPerSlice(batch));

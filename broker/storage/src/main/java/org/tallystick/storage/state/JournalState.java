@@ -173,7 +173,9 @@ final class JournalState {
 
     @SuppressWarnings("NonAtomicVolatileUpdate") // Only the holder of the lock writes.
     private void noteTrim(Snapshot startBefore, PartitionState partition) {
-        long bytes = partition.log.summary().start().totalBytes() - startBefore.totalBytes();
+        Snapshot start = partition.log.summary().start();
+        // A snapshot's size leaves out checkpoints, and their space must be reclaimed too. So each batch adds a byte.
+        long bytes = start.totalBytes() - startBefore.totalBytes() + start.height() - startBefore.height();
         if (bytes > 0) {
             trimmedBytes += bytes;
         }

@@ -9,7 +9,7 @@ import org.tallystick.ledger.crypto.Digest;
 /**
  * Commits to all that a partition's log adds up to at one height, so that one can go on from there without the batches.
  *
- * @param totalBytes the size of all batches so far
+ * @param totalBytes the size of all batches of records so far
  * @param historyRoot of the tree whose leaf i is the chain hash at height i + 1
  * @param sequencesRoot of the {@link SequenceTable} with {@code publishers} entries
  */

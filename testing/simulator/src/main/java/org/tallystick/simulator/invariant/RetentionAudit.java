@@ -129,6 +129,9 @@ final class RetentionAudit {
     }
 
     private static long bytesOf(List<Batch> batches) {
-        return batches.stream().mapToLong(Batch::sizeBytes).sum();
+        return batches.stream()
+                .filter(batch -> batch.checkpoint() == null)
+                .mapToLong(Batch::sizeBytes)
+                .sum();
     }
 }
