@@ -12,7 +12,7 @@ and for an app that may not read. An equal batch fails with an error that gives 
 
 **What it does not cover.** A slice that a dead gateway sent, and that is logged only after the comparison. A slice that has been trimmed, or whose ID has expired. And the very first batch of an epoch from a client that gives no name, which none of those tested renumbers.
 
-**Test.** `RenumberedBatchTest`, on real processes, with and without a restart.
+**Test.** `RenumberedBatchTest`, on real processes, with and without a restart. The first case, with the real Java client behind a proxy that loses answers, was run again: B was logged once, and failed with that error.
 
 **Cost.** The first batch of a new epoch waits for a quorum's answer and about six round trips to a member. A renumbered record that is logged is reported as failed. A new batch that equals one of the producer's last five
 in all its bytes and timestamps is refused if it is the first of an epoch.
