@@ -10,10 +10,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.message.LockChain;
 import org.tallystick.consensus.message.RecoveryBases;
+import org.tallystick.consensus.rules.Chain;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.SignaturePurpose;
 import org.tallystick.ledger.crypto.VerifyingKey;
@@ -234,7 +236,7 @@ public final class RecoveryPlanner {
     }
 
     /**
-     * @throws InvalidProofException if the number has been used, so that its views are not new, if an earlier recovery is disputed,
+     * @throws InvalidProofException if the number has been used, so that its views are not new, if an earlier recovery or a lock is disputed,
      *     or if the plan would lose a change of the roster
      */
     public Outcome plan() throws InvalidProofException {
@@ -251,6 +253,7 @@ public final class RecoveryPlanner {
             Candidate best =
                     isOfALostTopic(partition, all, governance.height()) ? emptyBase(partition) : baseOf(partition, all);
             Leaf base = best.leaf;
+            requireNoRivalLock(base, all);
             namedHeight = Math.max(namedHeight, best.governanceHeight);
             Leaf proven = higher(base, receipts.getOrDefault(partition, base));
             for (Holding holding : all) {
@@ -272,7 +275,11 @@ public final class RecoveryPlanner {
             }
         }
         long lostHeight = group == GroupTree.ROOT ? lostGovernance(governance, namedHeight, losses) : 0;
-        var kept = new RecoveryBases(number, bases, earlierThan(bases), lostHeight);
+        int keyEpoch = IntStream.range(0, roster.members().size())
+                .map(member -> roster.keyEpoch(group, member))
+                .max()
+                .orElseThrow();
+        var kept = new RecoveryBases(number, bases, earlierThan(bases), lostHeight, keyEpoch);
         var plan = new RecoveryPlan(
                 group,
                 number,
@@ -299,6 +306,27 @@ public final class RecoveryPlanner {
                 : 0;
         losses.addFirst(new RecoveryPlan.Loss(log, base.height(), Math.max(listed, namedHeight)));
         return namedHeight;
+    }
+
+    /**
+     * The true locks of one view lie on one chain. So one of two rivals was made up with a key that has leaked since, and the other
+     * may hold acknowledged messages. Nothing in them tells which, so only the authorities may choose (P1).
+     */
+    private void requireNoRivalLock(Leaf base, List<Holding> all) throws InvalidProofException {
+        for (Holding kept : all) {
+            LockChain lock = kept.claim.lock();
+            if (lock == null || !lock.proof().leaf().equals(base)) {
+                continue;
+            }
+            for (Holding other : all) {
+                Leaf rival = highestIn(other, all, emptyBase(base.partition())).leaf;
+                check(
+                        rival.height() == 0 || rival.view() != base.view() || !refutes(rival, lock),
+                        "the reports of " + roster.memberName(kept.member) + " and " + roster.memberName(other.member)
+                                + " hold rival locks of one view in partition ID " + base.partition()
+                                + ", so one of them is false. See docs/guides/recovery.md");
+            }
+        }
     }
 
     /** The roster would give the lost enactment's height one epoch and the log another, so no batch there could be valid (P8). */
@@ -448,8 +476,23 @@ public final class RecoveryPlanner {
         boolean isHonoured = last.epoch() <= holding.claim.lockKeysThrough()
                 && all.stream()
                         .flatMap(other -> Stream.ofNullable(other.claim.head()))
-                        .allMatch(other -> other.header().epoch() <= holding.claim.lockKeysThrough());
+                        .allMatch(other -> other.header().epoch() <= holding.claim.lockKeysThrough())
+                && all.stream()
+                        .flatMap(other -> Stream.of(other.claim.head(), other.supplied))
+                        .noneMatch(proof ->
+                                proof != null && refutes(proof.certificate().leaf(), lock));
         return isHonoured ? highest.orHigher(new Candidate(lock.proof().leaf(), last.governanceHeight())) : highest;
+    }
+
+    /**
+     * Within one recovery's views, a true lock extends every certified batch that does not outrank it. One that does not was made up
+     * from a few honest votes and keys that have leaked since (P1, P2).
+     */
+    private static boolean refutes(Leaf certified, LockChain lock) {
+        Leaf locked = lock.proof().leaf();
+        return LeaderSchedule.recoveryOf(certified.view()) == LeaderSchedule.recoveryOf(locked.view())
+                && !certified.outranks(locked)
+                && Chain.contradict(lock.batches(), certified.height(), certified.batchHash());
     }
 
     private static Leaf higher(Leaf one, Leaf other) {
