@@ -35,6 +35,9 @@ public final class SavedPositions implements AutoCloseable {
     private final Register table;
 
     private final Map<TopicPartition, Bookmark> unsaved = new HashMap<>();
+    /** They count only where nothing has been saved, because a handler may have saved a later position meanwhile. */
+    private final Map<TopicPartition, Bookmark> unsavedStarts = new HashMap<>();
+
     private final List<CompletableFuture<Void>> awaitingNext = new ArrayList<>();
     /** Null before the first save, and after one that failed. The next save then takes the register over. */
     private @Nullable Held held;
@@ -112,7 +115,7 @@ public final class SavedPositions implements AutoCloseable {
         var bookmarks = new ConcurrentHashMap<TopicPartition, Bookmark>();
         if (start instanceof Start.Offset offset) {
             partitions.forEach(partition -> bookmarks.put(partition, new Bookmark(offset.offset(), null, "")));
-            return save(bookmarks);
+            return save(bookmarks, unsavedStarts);
         }
         if (start instanceof Start.Time || start == Start.Landmark.EARLIEST) {
             long timeMillis = start instanceof Start.Time time ? time.timeMillis() : 0;
@@ -120,13 +123,15 @@ public final class SavedPositions implements AutoCloseable {
                             partitions,
                             partition -> client.offsetAt(partition, timeMillis)
                                     .thenAccept(offset -> bookmarks.put(partition, new Bookmark(offset, null, ""))))
-                    .thenCompose(found -> save(bookmarks));
+                    .thenCompose(found -> save(bookmarks, unsavedStarts));
         }
         return subscriber
                 .starts()
-                .thenCompose(starts -> save(starts.stream()
-                        .filter(at -> partitions.contains(at.topicPartition()))
-                        .toList()));
+                .thenCompose(starts -> save(
+                        bookmarksAt(starts.stream()
+                                .filter(at -> partitions.contains(at.topicPartition()))
+                                .toList()),
+                        unsavedStarts));
     }
 
     private static CompletableFuture<Void> forAll(
@@ -139,18 +144,26 @@ public final class SavedPositions implements AutoCloseable {
      * up behind it. The next one takes the register back from any other process, and keeps what that has saved.
      */
     public CompletableFuture<Void> save(Collection<Position> positions) {
+        return save(bookmarksAt(positions));
+    }
+
+    private static Map<TopicPartition, Bookmark> bookmarksAt(Collection<Position> positions) {
         var bookmarks = new HashMap<TopicPartition, Bookmark>();
         positions.forEach(at -> bookmarks.put(at.topicPartition(), new Bookmark(at.nextOffset(), at.batch(), "")));
-        return save(bookmarks);
+        return bookmarks;
     }
 
     /** @throws IllegalArgumentException if one of them could not be loaded or resumed from. Then none is saved */
     public CompletableFuture<Void> save(Map<TopicPartition, Bookmark> bookmarks) {
+        return save(bookmarks, unsaved);
+    }
+
+    private CompletableFuture<Void> save(Map<TopicPartition, Bookmark> bookmarks, Map<TopicPartition, Bookmark> pile) {
         Map<TopicPartition, Bookmark> newer = Map.copyOf(bookmarks);
         requireReadable(newer);
         var saved = new CompletableFuture<Void>();
         synchronized (this) {
-            unsaved.putAll(newer);
+            pile.putAll(newer);
             awaitingNext.add(saved);
             if (isSaving) {
                 return saved;
@@ -174,10 +187,12 @@ public final class SavedPositions implements AutoCloseable {
     /** One write for all the saves that have piled up, however many they are. */
     private void saveNext() {
         Map<TopicPartition, Bookmark> newer;
+        Map<TopicPartition, Bookmark> starts;
         List<CompletableFuture<Void>> waiting;
         Optional<Held> before;
         synchronized (this) {
             newer = Map.copyOf(unsaved);
+            starts = Map.copyOf(unsavedStarts);
             waiting = takePiledUp();
             before = Optional.ofNullable(held);
             isSaving = !waiting.isEmpty();
@@ -188,7 +203,7 @@ public final class SavedPositions implements AutoCloseable {
         CompletableFuture.completedFuture(before)
                 .thenCompose(
                         known -> known.map(CompletableFuture::completedFuture).orElseGet(this::takeOver))
-                .thenCompose(known -> write(known, newer))
+                .thenCompose(known -> write(known, starts, newer))
                 .whenComplete((written, error) -> {
                     synchronized (this) {
                         held = written;
@@ -207,8 +222,13 @@ public final class SavedPositions implements AutoCloseable {
                 });
     }
 
-    private CompletableFuture<Held> write(Held known, Map<TopicPartition, Bookmark> newer) {
-        Bookmarks all = known.bookmarks.with(newer).asNextNativeSave();
+    private CompletableFuture<Held> write(
+            Held known, Map<TopicPartition, Bookmark> starts, Map<TopicPartition, Bookmark> newer) {
+        Bookmarks all = known.bookmarks
+                .with(starts)
+                .with(known.bookmarks.byPartition())
+                .with(newer)
+                .asNextNativeSave();
         return register.send(known.publisher, all.encode()).thenApply(receipt -> new Held(known.publisher, all));
     }
 
@@ -216,6 +236,7 @@ public final class SavedPositions implements AutoCloseable {
         var piledUp = List.copyOf(awaitingNext);
         awaitingNext.clear();
         unsaved.clear();
+        unsavedStarts.clear();
         return piledUp;
     }
 

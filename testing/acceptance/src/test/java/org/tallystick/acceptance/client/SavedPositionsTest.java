@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -17,11 +18,16 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.client.SavedPositions;
+import org.tallystick.client.Subscriber;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.OutgoingMessage;
+import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.config.ClientProfile;
+import org.tallystick.ledger.governance.Topic;
 import org.tallystick.node.local.LocalExchange;
 
 /** Four honest members, and no fault at all. */
@@ -85,6 +91,33 @@ class SavedPositionsTest {
             save(saved, FIRST, 2).join();
 
             assertThat(saved.load().join().byPartition()).containsEntry(SECOND, new Bookmark(500, null, ""));
+        }
+    }
+
+    /** The handler gets messages as soon as the start is fixed, and saves them while {@code resume} is still saving that start. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void theStartThatResumeSavesDoesNotUndoASave(boolean isFromEarliest) {
+        String name = "resumed-" + isFromEarliest;
+        var partition = new TopicPartition(name, 0);
+        try (TallyClient client = TallyClient.connect(profile, ClientOptions.DEFAULT)) {
+            Topic topic = client.createTopic(name, 1).join().topic();
+            client.newPublisher(PublisherOptions.DEFAULT)
+                    .send(OutgoingMessage.ofText(name, "pay 4711"))
+                    .join();
+            SavedPositions saved = client.savedPositions(name);
+            var handled = new CompletableFuture<CompletableFuture<Void>>();
+            Subscriber subscriber =
+                    client.newSubscriber(message -> handled.complete(saved.save(List.of(message.positionAfter()))));
+
+            saved.resume(subscriber, topic, isFromEarliest ? Start.earliest() : Start.offset(0))
+                    .join();
+            handled.join().join();
+
+            assertThat(saved.load().join().byPartition())
+                    .hasEntrySatisfying(
+                            partition,
+                            bookmark -> assertThat(bookmark.nextOffset()).isOne());
         }
     }
 
