@@ -93,6 +93,11 @@ public final class GovernanceReader implements RouteUser {
 
     private boolean hasForgotten;
 
+    /** Once in each reading, or a liar could hold it up for ever by naming ever later recoveries. */
+    private boolean hasAskedWhatWasKept;
+
+    private boolean isAskingWhatWasKept;
+
     /** Only while it is reading, as every message of the client would otherwise pass through here. */
     private boolean isOnRoute;
 
@@ -157,7 +162,7 @@ public final class GovernanceReader implements RouteUser {
         if (history == null) {
             history = new ArrayList<>();
             hasForgotten = true;
-            log = new GovernanceLog(trusted);
+            log = log.emptied();
             subscribe(link);
         }
         return history;
@@ -168,7 +173,55 @@ public final class GovernanceReader implements RouteUser {
         provenHeight = Math.max(provenHeight, height);
     }
 
+    /** A lost batch keeps its certificate. So if the member in use names a recovery, the reading waits to hear what that kept. */
+    private boolean awaitsWhatWasKept() {
+        Link reader = route.reader();
+        if (!hasAskedWhatWasKept
+                && isWaiting()
+                && route.group == GroupTree.ROOT
+                && reader != null
+                && reader.recovery() > log.knownRecovery()) {
+            hasAskedWhatWasKept = true;
+            isAskingWhatWasKept = true;
+            int stated = reader.recovery();
+            var head = log.laterHead();
+            QuorumQuery.runUntil(
+                    route,
+                    head::question,
+                    (member, answer) -> {
+                        boolean isAnswer = head.accept(answer);
+                        log.learnKept(head);
+                        return isAnswer;
+                    },
+                    answers -> log.knownRecovery() >= stated,
+                    answers -> {
+                        isAskingWhatWasKept = false;
+                        advance.request();
+                    });
+        }
+        return isAskingWhatWasKept;
+    }
+
+    private void startAgainIfGivenUp() {
+        if (log.isGivenUp()) {
+            log = log.emptied();
+            provenHeight = 0;
+            if (history != null) {
+                history.clear();
+            }
+            for (Wait wait : waits) {
+                wait.wereAllAsked = false;
+                wait.isConfirmed = false;
+            }
+            subscribe(link);
+        }
+    }
+
     private void advance() {
+        if (awaitsWhatWasKept()) {
+            return;
+        }
+        startAgainIfGivenUp();
         ClientException revoked = revocation(log.catalog());
         if (revoked != null) {
             waits.forEach(wait -> scheduler.later(() -> wait.onFailure.accept(revoked)));
@@ -274,10 +327,18 @@ public final class GovernanceReader implements RouteUser {
         nextQueryAtMicros = Scheduler.NEVER;
         // A wait that begins later may be for a topic created after these answers.
         List<Wait> covered = List.copyOf(waits);
-        var newest = log.laterHead();
+        GovernanceLog asked = log;
+        var newest = asked.laterHead();
         long claimId = subscriptionId;
         QuorumQuery.run(route, newest, answers -> {
+            if (!asked.equals(log) && asked.isGivenUp()) {
+                // The answers were measured against a lost head.
+                nextQueryAtMicros = scheduler.now();
+                advance.request();
+                return;
+            }
             boolean isQuorum = answers >= route.members.quorum();
+            log.learnKept(newest);
             expect(newest.head().height());
             if (doubtsClaim && claimId == subscriptionId && (isQuorum || isStalled())) {
                 claimedHeight = Math.min(claimedHeight, provenHeight);
@@ -298,6 +359,7 @@ public final class GovernanceReader implements RouteUser {
         }
         check.cancel();
         hedge.stop();
+        hasAskedWhatWasKept = false;
         isOnRoute = false;
         route.remove(this);
         if ((!hasForgotten || hasSeveralGroups()) && !route.isOffline()) {
@@ -313,7 +375,7 @@ public final class GovernanceReader implements RouteUser {
     private void forget() {
         if (!hasForgotten) {
             hasForgotten = true;
-            log = new GovernanceLog(trusted);
+            log = log.emptied();
         }
         if (hasSeveralGroups()) {
             // The client's topics may all be in other groups.

@@ -1,13 +1,20 @@
 package org.tallystick.client.engine.verify;
 
+import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.KeptHead;
+import org.tallystick.ledger.proof.Leaf;
 
 /** The governance log as far as it has been verified, replayed into a catalog. */
 public final class GovernanceLog {
     private final TrustedRoster trusted;
     private final Catalog catalog;
+    /** What the certificate of the last range is for. */
+    private @Nullable Leaf certified;
+    /** What f + 1 members of group 0 have said that its last recovery kept. */
+    private @Nullable KeptHead kept;
 
     public GovernanceLog(TrustedRoster trusted) {
         this.trusted = trusted;
@@ -28,9 +35,38 @@ public final class GovernanceLog {
         return new ProvenHead(trusted, catalog.head());
     }
 
-    /** Applies a range, if it is certified and is the next one. */
+    /** A log to read again from the start. It still knows what was kept. */
+    public GovernanceLog emptied() {
+        var empty = new GovernanceLog(trusted);
+        empty.kept = kept;
+        return empty;
+    }
+
+    /** @param asked the answers of group 0 */
+    public void learnKept(ProvenHead asked) {
+        KeptHead agreed = asked.kept();
+        if (agreed != null && agreed.recovery() > knownRecovery()) {
+            kept = agreed;
+        }
+    }
+
+    /** The last recovery of which it knows what was kept, or 0. */
+    public int knownRecovery() {
+        return kept == null ? 0 : kept.recovery();
+    }
+
+    /** True if a recovery is known to have given up what has been read. A lost batch keeps its certificate. */
+    public boolean isGivenUp() {
+        return kept != null && certified != null && kept.givesUp(certified);
+    }
+
+    /** Applies a range, if it is certified, is the next one, and is not known to be lost. */
     public void append(CertifiedRange range) throws InvalidProofException {
+        if (kept != null && kept.givesUp(range.certificate().leaf())) {
+            throw InvalidProofException.outdated("it serves batches that recovery " + kept.recovery() + " gave up");
+        }
         trusted.verifier().verifyAfter(catalog.head(), range);
+        certified = range.certificate().leaf();
         range.batches().forEach(catalog::apply);
         trusted.learnGroups(catalog.roster());
         catalog.placements().learn(range);

@@ -1,0 +1,95 @@
+package org.tallystick.client.engine.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.tallystick.client.engine.ScriptedExchange;
+import org.tallystick.client.engine.ScriptedExchange.App;
+import org.tallystick.client.engine.ScriptedNode;
+import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.TopicList;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.wire.PartitionHeight;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
+
+/** A recovery loses a topic's creation, which keeps its certificate. A liar goes on serving it, and admits to no recovery. */
+class LostGovernanceFromAnotherMemberTest {
+    private static final int LOG = Catalog.GOVERNANCE_PARTITION;
+    private static final String LOST = "member-0.lost";
+
+    private final ScriptedExchange exchange = new ScriptedExchange();
+    private final App app = exchange.app();
+    private final int keptHeight = exchange.log.of(LOG).size();
+    private List<CertifiedRange> branch = List.of();
+
+    @BeforeEach
+    void createTheTopic() {
+        exchange.createTopic(LOST, 1);
+        branch = List.copyOf(exchange.log.of(LOG));
+    }
+
+    private void servesTheLostBranch(ScriptedNode liar) {
+        liar.says = message ->
+                message instanceof ToClient.StandingIs is ? new ToClient.StandingIs(is.standing(), 0) : message;
+        liar.hears = request -> {
+            if (request instanceof ToNode.Fetch fetch && fetch.afterHeight() < branch.size()) {
+                say(liar, new ToClient.Fetched(fetch.id(), LOG, branch.get((int) fetch.afterHeight())));
+            } else if (request instanceof ToNode.HeadQuery query) {
+                say(liar, new ToClient.Heads(query.id(), List.of(new PartitionHeight(LOG, branch.size()))));
+            } else if (request instanceof ToNode.Subscribe subscribe) {
+                say(liar, new ToClient.Subscribed(subscribe.id()));
+                branch.stream()
+                        .skip(subscribe.after().get(0).height())
+                        .forEach(range -> say(liar, new ToClient.Deliver(range)));
+            } else {
+                return request;
+            }
+            return null;
+        };
+    }
+
+    private static void say(ScriptedNode node, ToClient message) {
+        node.sessions.forEach(session -> session.say(message));
+    }
+
+    private void assertListsOnlyWhatWasKept() {
+        TopicList list = exchange.await(app.engine.listTopics());
+        assertThat(list.topics()).extracting(Topic::name).containsExactly(ScriptedExchange.TOPIC);
+        assertThat(list.possiblyStale()).isFalse();
+    }
+
+    @Test
+    void itCannotStepInForAnHonestHomeThatIsSlowForASecond() {
+        exchange.log.recover(LOG, keptHeight);
+        servesTheLostBranch(exchange.nodes.get(1));
+        exchange.home().hears = request -> request instanceof ToNode.Subscribe ? null : request;
+
+        var topic = app.engine.topic(LOST);
+        exchange.runFor(1_000);
+        exchange.home().hears = request -> request;
+
+        assertThat(exchange.failureOf(topic).failure()).isEqualTo(Failure.NO_SUCH_TOPIC);
+    }
+
+    @Test
+    void norAsTheHomeGetAQuorumToConfirmIt() {
+        exchange.log.recover(LOG, keptHeight);
+        servesTheLostBranch(exchange.home());
+
+        assertListsOnlyWhatWasKept();
+    }
+
+    @Test
+    void aClientThatHadReadItBeforeTheRecoveryStartsAgain() {
+        assertThat(exchange.await(app.engine.listTopics()).topics()).hasSize(2);
+        exchange.log.recover(LOG, keptHeight);
+
+        assertListsOnlyWhatWasKept();
+        assertThat(app.reasons()).isEmpty();
+    }
+}
