@@ -3,22 +3,28 @@ package org.tallystick.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.consensus.env.Tuning;
 import org.tallystick.consensus.message.CheckpointsWanted;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Relay;
 import org.tallystick.faults.lies.Lie;
 import org.tallystick.ledger.governance.DeleteTopic;
+import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.simulator.app.AppProcess;
 import org.tallystick.simulator.machine.SimulatedMachine;
+import org.tallystick.simulator.world.World;
 
 /** A publisher on the defaults retries through any fault until it has the proof, and its messages are logged once, in order. */
 class OutageLongerThanAnIdTest extends SevenMemberStory {
@@ -85,6 +91,39 @@ class OutageLongerThanAnIdTest extends SevenMemberStory {
 
         assertThat(exchange.reaches(sender::isDone, MINUTE)).isTrue();
         assertThat(readAt(CUSTOMS)).containsExactly("hold container 4711", "release the others");
+    }
+
+    /** The proof counts only beside the governance log, which the client reads from group 0. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5})
+    void norDoesItGiveUpWhileGroupZeroComesBackLater(int minutesLater) {
+        var two = new SimulatedExchange(new World(1, null), 4, 2, Tuning.DEFAULT);
+        two.groups().forEach(SimulatedExchange::startAll);
+        var topics = new ArrayList<Topic>();
+        for (int i = 0; i < 2; i++) {
+            int count = i + 1;
+            two.createTopic("topic-" + i, 1, 1, topics::add);
+            two.runUntil(() -> topics.size() == count);
+        }
+        Topic topic = topics.getLast();
+        assertThat(topic.groups()).containsExactly(1);
+        var process = new AppProcess(
+                two.context(), two.newApp(1, "teller"), ClientOptions.DEFAULT, ClientOptions.DEFAULT.requestTimeout());
+        var sender = new TestPublisher(two, process, PublisherOptions.DEFAULT.withIdLife(Duration.ofMinutes(5)));
+        sender.send(topic, 0, "before").await();
+        two.groups().forEach(SimulatedExchange::cutPowerEverywhere);
+        sender.send(topic, 0, "hold container 4711");
+        two.runFor(7 * MINUTE);
+        sender.send(topic, 0, "release the others");
+
+        two.group(1).startAll();
+        two.runFor(minutesLater * MINUTE);
+        two.startAll();
+
+        assertThat(two.reaches(sender::isDone, 2 * MINUTE)).isTrue();
+        assertThat(sender.receipts.keySet())
+                .as("failures: %s", sender.failures)
+                .containsExactly("before", "hold container 4711", "release the others");
     }
 
     @Test

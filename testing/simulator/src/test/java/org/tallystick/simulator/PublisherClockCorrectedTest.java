@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -15,7 +16,12 @@ import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
+import org.tallystick.consensus.message.Relay;
+import org.tallystick.faults.lies.Behaviour;
+import org.tallystick.knownbugs.KnownBug;
+import org.tallystick.ledger.wire.ToNode;
 import org.tallystick.simulator.app.AppProcess;
+import org.tallystick.simulator.invariant.InvariantViolation;
 
 /** P8 assumes nothing of what came before. An app may start with a wrong clock, which its machine puts right a moment later. */
 class PublisherClockCorrectedTest extends SevenMemberStory {
@@ -65,5 +71,34 @@ class PublisherClockCorrectedTest extends SevenMemberStory {
                 .extracting(ClientException::failure)
                 .containsExactly(Failure.OUTCOME_UNKNOWN);
         assertThat(readAt(CUSTOMS)).containsExactly("queued");
+    }
+
+    /** A member keeps the slice until its ID is valid. The log knows of no order between two IDs. */
+    @Test
+    @KnownBug(value = "NEW-CLIENT-4", failsWith = InvariantViolation.class)
+    void whatItSignedMeanwhileIsNotLoggedAfterItsLaterMessages() {
+        var kept = new ArrayList<ToNode.Publish>();
+        member(EAST_BANK).setBehaviour(new Behaviour() {
+            @Override
+            public List<ToNode> heed(ToNode request) {
+                if (request instanceof ToNode.Publish publish) {
+                    kept.add(publish);
+                }
+                return List.of(request);
+            }
+        });
+        var sender = new TestPublisher(exchange, exchange.newApp(EAST_BANK, "teller"), PublisherOptions.DEFAULT);
+        sender.process.clock().setDateError(Duration.ofMinutes(48).toMillis());
+        sender.send(releases, 0, "hold");
+        exchange.runFor(5 * SECOND);
+        sender.process.clock().setDateError(0);
+        sender.send(releases, 0, "release");
+        exchange.runFor(4 * 60 * SECOND);
+
+        byte[] relay = new Relay(kept.getFirst().submissions()).encode();
+        exchange.network().send(member(EAST_BANK), List.of(exchange.leaderOf(RELEASES)), relay);
+        exchange.runFor(5 * SECOND);
+
+        assertThat(readAt(CUSTOMS)).isIn(List.of("release"), List.of("hold", "release"));
     }
 }

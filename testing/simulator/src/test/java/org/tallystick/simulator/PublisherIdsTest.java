@@ -153,6 +153,9 @@ class PublisherIdsTest extends SevenMemberStory {
 
         assertThat(failureOf(sender, "logged, but not acknowledged").failure()).isEqualTo(Failure.OUTCOME_UNKNOWN);
         assertThat(sender.receipts).containsOnlyKeys("acknowledged", "later");
+        assertThat(sender.receipts.values().stream().map(Receipt::offset))
+                .as("no message has taken two offsets")
+                .containsExactly(0L, 3L);
     }
 
     @Test

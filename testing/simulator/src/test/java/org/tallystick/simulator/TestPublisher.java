@@ -28,9 +28,13 @@ final class TestPublisher {
     private int waiting;
 
     TestPublisher(SimulatedExchange exchange, SimulatedMembers.App app, PublisherOptions options) {
+        this(exchange, new AppProcess(exchange.context(), app, ClientOptions.DEFAULT), options);
+    }
+
+    TestPublisher(SimulatedExchange exchange, AppProcess process, PublisherOptions options) {
         this.exchange = exchange;
         this.options = options;
-        process = new AppProcess(exchange.context(), app, ClientOptions.DEFAULT);
+        this.process = process;
     }
 
     TestPublisher send(Topic topic, int index, String text) {

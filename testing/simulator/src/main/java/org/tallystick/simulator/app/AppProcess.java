@@ -43,6 +43,11 @@ public final class AppProcess {
     private Predicate<ToClient> isLost = _ -> false;
 
     public AppProcess(GroupContext context, SimulatedMembers.App app, ClientOptions options) {
+        this(context, app, options, Duration.ofHours(1));
+    }
+
+    /** For a story in which it matters that a request times out. */
+    public AppProcess(GroupContext context, SimulatedMembers.App app, ClientOptions options, Duration requestTimeout) {
         this.context = context;
         this.app = app;
         clock = new SimulatedClock(context.world(), 1);
@@ -52,7 +57,7 @@ public final class AppProcess {
         engine = new ClientEngine(
                 new Identity(rosters.get(), app.credential(), app.keys()),
                 options.withProofs(new ProofCache(context.signatures()))
-                        .withRequestTimeout(Duration.ofHours(1))
+                        .withRequestTimeout(requestTimeout)
                         .withListener(this::onLeft),
                 new Network() {
                     @Override

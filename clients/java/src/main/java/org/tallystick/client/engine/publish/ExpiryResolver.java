@@ -85,8 +85,8 @@ final class ExpiryResolver {
                 && ids.isFarAheadOf(publisher, certifiedMillis)) {
             // No proof of absence can come before the expiry, and whoever has kept a slice could log it shortly before
             // then.
-            sequencer.giveUp(ClientException.outcomeUnknown(
-                    "It was signed while this machine's clock was far ahead, and the members refuse it for now"));
+            sequencer.giveUp(ClientException.outcomeUnknown("It was signed while this machine's clock was far ahead, "
+                    + "and the members refuse it for now. If it is logged, it may come after later messages"));
         }
     }
 
@@ -105,6 +105,9 @@ final class ExpiryResolver {
                 sequencer.onForbidden(denial);
             } else if (catalog != null) {
                 sequencer.onAbsent(absence, catalog);
+            } else {
+                // The proof is there, and only group 0 is missing. That is an outage like any other.
+                answeredSinceMicros = Scheduler.NEVER;
             }
             finish();
         });
