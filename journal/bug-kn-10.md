@@ -5,7 +5,8 @@
 **Cause.** A position was checked only against the batch at its height, and the new log had none.
 
 **Fix.** If a subscriber has not been shown that batch after about 2 s, and it lies beyond what the last recovery kept, `RecoveryCheck` asks a quorum where the log ends. The batch was certified before
-that question, so an end below it shows that it is lost, and the partition stops with `DIVERGED`. Answers that are possibly stale do not count. A client that may use only one member cannot ask, and waits as before.
+that question, so an end below it shows that it is lost, and the partition stops with `DIVERGED`. Answers that are possibly stale do not count. One member may merely lag, so a client that may use only that one needs a proof:
+a batch of the new log that is below the position and dated after it, since times never fall. So it stops as soon as a message would pass it by.
 
 **Test.** `PositionOnALostBranchTest`.
 

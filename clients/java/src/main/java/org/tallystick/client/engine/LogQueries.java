@@ -195,8 +195,16 @@ public final class LogQueries {
                             if (latest.answers() < trusted.members.quorum()) {
                                 throw tooFew(place);
                             }
-                            long offset = latest.inquiry().lastOffset();
-                            long next = latest.inquiry().nextSequence();
+                            var kept = new CompletableFuture<ProvenLastSlice>();
+                            QuorumQuery.setAsideWhatIsLost(
+                                    routes.main(place.group()),
+                                    latest.inquiry(),
+                                    () -> kept.complete(latest.inquiry()));
+                            return kept;
+                        })
+                        .thenCompose(latest -> {
+                            long offset = latest.lastOffset();
+                            long next = latest.nextSequence();
                             return offset < 0
                                     ? CompletableFuture.completedFuture(new LastWrite(next, Optional.empty()))
                                     : unlessTrimmed(place, offset).thenApply(message -> new LastWrite(next, message));

@@ -16,6 +16,7 @@ import org.tallystick.client.engine.metadata.TopicDirectory;
 import org.tallystick.client.engine.route.QuorumQuery;
 import org.tallystick.client.engine.route.Routes;
 import org.tallystick.client.engine.time.Scheduler;
+import org.tallystick.client.engine.verify.ProvenLastSlice;
 import org.tallystick.client.engine.verify.Sequencer;
 import org.tallystick.client.engine.verify.TrustedRoster;
 import org.tallystick.client.model.ClientException;
@@ -30,8 +31,6 @@ import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.PublisherId;
-import org.tallystick.ledger.wire.ToClient;
-import org.tallystick.ledger.wire.ToNode;
 
 /** One publisher's messages. It takes all that it is given: bounding that is up to the caller. */
 public final class PublisherEngine {
@@ -220,30 +219,24 @@ public final class PublisherEngine {
             return;
         }
         Sequencer<PendingMessage> sequencer = sender(group).sequencer(partition);
-        QuorumQuery.run(
-                routes.main(group),
-                queryId -> new ToNode.SequenceQuery(queryId, id(), partition),
-                (member, answer) -> {
-                    if (answer instanceof ToClient.Latest latest) {
-                        sequencer.onLatest(latest);
-                    }
-                    return answer instanceof ToClient.Latest;
-                },
-                trusted.members.quorum(),
-                answers -> {
-                    if (answers >= trusted.members.quorum() || stoppedBy != null) {
-                        completeUnlessStopped(result, sequencer.provenNextSequence());
-                    } else if (scheduler.now() >= deadlineMicros) {
-                        result.completeExceptionally(new ClientException(
-                                Failure.UNAVAILABLE,
-                                "Only " + answers + " members answered, too few to be sure of the next sequence"
-                                        + " number. Check their status, then try again."));
-                    } else {
-                        scheduler
-                                .alarm(() -> askForSequence(group, partition, deadlineMicros, result))
-                                .setIn(scheduler.jittered(RETRY_MICROS));
-                    }
+        var latest = new ProvenLastSlice(trusted, id(), partition);
+        QuorumQuery.run(routes.main(group), latest, answers -> {
+            if (answers >= trusted.members.quorum() || stoppedBy != null) {
+                QuorumQuery.setAsideWhatIsLost(routes.main(group), latest, () -> {
+                    sequencer.onLatest(latest);
+                    completeUnlessStopped(result, sequencer.provenNextSequence());
                 });
+            } else if (scheduler.now() >= deadlineMicros) {
+                result.completeExceptionally(new ClientException(
+                        Failure.UNAVAILABLE,
+                        "Only " + answers + " members answered, too few to be sure of the next sequence"
+                                + " number. Check their status, then try again."));
+            } else {
+                scheduler
+                        .alarm(() -> askForSequence(group, partition, deadlineMicros, result))
+                        .setIn(scheduler.jittered(RETRY_MICROS));
+            }
+        });
     }
 
     private void completeUnlessStopped(CompletableFuture<Long> result, long sequence) {

@@ -4,11 +4,14 @@ import static org.tallystick.client.engine.time.ClientTimings.MAX_PATIENCE_MICRO
 import static org.tallystick.client.engine.time.ClientTimings.QUIET_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
 
+import java.util.Comparator;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.Inquiry;
+import org.tallystick.client.engine.verify.ProvenHead;
+import org.tallystick.client.engine.verify.ProvenLastSlice;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.wire.QueryError;
 import org.tallystick.ledger.wire.Standing;
@@ -61,6 +64,30 @@ public final class QuorumQuery {
     public static void runPatiently(
             Route route, LongFunction<ToNode> question, AnswerCheck check, IntConsumer whenDone) {
         ask(route, question, check, answers -> answers >= route.members.quorum(), true, whenDone);
+    }
+
+    /** Call it once a quorum has answered. It asks further only if f + 1 members name a recovery that may have lost the slice. */
+    public static void setAsideWhatIsLost(Route route, ProvenLastSlice latest, Runnable whenDone) {
+        int recovery = route.readableLinks().stream()
+                .map(Link::recovery)
+                .sorted(Comparator.reverseOrder())
+                .skip(route.members.maxFaulty())
+                .findFirst()
+                .orElse(0);
+        if (!latest.isFromBefore(recovery)) {
+            whenDone.run();
+            return;
+        }
+        ProvenHead head = latest.head();
+        runUntil(
+                route,
+                head::question,
+                (member, answer) -> head.accept(answer),
+                answers -> head.knowsWhatWasKeptBy(recovery),
+                answers -> {
+                    latest.setAsideWhatIsLost(head);
+                    whenDone.run();
+                });
     }
 
     private static void ask(

@@ -136,17 +136,20 @@ final class RecoveryCheck {
 
     /** A position does not say in which recovery it was saved, and the new log may never grow long enough to contradict it. */
     private void checkStart(Assignment assignment) {
-        if (assignment.isStartChecked || trusted.members.isHomeOnly() || !assignment.cursor.mayAwaitALostBatch()) {
+        if (assignment.isStartChecked || !assignment.cursor.mayAwaitALostBatch()) {
             return;
         }
         assignment.isStartChecked = true;
         var end = new ProvenHead(trusted, assignment.cursor.partition);
         QuorumQuery.run(route, end, answers -> {
             // Until f + 1 of them agree on what was kept, a liar's lost head may pass for the end.
-            assignment.isStartChecked = answers >= trusted.members.quorum() && end.knowsWhatWasKept();
+            assignment.isStartChecked =
+                    !trusted.members.isHomeOnly() && answers >= trusted.members.quorum() && end.knowsWhatWasKept();
             try {
                 if (assignment.isStartChecked && fetcher.holds(assignment)) {
                     assignment.cursor.checkPositionIsWithin(end);
+                } else if (fetcher.holds(assignment)) {
+                    assignment.cursor.checkPositionIsNotOvertakenBy(end);
                 }
             } catch (ClientException diverged) {
                 subscriber.stop(assignment, diverged);

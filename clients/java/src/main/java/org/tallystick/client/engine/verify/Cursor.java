@@ -238,6 +238,17 @@ public final class Cursor {
         }
     }
 
+    /** For one member's answer, which may merely lag. But times never fall, so no batch below the position's is dated after it. */
+    public void checkPositionIsNotOvertakenBy(ProvenHead end) {
+        if (mayAwaitALostBatch()
+                && start instanceof Position position
+                && end.recovery() >= known.number()
+                && end.head().height() < position.batch().height()
+                && end.head().timeMillis() > position.batch().timeMillis()) {
+            throw diverged(position);
+        }
+    }
+
     private Message.Source marked(Message.Source source) {
         return known.isSureOf(partition) ? source : new Message.Source(source.member(), true);
     }

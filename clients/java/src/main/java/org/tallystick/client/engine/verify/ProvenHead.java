@@ -43,6 +43,12 @@ public final class ProvenHead implements Inquiry {
         return kept() != null;
     }
 
+    /** True once f + 1 members agree on what this recovery, or a later one, kept. */
+    public boolean knowsWhatWasKeptBy(int recovery) {
+        KeptHead kept = kept();
+        return kept != null && kept.recovery() >= recovery;
+    }
+
     @Nullable
     KeptHead kept() {
         return witnesses.agreed();

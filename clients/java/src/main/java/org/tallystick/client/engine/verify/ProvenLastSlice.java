@@ -1,19 +1,29 @@
 package org.tallystick.client.engine.verify;
 
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
 import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.KeptHead;
 import org.tallystick.ledger.proof.SequenceProof;
 import org.tallystick.ledger.proof.SliceProof;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
-/** The last slice of one publisher ID in one partition that any member asked has proved. */
+/** The last slice of one publisher ID in one partition that any member asked has proved, and that is not known to be lost. */
 public final class ProvenLastSlice implements Inquiry {
+    /** @param lastOffset -1 if the slice is trimmed */
+    private record Shown(long nextSequence, long session, long lastOffset, CertifiedHeader batch) {}
+
     private final TrustedRoster trusted;
     private final PublisherId publisher;
     private final int partition;
-    private long lastOffset = -1;
-    private long nextSequence;
+    /** Earlier slices are kept too, because a later one may turn out to be lost. */
+    private final List<Shown> shown = new ArrayList<>();
 
     public ProvenLastSlice(TrustedRoster trusted, PublisherId publisher, int partition) {
         this.trusted = trusted;
@@ -21,14 +31,43 @@ public final class ProvenLastSlice implements Inquiry {
         this.partition = partition;
     }
 
+    private Optional<Shown> last() {
+        return shown.stream().max(Comparator.comparingLong(Shown::nextSequence));
+    }
+
     /** The offset of its last message, or -1 if no member has proved a slice, or the last is proven to be trimmed. */
     public long lastOffset() {
-        return lastOffset;
+        return last().map(Shown::lastOffset).orElse(-1L);
     }
 
     /** The sequence number after that slice, whether or not it is trimmed. */
     public long nextSequence() {
-        return nextSequence;
+        return last().map(Shown::nextSequence).orElse(0L);
+    }
+
+    long session() {
+        return last().map(Shown::session).orElse(0L);
+    }
+
+    boolean isOf(PublisherId asker, int askersPartition) {
+        return asker.equals(publisher) && askersPartition == partition;
+    }
+
+    /** True if that recovery may have given the last slice up. */
+    public boolean isFromBefore(int recovery) {
+        return last().filter(last -> last.batch.recovery() < recovery).isPresent();
+    }
+
+    /** Asks what the last recovery kept. */
+    public ProvenHead head() {
+        return new ProvenHead(trusted, partition);
+    }
+
+    /** A lost slice keeps its proof, and its offset may since hold anybody's message. */
+    public void setAsideWhatIsLost(ProvenHead asked) {
+        KeptHead kept = asked.kept();
+        shown.removeIf(
+                one -> kept != null && kept.givesUp(one.batch.certificate().leaf()));
     }
 
     @Override
@@ -38,24 +77,25 @@ public final class ProvenLastSlice implements Inquiry {
 
     @Override
     public boolean accept(ToClient answer) throws InvalidProofException {
+        String foreign = "the proof is for another publisher or partition";
         SliceProof slice = answer instanceof ToClient.Latest latest ? latest.proof() : null;
-        if (slice != null && slice.header().nextSequence() > nextSequence) {
-            InvalidProofException.check(
-                    slice.header().publisher().equals(publisher)
-                            && slice.header().partition() == partition,
-                    "the proof is for another publisher or partition");
+        if (slice != null) {
+            SliceHeader header = slice.header();
+            InvalidProofException.check(isOf(header.publisher(), header.partition()), foreign);
             trusted.verifier().verify(slice);
-            lastOffset = slice.firstOffset() + slice.header().count() - 1;
-            nextSequence = slice.header().nextSequence();
+            shown.add(new Shown(
+                    header.nextSequence(), header.session(), slice.firstOffset() + header.count() - 1, slice.batch()));
         }
         SequenceProof trimmed = answer instanceof ToClient.Latest latest ? latest.expired() : null;
-        if (trimmed != null && trimmed.entry().nextSequence() > nextSequence) {
+        if (trimmed != null) {
             InvalidProofException.check(
-                    trimmed.trim().partition() == partition && trimmed.entry().isOf(publisher),
-                    "the proof is for another publisher or partition");
+                    trimmed.trim().partition() == partition && trimmed.entry().isOf(publisher), foreign);
             trusted.verifier().verify(trimmed);
-            lastOffset = -1;
-            nextSequence = trimmed.entry().nextSequence();
+            shown.add(new Shown(
+                    trimmed.entry().nextSequence(),
+                    trimmed.entry().session(),
+                    -1,
+                    trimmed.trim().batch()));
         }
         return answer instanceof ToClient.Latest;
     }

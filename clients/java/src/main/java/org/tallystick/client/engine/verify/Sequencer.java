@@ -429,20 +429,10 @@ public final class Sequencer<M extends OutgoingRecord> {
         return true;
     }
 
-    /** Takes a member's answer to the question of how far this ID has come. */
-    public void onLatest(ToClient.Latest latest) throws InvalidProofException {
-        String foreign = "the proof is for another publisher or partition";
-        SliceProof slice = latest.proof();
-        if (slice != null && slice.header().nextSequence() > provenNextSequence) {
-            InvalidProofException.check(isOwn(slice.header()), foreign);
-            trusted.verifier().verify(slice);
-            learn(slice.header().session(), slice.header().nextSequence());
-        }
-        SequenceProof trimmed = latest.expired();
-        if (trimmed != null && trimmed.entry().nextSequence() > provenNextSequence) {
-            InvalidProofException.check(isOwn(trimmed), foreign);
-            trusted.verifier().verify(trimmed);
-            learn(trimmed.entry().session(), trimmed.entry().nextSequence());
+    /** Takes the members' answers to the question of how far this ID has come. */
+    public void onLatest(ProvenLastSlice latest) {
+        if (latest.isOf(publisher, partition)) {
+            learn(latest.session(), latest.nextSequence());
         }
     }
 
