@@ -19,3 +19,8 @@ Asking the replica replaces the effect `governanceCommitted`, whose copy of the 
 With a `nextSequence` and a `span` after acknowledgements added for the purpose, 243 fresh seeds passed. CHK-1b and CHK-8 were not rerun on real processes.
 
 **Cost.** Latest and HeadProof have one more byte. Each takes a turn of the replica, and in a busy partition up to one round of votes. A member with amnesia no longer counts towards a quorum read. Where a batch cannot be certified, a read takes about 5 s to say so.
+
+**Second reading.** A throw-away check ran in 170 fresh seeds (plain, with lost disks, with changes of roster and rights, and with two groups). Every 20 ms it looked for a quorum, liars included, that could have denied a certified batch without a mark,
+and at the end for a voter that still owed a height. It found neither. By reading, a node that lacks the partition answers `UNKNOWN_PARTITION`, which is not counted, and the gateway gives Kafka no marked end as final.
+`Shard.restart` has no height of its own to restore any more, as the replica is asked for each answer. A node that has restarted alone marks all its answers, so `Start.end()` waits there even for a client that trusts only that node.
+After a loss, a liar could still make the answer too high: [NEW-CLIENT-5](bug-new-client-5.md).

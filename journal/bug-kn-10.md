@@ -11,3 +11,6 @@ a batch of the new log that is below the position and dated after it, since time
 **Test.** `PositionOnALostBranchTest`.
 
 **Cost.** One quorum query for each such partition, and only after a recovery.
+
+**Second reading.** `PositionOnALostBranchTest#aPositionOnTheNewLogIsNotTakenForLostWhileMembersLag` tries for a false `DIVERGED`, with every member lacking the batch and only its honest attesters marking their answers. There is none.
+The case of a client with one member was added then, with its own test.

@@ -16,3 +16,6 @@ Waiting for a proof was the other way. A named ID never gets one, and a default 
 **Tests.** `RefusedForQuotaTest`. Two tests in `PublishingAfterTrimmingTest` demanded the false failure, and now demand the true one at the same moments. The storms' jobs may have an unknown outcome for this reason alone.
 
 **Cost.** An app that matched `OVER_QUOTA` on a publish must ask `isDueTo`. A governance command takes one more look at the log.
+
+**Second reading.** By reading, no path tells an app that a sent slice is not published on members' word alone, and a refused slice is fenced by the later session or outlived before the ID is renewed.
+The two changed tests in `PublishingAfterTrimmingTest` demand the failure at the same moments, and its cause too. `ExpiringLoad` allows an unknown outcome only where it allowed `OVER_QUOTA`.

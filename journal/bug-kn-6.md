@@ -14,3 +14,7 @@ show the ID to be far ahead, they end with `OUTCOME_UNKNOWN` and the rest go on.
 **Test.** `PublisherClockCorrectedTest`.
 
 **Cost.** None.
+
+**Second reading.** By reading, no message is doubled or called absent, and no partition comes back to an ID that it has left. But a slice that is given up can be logged after later messages, which a test shows: [NEW-CLIENT-4](bug-new-client-4.md), open.
+No fix is possible for an ID that the app has dated before the partition's certified time. A checkpoint of that partition already proves that nothing more is logged under it, and apps may have sent its messages again on that proof, so taking it would double them.
+Nor can the library give it another date, since the date is part of the ID by which a restarted job recognises its own messages. Nothing is lost or left unanswered, and `ClocksSetBackTest#anIdThatTheApplicationDatedFromTheTrueTimeIsProvenToHaveExpired` shows the proven failure.

@@ -10,3 +10,5 @@
 **Test.** `SavedPositionsTest#savesThatPileUpBehindTheFirstAreAllConfirmed`, with 5,000 saves on real nodes.
 
 **Cost.** None.
+
+**Second reading.** By reading, no future waits on another, and a failure ends every waiting save. The test is not weaker than its reproducer: it still piles up 5,000.

@@ -9,3 +9,5 @@
 **Test.** `EndWithoutAQuorumTest`.
 
 **Cost.** Without a quorum, a subscription from one of these two starts waits. Every other start still reads from any one member (P5), and so do these for a client that has chosen to trust its home alone.
+
+**Second reading.** By reading, only unmarked answers count, each round has fresh witnesses, and closing the subscriber ends the asking. Nothing was found.

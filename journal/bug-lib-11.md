@@ -9,3 +9,5 @@
 **Test.** `FlappingHomeTest`.
 
 **Cost.** An honest home that catches up twice within 10 s may be left for a member that is cut off.
+
+**Second reading.** The change was read for siblings and new faults, and none was found. No further test was written.

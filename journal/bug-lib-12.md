@@ -9,3 +9,5 @@
 **Test.** `OwnPauseTest`.
 
 **Cost.** A client whose timers are always more than a second late may try other members somewhat sooner.
+
+**Second reading.** The change was read for siblings and new faults, and none was found. No further test was written.

@@ -9,3 +9,5 @@
 **Test.** `FencedAfterTrimmingTest`.
 
 **Cost.** None.
+
+**Second reading.** The change was read for siblings and new faults, and none was found. No further test was written.

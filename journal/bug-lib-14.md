@@ -12,3 +12,5 @@ A slow reader still has to work through what it has been sent, so the delay is b
 **Tests.** `HiddenAmongBusyPartitionsTest` and `HiddenFromASlowReaderTest`.
 
 **Cost.** A paused subscriber goes on asking its standbys for 10 s.
+
+**Second reading.** The change was read for siblings and new faults, and none was found. No further test was written.

@@ -10,3 +10,5 @@ standby. Quorum queries and the auditor use it.
 **Test.** `ClosingASubscriberTest`.
 
 **Cost.** A connection may be made again for a question that was cut off.
+
+**Second reading.** The change was read for siblings and new faults, and none was found. No further test was written.

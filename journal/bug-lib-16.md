@@ -10,3 +10,5 @@ which covers a topic's name that is too long and a pinned batch that does not ho
 **Tests.** `RegisterValuesTest#aLongNoteLosesNoPosition` and `#norDoesAnyOtherBookmarkThatCouldNotBeLoaded`.
 
 **Cost.** Each save encodes and decodes its own bookmarks once more.
+
+**Second reading.** The change was read for siblings and new faults, and none was found. No further test was written.

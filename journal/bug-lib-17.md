@@ -9,3 +9,5 @@
 **Test.** `RegisterValuesTest#soMayARegisters`.
 
 **Cost.** One copy for each write.
+
+**Second reading.** The change was read for siblings and new faults, and none was found. No further test was written.

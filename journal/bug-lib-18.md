@@ -9,3 +9,5 @@
 **Test.** `SeekThatRacesWithCreationTest`.
 
 **Cost.** None.
+
+**Second reading.** The change was read for siblings and new faults, and none was found. No further test was written.

@@ -16,3 +16,5 @@ failure forgets both, so the next save takes over again and reads what is there.
 **Tests.** `SavedPositionsTest#aSaveAfterAFencedOneKeepsWhatTheOtherProcessSaved`, `#soDoesASaveAfterClosing` and `FencedReaderTest`, on real nodes.
 
 **Cost.** A save after a failure costs a takeover: two quorum reads and one more write.
+
+**Second reading.** By reading, a save that races with `close()` can only fail, and the next takes over again. No path writes on from remembered bookmarks with another publisher.

@@ -10,3 +10,5 @@
 **Test.** `RivalCreationTest`.
 
 **Cost.** None.
+
+**Second reading.** The change was read for siblings and new faults, and none was found. No further test was written.

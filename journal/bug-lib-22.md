@@ -9,3 +9,5 @@
 **Test.** `OffsetAtWithoutAQuorumTest`.
 
 **Cost.** That question now needs a quorum.
+
+**Second reading.** By reading, an answer at or beyond a marked end fails, and one below it rests on certified times. Nothing was found.

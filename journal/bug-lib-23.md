@@ -9,3 +9,5 @@
 **Test.** `ConcurrentStatusTest`, on real nodes.
 
 **Cost.** A call may wait for the one before it.
+
+**Second reading.** The change was read for siblings and new faults, and none was found. No further test was written.

@@ -10,3 +10,5 @@ It needs no quorum (P5), because a trim point that is too old only brings a gap.
 **Test.** `EarliestGapTest`.
 
 **Cost.** Such a start first asks every member for its checkpoint, which takes 2 s without a quorum. `subscribe` completes only once a member has answered.
+
+**Second reading.** By reading, the start is pinned before `subscribe` completes and survives a pause. A liar that answers first can cause a gap for what expired before the start, and cannot hide one.

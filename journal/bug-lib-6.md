@@ -9,3 +9,5 @@
 **Test.** `CensoredBehindARefusalTest`.
 
 **Cost.** A slice that a standby refuses for a budget or a gap is shown to all members once more.
+
+**Second reading.** The change was read for siblings and new faults, and none was found. No further test was written.

@@ -11,3 +11,5 @@
 **Test.** `SilentHomeAfterWrongClocksTest`.
 
 **Cost.** None.
+
+**Second reading.** The change was read for siblings and new faults, and none was found. No further test was written.

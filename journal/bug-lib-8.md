@@ -21,3 +21,5 @@ A member in use that brings none meanwhile is left. A following group's heads ar
 A second reproducer, `LookUpWhileGroupZeroIsDownTest`, passed once on the fix and was not kept.
 
 **Cost.** A reading that takes longer than the patience costs one more connection and up to 128 KiB in each patience. A first look-up reads all of the log, not only up to its topic.
+
+**Second reading.** Fetching from other members let a liar step in with a lost branch, which a test showed: [NEW-CLIENT-3](bug-new-client-3.md). By reading, ranges that overlap are cut and checked rightly.

@@ -10,3 +10,5 @@ Members are rated by the time for a full range.
 **Test.** `TrickledStripesTest`.
 
 **Cost.** A reader that takes under 4 MiB a second reads from one member. A frozen member may cost a second in each trial until its link is closed.
+
+**Second reading.** The change was read for siblings and new faults, and none was found. No further test was written.

@@ -13,3 +13,5 @@ long, and 2 s more. Its hedges get its slices logged meanwhile.
 **Test.** `SlowLineTest`, in simulated time. The reproducer on real nodes behind a narrow link, `SlowSubscriberLineTest`, passed once on the fix and was not kept. The case was not rerun with the command line behind `tc`.
 
 **Cost.** A second liar in a row can hold a subscriber for 2 s. On a slow line, about 10 s of download are wasted before the first large message.
+
+**Second reading.** The change was read for siblings and new faults, and none was found. No further test was written.

@@ -12,3 +12,5 @@ be an earlier one, but then `replace` fails.
 attack, because it needs real connections. The gateway's claim, which uses `latest`, is covered by `SecondGatewayTest`.
 
 **Cost.** None.
+
+**Second reading.** The one proof could be of a lost write, and the value then another app's message: [NEW-CLIENT-5](bug-new-client-5.md).

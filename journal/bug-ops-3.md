@@ -15,3 +15,5 @@ Positions expire 30 days after their last save, so the command saves them again 
 
 **Cost.** A group's first `resume` makes one write, so it needs a quorum and fences another reader of that name. After `--since` with a time in the
 future, the next run may print messages from before that time.
+
+**Second reading.** The saved start could undo a handler's confirmed save: [NEW-CLIENT-1](bug-new-client-1.md).

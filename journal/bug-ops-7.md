@@ -9,3 +9,5 @@
 **Test.** `TopicDirectoryTest#membersThatHaveYetToApplyANewTopicAreAskedAgain`. The statistical reproducer on real nodes, `FreshTopicTest`, passed once on the fix and was not kept.
 
 **Cost.** Without a quorum, such a member delays the failure as a silent one does.
+
+**Second reading.** The change was read for siblings and new faults, and none was found. No further test was written.

@@ -11,3 +11,5 @@ Also LIB-5.
 **Test.** `AuditOfAnotherLogTest`. Two more reproducers, `GovernanceAsAnotherLogTest` and `ExportFromALiarTest` on real nodes, passed once on the fix and were not kept.
 
 **Cost.** None.
+
+**Second reading.** By reading, heads, ranges and trim checkpoints all pass `checkHolds` before they are used. Nothing was found.

@@ -12,3 +12,5 @@ Another batch in its place is a problem, and a checkpoint beyond the log's end m
 **Test.** `AuditAgainstRetiredKeysTest`.
 
 **Cost.** Each range's links and certificate are checked twice, the signatures from the cache.
+
+**Second reading.** By reading, a live member's range is checked against the keys in use before it joins the chain. Nothing was found. No forged folder was audited.

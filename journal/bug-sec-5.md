@@ -11,3 +11,5 @@
 **Test.** `ReadsThatOutliveTheRightTest`.
 
 **Cost.** None.
+
+**Second reading.** By reading, a change of standing starts the question again, so the second check cannot be dodged that way, and a subscription ends when the rights change. Nothing was found.

@@ -9,3 +9,6 @@
 **Test.** `ClosedTopicsCheckpointsTest`.
 
 **Cost.** None.
+
+**Second reading.** A former publisher could still follow the topic. Once its own slices were trimmed, a SequenceQuery or a resend brought it the latest checkpoint, for ever.
+That proof now needs the right to read or to publish, and the app is told "forbidden" instead. `ClosedTopicsCheckpointsTest#aFormerPublisherCannotFollowTheTopicByAskingAboutItself` failed before.

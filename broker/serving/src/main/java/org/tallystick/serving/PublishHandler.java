@@ -157,7 +157,7 @@ final class PublishHandler {
                         refuse(slice, Refusal.UNAVAILABLE);
                     } else {
                         shard.servingCounters.resendsAnswered.increment();
-                        found.forEach(session::send);
+                        found.forEach(proof -> show(slice, proof));
                     }
                 },
                 error -> refuse(slice, error == QueryError.BUSY ? Refusal.BUSY : Refusal.UNAVAILABLE));
@@ -169,15 +169,23 @@ final class PublishHandler {
             session.reads.lookUp(
                     slice.partition(),
                     (log, _) -> log.latestOf(slice.partition(), slice.publisher()),
-                    latest -> latest.ifPresent(session::send),
+                    latest -> latest.ifPresent(proof -> show(slice, proof)),
                     _ -> {});
         } else if (reason == Refusal.ID_EXPIRED) {
             // It may have been logged in time. With its row gone, only the stored log still knows.
             session.reads.lookUp(
                     slice.partition(),
                     (log, _) -> log.whatPassed(slice),
-                    found -> found.forEach(session::send),
+                    found -> found.forEach(proof -> show(slice, proof)),
                     _ -> {});
+        }
+    }
+
+    private void show(SliceHeader slice, ToClient proof) {
+        if (session.mayBeShown(proof, slice.partition())) {
+            session.send(proof);
+        } else {
+            refuse(slice, Refusal.FORBIDDEN);
         }
     }
 

@@ -225,7 +225,9 @@ final class QueryHandler {
         }
         // The right may have ended while the question waited.
         Consumer<ToClient> send = answer -> session.send(
-                isForbidden.getAsBoolean() ? new ToClient.Failed(id, partition, QueryError.FORBIDDEN) : answer);
+                isForbidden.getAsBoolean() || !session.mayBeShown(answer, partition)
+                        ? new ToClient.Failed(id, partition, QueryError.FORBIDDEN)
+                        : answer);
         session.reads.lookUp(partition, isForAQuorum, read, send, error -> fail(id, partition, error));
     }
 

@@ -200,6 +200,13 @@ public final class Session {
         return !isRevoked() && shard.permissions.has(Right.PUBLISH, member, app, partition);
     }
 
+    /** The proof of a trimmed slice holds the latest checkpoint, with which a former publisher could follow the topic for ever. */
+    boolean mayBeShown(ToClient answer, int partition) {
+        boolean holdsCheckpoint = answer instanceof ToClient.SliceTrimmed
+                || (answer instanceof ToClient.Latest latest && latest.expired() != null);
+        return !holdsCheckpoint || mayRead(partition) || mayPublish(partition);
+    }
+
     /** A revoked app gets the log as far as its revocation, so that it has proof. */
     boolean mayReadGovernanceAfter(long height) {
         return height < revokedAtHeight;

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.governance.SetAccess;
@@ -66,6 +68,32 @@ class ClosedTopicsCheckpointsTest {
                                         .orElseThrow()
                                         .nextSequence()))
                 .isEmpty();
+    }
+
+    /** Once its own messages are trimmed, the proof of its last number is the latest checkpoint, for as long as the topic lives. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aFormerPublisherCannotFollowTheTopicByAskingAboutItself(boolean hasLostItsRight) {
+        int inbox = SECRETS + 1;
+        node.createTopic("member-0.inbox", 1);
+        var resent = node.slice(node.customs, inbox, 0, "one");
+        node.certify(resent);
+        node.enact(new SetAccess("member-0.inbox", Right.READ, AppSet.of("member-0/bank")));
+        if (hasLostItsRight) {
+            node.enact(new SetAccess("member-0.inbox", Right.PUBLISH, AppSet.of("member-0/bank")));
+        }
+        node.checkpoint(inbox, 1);
+        node.syncAndRun();
+        FakeClient former = node.connect(node.customs);
+
+        former.ask(new ToNode.SequenceQuery(1, node.customs.publisher(), inbox));
+        former.publish(resent);
+        node.syncAndRun();
+        node.serving.passed(resent.header());
+        node.syncAndRun();
+
+        assertThat(former.received(ToClient.Latest.class)).hasSize(hasLostItsRight ? 0 : 1);
+        assertThat(former.received(ToClient.SliceTrimmed.class).isEmpty()).isEqualTo(hasLostItsRight);
     }
 
     @Test
