@@ -410,7 +410,11 @@ public final class Requests {
         SequenceState state = SequenceState.after(logged.header());
         // Any other slice, or one that was held back, may have been waiting for its publisher, who can make that as
         // long as it likes.
+        // Nor does one count whose ID a slower clock did not allow yet: the leader had to wait for it to be repeated.
         boolean wasAwaited = !queue.wasHeldBack
+                && logged.header()
+                        .publisher()
+                        .isValidAt(env.wallMillis() - 2 * env.tuning().clockToleranceMillis())
                 && queue.first().submission().slice().digest().equals(logged.digest());
         while (!queue.byFirstSequence.isEmpty() && state.hasPassed(queue.first().header())) {
             PublisherQueue.Request request =
