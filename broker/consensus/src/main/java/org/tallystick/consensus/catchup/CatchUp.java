@@ -1,5 +1,6 @@
 package org.tallystick.consensus.catchup;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,7 @@ public final class CatchUp {
     private static final long RESERVATION_MICROS = Timings.SILENCE_MICROS;
     private static final long LEFT_TO_OTHERS_MICROS = 2 * Lag.GRACE_MICROS;
     private static final long REPLY_TIMEOUT_MICROS = 2 * Timings.SILENCE_MICROS;
+    private static final long MAX_GIVEN_UP = Timings.LONGEST_DELAY_MICROS / REPLY_TIMEOUT_MICROS;
 
     /** The one query that may be open with a peer, and when the next may go. */
     private static final class Source {
@@ -46,7 +48,16 @@ public final class CatchUp {
         long busyUntil = Clock.NEVER;
         /** When its heartbeat last led to a look at its claims. A liar can have 50,000, and send heartbeats without a pause. */
         long promptedAt = Clock.NEVER;
+
+        /** Those that were given up for lost, oldest first. On a narrow line their replies come after all. */
+        final ArrayDeque<Query> givenUp = new ArrayDeque<>(0);
+        /** How long its last reply took, and when that came. */
+        long tookMicros;
+
+        long repliedAt = Clock.NEVER;
     }
+
+    private record Query(long id, long askedAt) {}
 
     /** Who is fetching one partition, and who has tried. */
     private static final class Turns {
@@ -114,6 +125,7 @@ public final class CatchUp {
         }
         Source source = sources.get(peer.member);
         boolean isAwaited = reply.id() == source.queryId && !source.asked.isEmpty();
+        measure(source, reply.id(), isAwaited);
         boolean helped = false;
         boolean lacksRoom = false;
         long replyBytes = 0;
@@ -156,6 +168,36 @@ public final class CatchUp {
                 fetch();
             }
         }
+    }
+
+    /** A reply that comes late shows that the later ones are queued and not lost. Asking again would only put copies in their way (P7). */
+    private void measure(Source source, long id, boolean isAwaited) {
+        long askedAt = isAwaited ? source.askedAt : Clock.NEVER;
+        while (!source.givenUp.isEmpty() && source.givenUp.getFirst().id() <= id) {
+            Query query = source.givenUp.removeFirst();
+            askedAt = query.id() == id ? query.askedAt() : askedAt;
+        }
+        if (askedAt != Clock.NEVER) {
+            source.tookMicros = env.since(askedAt);
+            source.repliedAt = env.now();
+            if (!source.asked.isEmpty()) {
+                source.busyUntil = Math.max(source.busyUntil, source.askedAt + patienceMicros(source));
+            }
+        }
+    }
+
+    /** How long a reply may take, by what the last one took. */
+    private long patienceMicros(Source source) {
+        boolean isRecent = env.since(source.repliedAt) < Timings.LONGEST_DELAY_MICROS;
+        return isRecent ? Math.min(2 * source.tookMicros, Timings.LONGEST_DELAY_MICROS) : 0;
+    }
+
+    /** It goes by what more than f peers need, so that a liar cannot keep partitions to itself by answering slowly. */
+    private long reservationMicros() {
+        long[] patience =
+                sources.stream().mapToLong(this::patienceMicros).sorted().toArray();
+        return Math.max(
+                RESERVATION_MICROS, patience[patience.length - 1 - env.seat().maxFaulty()]);
     }
 
     private void takeStripes() {
@@ -205,6 +247,7 @@ public final class CatchUp {
 
     private void fetchFrom(Peer peer) {
         var asked = new ArrayList<Partition>();
+        long reservationMicros = reservationMicros();
         Peer.Claim governance = peer.claims.get(Catalog.GOVERNANCE_PARTITION);
         if (governance != null && disk.space() == DiskSpace.EXHAUSTED) {
             peer.claims.putFirst(Catalog.GOVERNANCE_PARTITION, governance);
@@ -214,7 +257,7 @@ public final class CatchUp {
             if (partition != null
                     && isDue(partition, entry.getValue())
                     && !isInInbox(partition, entry.getValue())
-                    && tryReserve(partition, peer)) {
+                    && tryReserve(partition, peer, reservationMicros)) {
                 asked.add(partition);
                 if (asked.size() == sources.get(peer.member).mostPartitions) {
                     break;
@@ -223,11 +266,17 @@ public final class CatchUp {
         }
         if (!asked.isEmpty()) {
             Source source = sources.get(peer.member);
+            if (!source.asked.isEmpty()) {
+                if (source.givenUp.size() == MAX_GIVEN_UP) {
+                    source.givenUp.removeFirst();
+                }
+                source.givenUp.add(new Query(source.queryId, source.askedAt));
+            }
             source.queryId = ++lastQueryId;
             throttle.charge(HistoryServer.REPLY_BYTES);
             source.asked = asked;
             source.askedAt = env.now();
-            source.busyUntil = env.now() + REPLY_TIMEOUT_MICROS;
+            source.busyUntil = env.now() + Math.max(REPLY_TIMEOUT_MICROS, patienceMicros(source));
             List<Height> after = asked.stream()
                     .map(partition -> new Height(partition.id, partition.certifiedHeight()))
                     .toList();
@@ -267,7 +316,7 @@ public final class CatchUp {
      * A partition is fetched from one peer at a time, and from more than f in turn, so one of them is honest. A peer gets a second
      * turn sooner only if no other has wanted it. Liars could otherwise pass the partition back and forth, and never answer.
      */
-    private boolean tryReserve(Partition partition, Peer peer) {
+    private boolean tryReserve(Partition partition, Peer peer, long micros) {
         Turns turn = turns.of(partition);
         boolean hasHadTurn = (turn.fetchedFrom >> peer.member & 1) != 0;
         if (env.since(turn.reservedUntil) < (hasHadTurn ? LEFT_TO_OTHERS_MICROS : 0)) {
@@ -275,7 +324,7 @@ public final class CatchUp {
         }
         int tried = turn.fetchedFrom | 1 << peer.member;
         turn.fetchedFrom = Integer.bitCount(tried) > env.seat().maxFaulty() ? 0 : tried;
-        turn.reservedUntil = env.now() + RESERVATION_MICROS;
+        turn.reservedUntil = env.now() + micros;
         return true;
     }
 }
