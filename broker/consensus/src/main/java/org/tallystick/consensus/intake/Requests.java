@@ -610,6 +610,9 @@ public final class Requests {
      * it to this replica alone, whose lone complaint would never end.
      */
     void pushLate(PublisherQueue queue, boolean isLeaderUnfit, boolean isLongOverdue) {
+        if (queue.partition.isLeader()) {
+            waiting.includeInherited(queue);
+        }
         if (!relays.mayRepeatToAll(Math.max(queue.since, queue.shownAt))) {
             return;
         }

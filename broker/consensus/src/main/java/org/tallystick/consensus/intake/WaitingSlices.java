@@ -31,11 +31,18 @@ final class WaitingSlices {
         }
     }
 
-    private void count(PublisherQueue queue, long now) {
+    /** For a leader that shows a slice to all. It is new to them, so they count it, and the leader must own up to what holds it up. */
+    void includeInherited(PublisherQueue queue) {
+        if (!of(queue.partition.leader()).contains(queue)) {
+            count(queue, queue.since);
+        }
+    }
+
+    private void count(PublisherQueue queue, long since) {
         remove(queue);
         if (!queue.byFirstSequence.isEmpty()) {
             queue.countsFor = queue.partition.leader();
-            queue.countsSince = now;
+            queue.countsSince = since;
             byLeader.get(queue.countsFor).add(queue);
         }
     }
