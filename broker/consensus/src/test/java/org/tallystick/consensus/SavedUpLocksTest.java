@@ -10,8 +10,12 @@ import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.LockChain;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Statement;
+import org.tallystick.knownbugs.KnownBug;
+import org.tallystick.ledger.governance.Limit;
+import org.tallystick.ledger.governance.SetLimit;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.LeafSet;
 import org.tallystick.ledger.proof.Phase;
@@ -43,12 +47,40 @@ class SavedUpLocksTest {
         assertThat(recordsLoggedByLocksShownAfter(5)).isEqualTo(LED);
     }
 
+    /** A lying leader gets 135 MiB past that share at once: see {@link SharesTest}. Locks must add nothing to it. */
+    @Test
+    @KnownBug("NEW-PROGRESS-8")
+    void norDoTheLastMinutesLocksOverrunAShare() {
+        int each = 50;
+        group.createPartitions(3 * each * MEMBERS);
+        group.enact(new SetLimit(Limit.RETAINED_BYTES, "", Limits.MIB));
+        LIARS.forEach(liar -> group.hosts.get(liar).sends = message -> !(message instanceof Proposal));
+        var locks = new ArrayList<LockChain>();
+        for (int i = 0; i < 3 * each; i++) {
+            group.runFor(i > 0 && i % each == 0 ? 35 * SECOND : 0);
+            locks.add(saveUpALock(LEADER + i * MEMBERS, Limits.MIB));
+        }
+
+        for (LockChain lock : locks) {
+            leader.broadcast(lock);
+            group.runFor(SECOND / 5);
+        }
+        group.runFor(20 * SECOND);
+
+        MemoryGroup.Host witness = group.hosts.getFirst();
+        long mebibytes = locks.stream()
+                .mapToLong(lock -> witness.nextOffset(lock.proof().leaf().partition()))
+                .sum();
+        assertThat(mebibytes).isLessThanOrEqualTo(135);
+    }
+
     private long recordsLoggedByLocksShownAfter(int seconds) {
         group.createPartitions(LED * MEMBERS);
         List<Integer> partitions =
                 IntStream.range(0, LED).mapToObj(i -> LEADER + i * MEMBERS).toList();
         LIARS.forEach(liar -> group.hosts.get(liar).sends = message -> !(message instanceof Proposal));
-        List<LockChain> locks = partitions.stream().map(this::saveUpALock).toList();
+        List<LockChain> locks =
+                partitions.stream().map(partition -> saveUpALock(partition, 1)).toList();
         for (int second = 0; second < seconds; second++) {
             group.runFor(SECOND);
         }
@@ -59,11 +91,11 @@ class SavedUpLocksTest {
         return partitions.stream().mapToLong(group.hosts.getFirst()::nextOffset).sum();
     }
 
-    private LockChain saveUpALock(int partition) {
-        Submission slice = group.firstSlices(LEADER, partition, IntStream.of(0), new byte[1])
+    private LockChain saveUpALock(int partition, int bytes) {
+        Submission slice = group.firstSlices(LEADER, partition, IntStream.of(0), new byte[bytes])
                 .getFirst();
         ChainHead genesis = ChainHead.genesis(group.roster.exchange(), partition);
-        Batch batch = Batch.after(genesis, 0, 0, group.wallMillis(), 2, List.of(slice.slice()));
+        Batch batch = Batch.after(genesis, 0, 0, group.wallMillis(), leader.height(0), List.of(slice.slice()));
         var proposal = new Proposal(List.of(new Proposal.Entry(0, batch, List.of(slice.authenticator()))));
         var prepare = new Statement.Vote(Phase.PREPARE, proposal.bundle().id(), LeafSet.ALL);
         var envelopes = new ArrayList<Envelope>();

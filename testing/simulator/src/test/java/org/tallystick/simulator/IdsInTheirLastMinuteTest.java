@@ -2,10 +2,12 @@ package org.tallystick.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.faults.lies.Lie;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.simulator.world.SimulatedMembers;
 
 /** P6 and P8 hold for every ID that is still valid. The longer lives are the controls. */
@@ -28,6 +30,12 @@ class IdsInTheirLastMinuteTest extends SevenMemberStory {
         liar(NORTH_PORT, Lie.CENSORSHIP);
 
         assertIsLoggedInTime(secondsToLive);
+    }
+
+    @Test
+    @KnownBug("NEW-PROGRESS-7")
+    void norIfTheIdHasOnlySecondsToLive() {
+        oneLeaderThatCensorsKeepsNoMessageOut(5);
     }
 
     private void assertIsLoggedInTime(int secondsToLive) {

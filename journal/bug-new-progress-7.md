@@ -1,0 +1,11 @@
+# NEW-PROGRESS-7: a censoring leader outlasts an ID that has under about 6 s to live
+
+This is open. It is what is left of [CHK-2](bug-chk-2.md).
+
+**How it shows.** A message under an ID that the application chose, with 5 s to live, fails with `ID_EXPIRED` if its leader censors it. That answer is true and proven, and the message can be sent again under a new ID.
+The default publisher replaces its IDs at half their life, and sends such a message again by itself.
+
+**Why it stays.** A leader must get some time before it is replaced, and an application can choose a life that is shorter than any such time. So the limit can be lowered but not removed.
+Five of the six seconds allow for honest clocks that differ. Without them, any app could have honest leaders replaced.
+
+**Test.** `IdsInTheirLastMinuteTest#norIfTheIdHasOnlySecondsToLive`.

@@ -1,0 +1,14 @@
+# NEW-PROGRESS-9: two spammers raise the p99 by about 1.6 times, where the story allows 1.5
+
+This is open. It is a matter of speed, and breaks none of P1 to P10.
+
+**How it shows.** The story `spam` has passed or failed by chance since it was written. Its p99 was 99, 86 and 91 ms with seeds 1 to 3, against limits of 94, 97 and 90.
+
+**Cause.** Once both spammers are ignored, every quorum needs all five others. So each collector's pause of 25 ms, at any of them, stops every message, where in the calm it stops only that node's. A second without a pause has a p99 of about 60 ms,
+and one with pauses of 75 to 140. The window of 5 s has about six, and its p99 depends on how close together they fall. They are drawn from the same dice as everything else, so any change in the size or number of messages moves them.
+The limit moves too, as it is set by 3 s of calm.
+
+**What was tried,** each once with seed 1. Without any `LaneProbe` the p99 was 96, against 92. Twice the pace of votes after the spammers had gone changed nothing (99). A fixed pace of 3 ms gave 119, and one of 5 ms gave 92, against 94.
+The median stayed at about 42 ms in all of them, so those differences are chance, and none was kept.
+
+**Test.** `StoriesTest`.
