@@ -142,14 +142,16 @@ final class FetchBuffers implements MessageHandler {
     }
 
     /**
-     * Lets go of partitions that the consumer has left, and reads on if there is room.
+     * Lets go of partitions that the consumer has left, and reads on if there is room. One on a lost branch is kept, since its
+     * consumer may only have paused it.
      *
      * @param isStarving whether those that it asked for just now have nothing
      */
     void tidy(long askedAtNanos, boolean isStarving) {
         long keptSince = isStarving && bytes >= FULL_BYTES ? askedAtNanos : askedAtNanos - FORGET_NANOS;
         buffers.entrySet().stream()
-                .filter(entry -> entry.getValue().askedAtNanos - keptSince < 0)
+                .filter(entry -> entry.getValue().askedAtNanos - keptSince < 0
+                        && !entry.getValue().hasDiverged())
                 .map(Map.Entry::getKey)
                 .toList()
                 .forEach(this::drop);
@@ -256,6 +258,7 @@ final class FetchBuffers implements MessageHandler {
                         error.getMessage());
                 PartitionBuffer buffer = buffers.get(error.position().get().topicPartition());
                 if (buffer != null) {
+                    bytes -= buffer.bytes();
                     buffer.onDiverged();
                 }
             } else {

@@ -30,6 +30,9 @@ final class PartitionBuffer {
     /** Its consumer may have read records that the log no longer has, so it must not read on from any of its offsets. */
     private boolean hasDiverged;
 
+    /** How many messages it held then. They are dropped, or they would take the room of the connection's other partitions. */
+    private int dropped;
+
     long askedAtNanos;
 
     PartitionBuffer(long offset) {
@@ -37,7 +40,7 @@ final class PartitionBuffer {
     }
 
     long nextOffset() {
-        return firstOffset + messages.size();
+        return firstOffset + messages.size() + dropped;
     }
 
     long bytes() {
@@ -55,12 +58,15 @@ final class PartitionBuffer {
     /** It stays so until the consumer seeks elsewhere. This is the one error that Kafka's consumers neither retry in silence nor cure by a reset. */
     void onDiverged() {
         hasDiverged = true;
+        dropped += messages.size();
+        messages.clear();
+        bytes = 0;
         error = new CorruptRecordException();
     }
 
     /** Takes the message if it is the next. Others are left over from before a seek. */
     void offer(Message message) {
-        if (message.offset() == nextOffset()) {
+        if (!hasDiverged && message.offset() == nextOffset()) {
             messages.add(message);
             bytes += costOf(message);
         }
@@ -71,7 +77,7 @@ final class PartitionBuffer {
         if (offset < firstOffset || offset > nextOffset()) {
             return false;
         }
-        for (; firstOffset < offset; firstOffset++) {
+        for (; !hasDiverged && firstOffset < offset; firstOffset++) {
             bytes -= costOf(messages.remove());
         }
         return true;

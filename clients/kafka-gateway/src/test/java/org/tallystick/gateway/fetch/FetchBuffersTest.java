@@ -3,6 +3,7 @@ package org.tallystick.gateway.fetch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.tallystick.client.model.ClientException;
@@ -34,15 +35,28 @@ class FetchBuffersTest {
 
     @Test
     void aConsumerOnALostBranchIsToldUntilItSeeksElsewhere() {
-        buffers.at(PARTITION, 5);
-
-        buffers.onError(new ClientException(
-                Failure.DIVERGED,
-                "lost",
-                Position.after(PARTITION, new ChainHead(1, 1, 5, 0, 0, Records.hashOf(new byte[0])))));
+        divergeAtFive();
 
         assertThat(fetch(5)).isEqualTo(Errors.CORRUPT_MESSAGE);
         assertThat(fetch(5)).isEqualTo(Errors.CORRUPT_MESSAGE);
         assertThat(fetch(2)).isEqualTo(Errors.INVALID_TOPIC_EXCEPTION);
+    }
+
+    @Test
+    void evenIfItHasPausedThePartitionMeanwhile() {
+        divergeAtFive();
+        assertThat(fetch(5)).isEqualTo(Errors.CORRUPT_MESSAGE);
+
+        buffers.tidy(System.nanoTime() + TimeUnit.HOURS.toNanos(1), true);
+
+        assertThat(fetch(5)).isEqualTo(Errors.CORRUPT_MESSAGE);
+    }
+
+    private void divergeAtFive() {
+        buffers.at(PARTITION, 5);
+        buffers.onError(new ClientException(
+                Failure.DIVERGED,
+                "lost",
+                Position.after(PARTITION, new ChainHead(1, 1, 5, 0, 0, Records.hashOf(new byte[0])))));
     }
 }
