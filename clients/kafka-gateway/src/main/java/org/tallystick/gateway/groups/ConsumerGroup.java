@@ -256,7 +256,7 @@ final class ConsumerGroup {
 
     /** A consumer commits what it has read before it joins again, so a rebalance shuts it out only from the next generation on. */
     Errors objectionToCommit(OffsetCommitRequestData request, long nowMillis) {
-        if (request.generationIdOrMemberEpoch() < 0 && state == State.EMPTY) {
+        if (request.generationIdOrMemberEpoch() < 0 && state == State.EMPTY && awaited.isEmpty()) {
             return Errors.NONE;
         }
         Errors objection = heartbeat(

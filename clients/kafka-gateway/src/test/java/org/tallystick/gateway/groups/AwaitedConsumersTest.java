@@ -2,6 +2,8 @@ package org.tallystick.gateway.groups;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
 class AwaitedConsumersTest {
@@ -26,6 +28,17 @@ class AwaitedConsumersTest {
         assertThat(awaited.contains("one")).isTrue();
         awaited.onTime(26);
         assertThat(awaited.isEmpty()).isTrue();
+    }
+
+    /** The consumer is still reading, and its next commit would undo the reset in silence. */
+    @Test
+    void nobodyFromOutsideResetsTheOffsetsOfItsGroup() {
+        var group = new ConsumerGroup(awaited);
+        var reset = new OffsetCommitRequestData().setGenerationIdOrMemberEpoch(-1);
+
+        assertThat(group.objectionToCommit(reset, 1)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+        awaited.onTime(11);
+        assertThat(group.objectionToCommit(reset, 11)).isEqualTo(Errors.NONE);
     }
 
     @Test
