@@ -40,6 +40,7 @@ public final class HealthSampler {
             int unloggedRecovery,
             int partitionsFarBehind) {}
 
+    private final int self;
     private final int members;
     private final int quorum;
     private final ReplicaInbox inbox;
@@ -58,6 +59,7 @@ public final class HealthSampler {
         this.flushWaitingMicros = flushWaitingMicros;
         this.isLeaving = isLeaving;
         this.meters = meters;
+        self = seat.member();
         members = seat.size();
         quorum = seat.quorum();
         var starting = new ReplicaStatus(
@@ -153,7 +155,7 @@ public final class HealthSampler {
         return whyUnhealthy().or(() -> whyNotReady(status()));
     }
 
-    private Optional<String> whyNotReady(ReplicaStatus status) {
+    Optional<String> whyNotReady(ReplicaStatus status) {
         if (isLeaving.getAsBoolean()) {
             return Optional.of("It is stopping.");
         }
@@ -174,6 +176,9 @@ public final class HealthSampler {
         }
         if (meters.find("disk.refusing").gauges().stream().anyMatch(refusing -> refusing.value() != 0)) {
             return Optional.of("Its disk is nearly full.");
+        }
+        if (!status.voting().get(self)) {
+            return Optional.of("It cannot vote with the others. Its clock may be wrong.");
         }
         if (status.voters() <= quorum) {
             return Optional.of(

@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.consensus.ReplicaStatus;
 import org.tallystick.ledger.roster.Seat;
+import org.tallystick.ledger.wire.Standing;
 import org.tallystick.node.local.Founding;
 import org.tallystick.node.work.ReplicaThread;
 
@@ -33,5 +37,35 @@ class HealthSamplerTest {
         waitingMicros.set(HealthSampler.STUCK_MICROS + 1);
         assertThat(healthSampler.whyUnhealthy()).contains("A write has waited 30 s for the disk.");
         assertThat(healthSampler.whyNotReady()).isEqualTo(healthSampler.whyUnhealthy());
+    }
+
+    @Test
+    void aNodeWhoseOwnClockIsWrongIsNotReadyThoughTheOthersHaveOneToSpare(@TempDir Path folder) {
+        var meters = new SimpleMeterRegistry();
+        var healthSampler = new HealthSampler(
+                new Seat(Founding.onLoopback(folder, 7).roster(), 0, 0),
+                new ReplicaThread(meters, (_, _) -> {}, System::nanoTime).newInbox(),
+                () -> 0,
+                () -> false,
+                meters);
+
+        assertThat(healthSampler.whyNotReady(currentWithout(1))).isEmpty();
+        assertThat(healthSampler.whyNotReady(currentWithout(0)))
+                .hasValueSatisfying(why -> assertThat(why).contains("clock"));
+    }
+
+    private static ReplicaStatus currentWithout(int nonVoter) {
+        return new ReplicaStatus(
+                Standing.CURRENT,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                Collections.nCopies(7, true),
+                Collections.nCopies(7, 0),
+                IntStream.range(0, 7).mapToObj(member -> member != nonVoter).toList(),
+                0);
     }
 }
