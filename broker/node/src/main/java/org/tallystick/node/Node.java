@@ -4,8 +4,6 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Objects;
@@ -104,7 +102,7 @@ public final class Node implements AutoCloseable {
         boolean isFolderNew = !Files.exists(config.dataFolder());
         var platform = new RealPlatform(config, rosterStore.latest(), interceptors, meters, parts, onFailure);
         if (isFolderNew) {
-            closeToOthers(config.dataFolder());
+            config.closeDataFolderToOthers(LOG::warn);
         }
         var settings = new NodeAssembly.Settings(
                 seat,
@@ -175,15 +173,6 @@ public final class Node implements AutoCloseable {
             }
             parts.add(new HttpPort(config.httpListen(), routes), HttpPort::close)
                     .start();
-        }
-    }
-
-    /** It holds every message, also of closed topics. A folder that the operator has made keeps its permissions. */
-    private static void closeToOthers(Path folder) {
-        try {
-            Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
-        } catch (IOException | UnsupportedOperationException e) {
-            LOG.warn("Other users of this machine may be able to read {}: {}", folder, e.toString());
         }
     }
 

@@ -1,9 +1,12 @@
 package org.tallystick.node;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.config.CharterFile;
 import org.tallystick.config.ConfigException;
@@ -28,6 +31,7 @@ import org.tallystick.storage.archive.KeepPolicy;
 /**
  * A node's one configuration file, read and checked. docs/reference/node.md lists the settings.
  *
+ * @param file where it was read from
  * @param peerListen where to listen, if that differs from where the roster tells others to connect
  * @param httpListen where metrics and health are served, or null for nowhere
  * @param diskMibPerSecond what the disk can keep up for this node. Sorting history waits while it would take more
@@ -36,6 +40,7 @@ import org.tallystick.storage.archive.KeepPolicy;
  * @param acceptsSmallHeap whether it starts with less heap than liars could fill under the founding limits
  */
 public record NodeConfig(
+        Path file,
         Seat seat,
         PrivateKeys keys,
         Path dataFolder,
@@ -76,7 +81,7 @@ public record NodeConfig(
 
     /** @throws ConfigException if this file, or one that it names, is missing or wrong */
     public static NodeConfig read(Path file) {
-        return JsonFile.read(file, "node configuration", NodeConfig::parse);
+        return JsonFile.read(file, "node configuration", in -> parse(file, in));
     }
 
     /**
@@ -87,6 +92,15 @@ public record NodeConfig(
         RosterStore.keepIfLater(seat().roster(), dataFolder());
     }
 
+    /** For a data folder that has just been made. It holds every message, also of closed topics. One that the operator has made is left alone. */
+    public void closeDataFolderToOthers(Consumer<String> warnings) {
+        try {
+            Files.setPosixFilePermissions(dataFolder, PosixFilePermissions.fromString("rwx------"));
+        } catch (IOException | UnsupportedOperationException e) {
+            warnings.accept("Other users of this machine may be able to read " + dataFolder + ": " + e);
+        }
+    }
+
     private static boolean parseHeap(JsonSection in) {
         return switch (in.has("heap") ? in.text("heap") : "safe") {
             case "safe" -> false;
@@ -95,7 +109,7 @@ public record NodeConfig(
         };
     }
 
-    private static NodeConfig parse(JsonSection in) {
+    private static NodeConfig parse(Path file, JsonSection in) {
         Roster roster = RosterStore.latestOf(RosterFile.readSigned(in.path("roster")), in.path("data"));
         // Without it, anyone could make up a roster around this node's public keys, and sign for every member.
         if (!Digest.of(in.hex("exchange", Digest.BYTES)).equals(roster.exchange())) {
@@ -126,6 +140,7 @@ public record NodeConfig(
         }
         Threads threads = Threads.forCores(Runtime.getRuntime().availableProcessors());
         return new NodeConfig(
+                file,
                 seat,
                 keys,
                 in.path("data"),

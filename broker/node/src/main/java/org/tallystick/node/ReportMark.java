@@ -5,67 +5,93 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.tallystick.config.AtomicFile;
 import org.tallystick.config.ConfigException;
 import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.ledger.roster.Seat;
 
 /**
- * Says, beside the data folder, that the node has reported for a recovery which nobody has yet been seen to approve. A report
+ * Says, outside the data folder, that the node has reported for a recovery which nobody has yet been seen to approve. A report
  * promises that the node votes no more in the old views. Only the folder that made it knows that, and the authority signs offline. So
  * from another folder the node could go on voting while the recovery is signed, and what was acknowledged meanwhile would be lost.
+ *
+ * <p>There is one mark beside the data folder, and one beside the configuration. The first may go with the disk, and the second often
+ * cannot be written. They are named after the seat, since another data folder may have another name.
  */
 public final class ReportMark {
-    private final Path file;
-    private final String prefix;
+    private final List<Path> files;
 
     public ReportMark(NodeConfig config) {
-        file = Path.of(config.dataFolder().toAbsolutePath().normalize() + ".reported");
-        prefix = config.seat().roster().exchange() + " ";
+        Seat seat = config.seat();
+        String name = seat.roster().memberName(seat.member()) + "-" + seat.groupId() + "-"
+                + seat.roster().exchange().toString().substring(0, 16) + ".reported";
+        files = Stream.of(config.dataFolder(), config.file())
+                .map(beside -> beside.toAbsolutePath().normalize().resolveSibling(name))
+                .distinct()
+                .toList();
     }
 
-    /** A place that cannot be written must not stand in the way of a recovery. */
-    public void set(int number, Consumer<String> notes) {
-        try {
-            if (number > number()) {
-                AtomicFile.write(file, (prefix + number + "\n").getBytes(StandardCharsets.UTF_8), AtomicFile.FOR_ALL);
+    /** @throws ConfigException if no mark can be written. The report must then not leave this machine */
+    public void set(int number) {
+        var failures = new ArrayList<String>();
+        for (Path file : files) {
+            try {
+                if (number > numberIn(file)) {
+                    AtomicFile.write(file, (number + "\n").getBytes(StandardCharsets.UTF_8), AtomicFile.FOR_ALL);
+                }
+            } catch (IOException e) {
+                failures.add(file.toString());
             }
-        } catch (IOException e) {
-            notes.accept(
-                    "Could not write " + file + ", so nothing stops this node from starting with another data folder."
-                            + " Do not let it before the recovery is enacted, or your member must not sign.");
+        }
+        if (failures.size() == files.size()) {
+            throw new ConfigException("No report was written, because this command cannot write "
+                    + String.join(" or ", failures)
+                    + ". Without such a file nothing stops the node from voting with another data folder. The node is halted."
+                    + " Make one of those folders writable, and report again with the same number.");
         }
     }
 
     /** A quorum has signed that recovery, so the rules for a lost disk keep the node out of the old views from now on. */
-    public void clearUpTo(int approved) throws IOException {
-        if (number() <= approved) {
-            Files.deleteIfExists(file);
+    public void clearUpTo(int approved, Consumer<String> notes) {
+        for (Path file : files) {
+            try {
+                if (Files.isRegularFile(file) && numberIn(file) <= approved) {
+                    Files.delete(file);
+                }
+            } catch (IOException e) {
+                notes.accept("Could not delete " + file + ". Delete it, or the node will refuse an empty data folder.");
+            }
         }
     }
 
     /** @throws ConfigException if the node has reported from another data folder than the one with this status */
     void requireKnownTo(JournalRecord.RecoveryStatus status) {
-        int number;
-        try {
-            number = number();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        if (number > Math.max(status.reportedFor(), status.enacted().number())) {
-            throw new ConfigException(
-                    "This node has reported for recovery " + number + " from another data folder, as " + file
-                            + " shows. If it voted now, that recovery could lose acknowledged messages. Put that folder back, or run"
-                            + " `tally recover report` or `tally recover enact` on this one. Delete the file only if your member has not"
-                            + " signed that recovery and never will.");
+        for (Path file : files) {
+            int number;
+            try {
+                number = numberIn(file);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            if (number > Math.max(status.reportedFor(), status.enacted().number())) {
+                throw new ConfigException(
+                        "This node has reported for recovery " + number + " from another data folder, as " + file
+                                + " shows. If it voted now, that recovery could lose acknowledged messages. Put that folder back, or run"
+                                + " `tally recover report` or `tally recover enact` on this one. Delete the file only if your member has not"
+                                + " signed that recovery and never will.");
+            }
         }
     }
 
-    /** 0 if there is no mark, or it is left over from another exchange. */
-    private int number() throws IOException {
-        String line = Files.exists(file)
+    /** 0 if there is no mark. */
+    private static int numberIn(Path file) throws IOException {
+        String line = Files.isRegularFile(file)
                 ? Files.readString(file, StandardCharsets.ISO_8859_1).strip()
                 : "";
-        return line.matches(prefix + "[0-9]{1,9}") ? Integer.parseInt(line.substring(prefix.length())) : 0;
+        return line.matches("[0-9]{1,9}") ? Integer.parseInt(line) : 0;
     }
 }

@@ -70,7 +70,7 @@ public final class NodeRecovery {
         return onStoppedNode(replica -> {
             NodeReport.WithSignature signed =
                     replica.report(number, config.keys().signing(), System.currentTimeMillis());
-            new ReportMark(config).set(number, notes);
+            new ReportMark(config).set(number);
             folder.write(seat.member(), RecoveryFolder.Kind.REPORT, out -> out.accept(signed));
             return new Reported(
                     signed.report().digest(),
@@ -112,7 +112,7 @@ public final class NodeRecovery {
             RecoveryPlan plan = approved.recovery().plan();
             // Also if this folder cannot enact it, since the remedy for that is to start with an empty one.
             if (plan.group() == seat.groupId() && approved.recovery().objectionIn(seat.roster()) == null) {
-                new ReportMark(config).clearUpTo(plan.number());
+                new ReportMark(config).clearUpTo(plan.number(), notes);
             }
             RecoveryImport into = replica.enact(approved.recovery(), approved.bases());
             for (RecoveryFolder.Kind kind : List.of(RecoveryFolder.Kind.BATCHES, RecoveryFolder.Kind.GOVERNANCE)) {
@@ -134,7 +134,11 @@ public final class NodeRecovery {
     }
 
     private <T> T onStoppedNode(Step<T> step) throws IOException {
+        boolean isFolderNew = !Files.exists(config.dataFolder());
         try (Store store = DataFolder.open(config.dataFolder(), seat, notes)) {
+            if (isFolderNew) {
+                config.closeDataFolderToOthers(notes);
+            }
             config.keepRosterInDataFolder();
             Journal journal = records -> {
                 store.awaitRoom();

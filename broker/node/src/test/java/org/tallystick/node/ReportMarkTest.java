@@ -1,0 +1,118 @@
+package org.tallystick.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.config.ConfigException;
+import org.tallystick.node.local.ExchangeFolder;
+import org.tallystick.node.local.Founding;
+import org.tallystick.node.recovery.NodeRecovery;
+import org.tallystick.storage.DataFolder;
+import org.tallystick.storage.Store;
+
+/** A node that has reported for a recovery votes from no other data folder, wherever that lies. */
+class ReportMarkTest {
+    private final Path root;
+    private final ExchangeFolder files;
+
+    ReportMarkTest(@TempDir Path root) {
+        this.root = root;
+        files = Founding.onLoopback(root.resolve("exchange"), 4);
+    }
+
+    @Test
+    void aNodeWhoseConfigurationNamesAnotherFolderIsRefused() throws IOException {
+        recoveryIn("old-disk/data").report(1);
+
+        NodeConfig moved = configFor("new-disk/data");
+
+        assertThatThrownBy(() -> checkAsAtStart(moved)).hasMessageContaining("reported for recovery 1");
+        checkAsAtStart(configFor("old-disk/data"));
+        checkAsAtStart(NodeConfig.read(files.configFile(1)));
+    }
+
+    @Test
+    void oneMarkIsEnoughAndWithoutAnyNoReportIsWritten() throws IOException {
+        NodeRecovery recovery = recoveryIn("disk/data");
+        recovery.report(1);
+        for (Path mark : marksIn(files.configFile(0).resolveSibling("."))) {
+            makeUnwritable(mark);
+        }
+        recovery.report(2);
+        assertThatThrownBy(() -> checkAsAtStart(configFor("disk/other")))
+                .hasMessageContaining("reported for recovery 2");
+
+        Files.delete(recovery.reportFile());
+        for (Path mark : marksIn(root.resolve("disk"))) {
+            makeUnwritable(mark);
+        }
+
+        assertThatThrownBy(() -> recovery.report(3))
+                .isInstanceOf(ConfigException.class)
+                .hasMessageContaining("No report was written");
+        assertThat(recovery.reportFile()).doesNotExist();
+    }
+
+    /** The service's user may write only within its state directory. */
+    @Test
+    void theGuideLeavesRoomForTheMarkInTheServicesStateDirectory() throws IOException {
+        Matcher data = Pattern.compile("\"data\": \"(/var/lib/[^\"]*)\"")
+                .matcher(Files.readString(Path.of("../../docs/guides/deploy.md")));
+
+        assertThat(Files.readString(Path.of("../../deploy/tallystick@.service")))
+                .contains("StateDirectory=tallystick/%i\n");
+        assertThat(data.find()).isTrue();
+        assertThat(Path.of(data.group(1))).hasParentRaw(Path.of("/var/lib/tallystick/main"));
+    }
+
+    @Test
+    void aDataFolderThatAReportMakesIsItsOwnersAlone() throws IOException {
+        recoveryIn("disk/data").report(1);
+
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(root.resolve("disk/data"))))
+                .isEqualTo("rwx------");
+    }
+
+    private NodeRecovery recoveryIn(String data) throws IOException {
+        return new NodeRecovery(configFor(data), root.resolve("recovery"), _ -> {});
+    }
+
+    private NodeConfig configFor(String data) throws IOException {
+        Path file = files.configFile(0);
+        Files.writeString(
+                file,
+                Files.readString(file)
+                        .replaceFirst(
+                                "\"data\" *: *\"[^\"]*\"",
+                                Matcher.quoteReplacement("\"data\": \"" + root.resolve(data) + "\"")));
+        return NodeConfig.read(file);
+    }
+
+    private static void checkAsAtStart(NodeConfig config) {
+        try (Store store = DataFolder.open(config.dataFolder(), config.seat(), _ -> {})) {
+            new ReportMark(config).requireKnownTo(store.recovered().recovery());
+        }
+    }
+
+    private static List<Path> marksIn(Path folder) throws IOException {
+        try (Stream<Path> all = Files.list(folder)) {
+            return all.filter(file -> file.toString().endsWith(".reported")).toList();
+        }
+    }
+
+    /** Permissions would not stop root. */
+    private static void makeUnwritable(Path mark) throws IOException {
+        Files.delete(mark);
+        Files.createDirectories(mark.resolve("in-the-way"));
+    }
+}
