@@ -17,6 +17,7 @@ import org.tallystick.config.ConfigException;
 import org.tallystick.config.RosterFile;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.RecoveryPlan;
+import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.GroupTree;
@@ -104,6 +105,8 @@ final class RecoverSignCommand implements Callable<Integer> {
             for (Path file : files) {
                 try {
                     InvalidProofException.check(Files.isRegularFile(file), "it is not a file");
+                    InvalidProofException.check(
+                            Files.size(file) <= Limits.MAX_FRAME_BYTES, "it is too long for a receipt");
                     proofs.put(
                             file,
                             Receipt.verified(Files.readAllBytes(file), roster)

@@ -4,8 +4,12 @@ import java.io.FileDescriptor;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.config.ConfigException;
@@ -95,6 +99,18 @@ public final class Tally {
         if (Arrays.stream(args).anyMatch(argument -> argument.indexOf('\ufffd') >= 0)) {
             System.err.println("tally: Nothing was done, because an argument is not text in this locale's encoding."
                     + " Write it in UTF-8, and set LC_ALL to a UTF-8 locale that `locale -a` lists.");
+            return CommandLine.ExitCode.USAGE;
+        }
+        // A shell's * gives the names of a rival's files. One named -h would make `tally verify *` exit 0.
+        Optional<String> ambiguous = Arrays.stream(args)
+                .takeWhile(argument -> !argument.equals("--"))
+                .filter(argument -> argument.length() > 1 && argument.startsWith("-"))
+                .filter(argument -> Files.exists(Path.of(argument), LinkOption.NOFOLLOW_LINKS))
+                .findFirst();
+        if (ambiguous.isPresent()) {
+            System.err.println(
+                    "tally: Nothing was done, because " + SafeText.printable(ambiguous.get())
+                            + " looks like an option, and is the name of a file here. Write ./ before the names of files, or rename it.");
             return CommandLine.ExitCode.USAGE;
         }
         return new CommandLine(new Tally())
