@@ -12,3 +12,5 @@ warned of: partitions come while the node runs, and stopping it then would cause
 **Test.** `PreflightTest`, and `NameNotYetKnownTest#aNodeRefusesAHeapThatRivalsCouldFill`.
 
 **Cost.** A small machine needs one more setting.
+
+**Second reading.** By reading, the default heap of a machine of 8 GiB passes, and so does the `-Xmx4g` that the error suggests.

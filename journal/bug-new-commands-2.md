@@ -23,3 +23,6 @@ These were noted beside the OPS and SEC bugs, some only from reading the code.
 32 connections, for 10 s each, and a frame has at most 4 MiB. That is 128 MiB, of a budget of at least 250 MB.
 
 **Cost.** A node needs a limit of about 2,500 open files to start. `topic create --spread` fails for an existing topic if groups that have been added since would spread it further.
+
+**Second reading.** Each small finding of the reviews of the commands, of security and of recovery was matched with a row above, or with OPS-12, SEC-12 or REC-10. A data folder that `tally recover` made was
+still open to other users: see [NEW-OPERATOR-1](bug-new-operator-1.md).

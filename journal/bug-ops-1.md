@@ -17,3 +17,6 @@ Run once with that MTU, it ran out of heap without the fix and passed with it.
 
 **Cost.** With a heap of 4.9 GB, another member can have about 350 connections stalled on large frames at once, and the node's own about 1,400. More
 are closed, and connect again. A socket that takes all it is given costs nothing.
+
+**Second reading.** By reading, the budget's lock is held only to queue a task, so it cannot deadlock, and every way of closing gives the charge back. Honest readers are closed only beyond the numbers
+above, the longest stalled first. A new test shows that one which has caught up is not closed for its member's stalled ones. With the old `FrameWriter`, three tests of `BacklogBudgetsTest` fail.

@@ -12,3 +12,6 @@ the time, as in `GroupHealth`. The protocol itself does not use this. `/ready` n
 bug. It now expects the node to be unready for that reason, and not halted.
 
 **Cost.** A heartbeat is 9 bytes longer, which changes its format. While f members are out, or say that they are, no node is ready.
+
+**Second reading.** `VotersTest` fails with the old count. By reading, one liar of seven cannot keep `/ready` at no. Two of seven can, and so can one of four, and the answer is then true: they can halt
+the group if another member stops. The changed `OperationsTest` is as strict, since "no member to spare" is the last reason that is tried. A node's own wrong clock was missed: see [NEW-OPERATOR-3](bug-new-operator-3.md).

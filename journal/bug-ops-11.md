@@ -11,3 +11,5 @@ does not. `/ready` says whether the node is `healthy`, and one that is not is a 
 **Test.** `DoctorOfADeadNodeTest` on real nodes, and `DoctorTest`.
 
 **Cost.** Without a profile, a sound node whose HTTP port another program holds is a problem too. The advice says so.
+
+**Second reading.** By reading, a node with `httpListen` off and no profile is still only a warning, since nothing can be asked of it. Nothing else was found.

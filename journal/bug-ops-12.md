@@ -11,3 +11,5 @@
 **Test.** `TerminalEscapesTest`, on real nodes.
 
 **Cost.** None that was measured.
+
+**Second reading.** By reading, only `--raw` reaches a terminal unescaped. Nothing was found.

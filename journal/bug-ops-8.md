@@ -11,3 +11,5 @@ roster back.
 **Test.** `DevKeepsKeysTest`, on real nodes.
 
 **Cost.** A founding that was interrupted is not repeated in the same folder: that has to be emptied by hand.
+
+**Second reading.** By reading, every key, configuration and profile that a founding writes is in the list that is checked first.

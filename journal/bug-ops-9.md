@@ -11,3 +11,5 @@
 **Test.** `NameNotYetKnownTest` gives the name to a waiting node, and sees it listen. systemd itself was not run.
 
 **Cost.** A node with an address that will never be its own waits and warns, where it used to exit. `tally node --check` still fails at once.
+
+**Second reading.** By reading, the wait comes before the data is opened, and again after a change of keys. Nothing was found.

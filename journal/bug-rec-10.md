@@ -11,3 +11,5 @@
 **Test.** `NewcomerAfterAnAddedGroupTest`, on real processes.
 
 **Cost.** None.
+
+**Second reading.** By reading, the founding groups are still compared with the roster itself. Nothing was found.

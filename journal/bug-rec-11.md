@@ -9,3 +9,5 @@
 **Test.** `GroupAddWithAnOldRosterTest`, on real processes.
 
 **Cost.** An unsigned charter is now refused only after the log has been read.
+
+**Second reading.** By reading, nothing is sent unless the log's own roster has signed the charter. Nothing was found.

@@ -11,3 +11,5 @@
 **Test.** `AuditOfARebuiltFolderTest`, on real processes.
 
 **Cost.** None.
+
+**Second reading.** By reading, the file is written only after the store has accepted the folder, and never with an earlier epoch. Nothing was found.

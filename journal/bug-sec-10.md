@@ -13,3 +13,5 @@ that it cannot decode. All output is UTF-8. Headers are a list.
 **Test.** `PublishArgumentsTest`, on real nodes.
 
 **Cost.** An argument cannot hold a true U+FFFD. Each command runs `locale` once.
+
+**Second reading.** By reading, a header is split at its first `=` as before, and the refusal comes before any command runs. Nothing was found.

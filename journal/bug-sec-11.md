@@ -11,3 +11,5 @@ in file names, in the cells of tables, and in errors that may quote a file or a 
 **Test.** `RivalsTextTest`.
 
 **Cost.** `--help` has no colours.
+
+**Second reading.** A search found no command that writes bytes through `SafeOutput`, which would mangle them. A file's name still reached the parser's errors: see [NEW-OPERATOR-2](bug-new-operator-2.md).

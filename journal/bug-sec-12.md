@@ -13,3 +13,5 @@ by its hash.
 **Test.** `OverwrittenFilesTest`, on real nodes.
 
 **Cost.** A script that saves the governance log to the same file again must remove it first.
+
+**Second reading.** By reading, `CREATE_NEW` also refuses a link in the file's place. Nothing was found.

@@ -11,3 +11,5 @@
 **Test.** `UntrustedRecoveryFolderTest`, on real processes.
 
 **Cost.** None.
+
+**Second reading.** By reading, no other write goes to the folder, and reads take regular files only. A huge receipt there is [NEW-OPERATOR-2](bug-new-operator-2.md).

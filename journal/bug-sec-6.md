@@ -11,3 +11,5 @@
 dropped each vector's roster together with its files. It now chooses the roster in the field, and expects the same verdicts.
 
 **Cost.** The roster cannot be dropped together with the files.
+
+**Second reading.** By reading, no drop replaces a roster that the page has, and the changed tour expects the same verdicts of the same vectors. No browser was run for this.

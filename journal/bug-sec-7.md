@@ -15,3 +15,5 @@ for four times the limit for a handshake now ends the connection.
 **Test.** `DamagedRecordTest`, with both kinds of TLS, and `DamagedLinksTest` on real nodes.
 
 **Cost.** A line that cannot carry one record of 16 KiB in 20 s between nodes, or 40 s to a client, loses its connection.
+
+**Second reading.** With either half of the fix taken out, `DamagedRecordTest` fails. By reading, a paused connection is not timed out, and a peer is blamed only for a MALFORMED close of an open connection.

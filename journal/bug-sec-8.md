@@ -11,3 +11,5 @@
 **Test.** `SignedAddressTest`. `EditedCharterTest`, the reproducer on real processes, passed once on the fix and is left out.
 
 **Cost.** None.
+
+**Second reading.** Both tests of `SignedAddressTest` fail with the old `Address`. By reading, an address also comes back unchanged from its text in a file.

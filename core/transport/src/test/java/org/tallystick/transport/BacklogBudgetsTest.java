@@ -79,6 +79,20 @@ class BacklogBudgetsTest {
     }
 
     @Test
+    void aReaderThatHasCaughtUpIsNotClosedForItsMembersStalledOnes() throws Exception {
+        Link reader = stalled(1, LARGE);
+        reader.caller.connection().setReading(true);
+        while (reader.callee.connection().queuedBytes() > 0) {
+            TimeUnit.MILLISECONDS.sleep(10);
+        }
+        Link older = stalled(1, LARGE);
+        stalled(1, LARGE);
+
+        assertThat(older.callee.cause().reason()).isEqualTo(Reason.OVERLOADED);
+        assertThat(reader.callee.connection().isOpen()).isTrue();
+    }
+
+    @Test
     void aCallerThatVanishesWhileIdleIsNoticedInMinutes() throws Exception {
         assumeTrue(Epoll.isAvailable());
 
