@@ -12,3 +12,5 @@ the size limit behind the last. That never holds under the limit that the last c
 
 **Cost.** It changes a rule of the protocol. A partition has two to four more marks, of 152 bytes and their sums, for each doubling between 17 minutes (or 1 MiB) and a 32nd of its limit: by calculation
 some 20 more under the default retention. Right after a shortening, up to half as much again as the new limit stays.
+
+**Second reading.** `LogSummaryTest#replicasAgreeWhateverTheRetentionsDatesAndCheckpointsWereAndWhereverTheyBegan` mixes changes of both limits with late checkpoints and ones that cover nothing. Replicas that began at a trim point, restarted or saw everything had the same summary at every step. It has few rows and removes none. A lying leader could trim early by size: see [NEW-DISKS-3](bug-new-disks-3.md).

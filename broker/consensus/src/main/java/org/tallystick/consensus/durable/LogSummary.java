@@ -43,7 +43,7 @@ public final class LogSummary implements Encodable {
     /** The earliest time of any mark, if there is one. It is needed after every batch. */
     private long oldestMarkMillis;
 
-    /** The size of the batches between the first mark and the last. */
+    /** What counts towards the size limit between the first mark and the last. */
     private long markedBytes;
 
     private long totalBytes;
@@ -151,6 +151,8 @@ public final class LogSummary implements Encodable {
             retained.onMark(trimPoints.lastHeight(), checkpoint.here().height());
             trimPoints.add(time + doubtMillis(time, checkpoint.retention()), checkpoint.here());
             thinOutMarks(checkpoint.retention());
+        } else {
+            trimPoints.onIdleCheckpoint(batch.sizeBytes());
         }
         trimPoints.trimTo(checkpoint.start());
         retained.trimTo(checkpoint.start().height());
@@ -165,8 +167,7 @@ public final class LogSummary implements Encodable {
 
     private void onMarksChanged() {
         oldestMarkMillis = trimPoints.count() == 0 ? NO_MARK : trimPoints.timeMillis(0);
-        markedBytes =
-                trimPoints.count() == 0 ? 0 : trimPoints.totalBytes(trimPoints.count() - 1) - trimPoints.totalBytes(0);
+        markedBytes = trimPoints.count() == 0 ? 0 : bytesAfter(0) - bytesAfter(trimPoints.count() - 1);
         for (int mark = 1; mark < trimPoints.count(); mark++) {
             oldestMarkMillis = Math.min(oldestMarkMillis, trimPoints.timeMillis(mark));
         }
@@ -193,12 +194,20 @@ public final class LogSummary implements Encodable {
                 && expiredMarks(timeMillis - doubt, retention) <= expiredMarks(clockMillis + slack, retention);
     }
 
+    /**
+     * What counts towards the size limit. A checkpoint that covers no record does not, because a leader can make one every minute,
+     * and would push records out with them.
+     */
+    private long bytesAfter(int mark) {
+        return totalBytes - trimPoints.totalBytes(mark) - trimPoints.idleBytesAfter(mark);
+    }
+
     /** A mark that has expired takes those before it along, whatever their times: all their records are older. */
     private int expiredMarks(long timeMillis, Retention retention) {
         int expired = trimPoints.count();
         while (expired > 0
                 && timeMillis < expiresAt(trimPoints.timeMillis(expired - 1), retention)
-                && totalBytes - trimPoints.totalBytes(expired - 1) < retention.bytes()) {
+                && bytesAfter(expired - 1) < retention.bytes()) {
             expired--;
         }
         return expired;

@@ -13,14 +13,15 @@ import org.tallystick.ledger.log.Snapshot;
  */
 final class TrimPoints implements Encodable {
     private static final int MAX_MARKS = 1 << 16;
-    private static final int MARK_BYTES = Long.BYTES + Snapshot.BYTES;
+    private static final int IDLE_BYTES_AT = Long.BYTES + Snapshot.BYTES;
+    private static final int MARK_BYTES = IDLE_BYTES_AT + Long.BYTES;
     private static final int SPARE_MARKS = 4;
 
     // Where two of a snapshot's fields lie in its byte form.
     private static final int HEIGHT_AT = 4;
     private static final int TOTAL_BYTES_AT = 68;
 
-    /** The trim point's snapshot, and then each mark's time and snapshot. */
+    /** The trim point's snapshot, and then each mark's time, snapshot and {@link #idleBytesAfter}. */
     private byte[] bytes;
 
     private int count;
@@ -67,6 +68,21 @@ final class TrimPoints implements Encodable {
         return BigEndian.getLong(bytes, placeOf(mark) + Long.BYTES + TOTAL_BYTES_AT);
     }
 
+    /** The size of the checkpoints since the mark that covered no record. */
+    long idleBytesAfter(int mark) {
+        return BigEndian.getLong(bytes, placeOf(mark) + IDLE_BYTES_AT);
+    }
+
+    void onIdleCheckpoint(long sizeBytes) {
+        for (int mark = 0; mark < count; mark++) {
+            setIdleBytesAfter(mark, idleBytesAfter(mark) + sizeBytes);
+        }
+    }
+
+    private void setIdleBytesAfter(int mark, long idleBytes) {
+        BigEndian.putLong(bytes, placeOf(mark) + IDLE_BYTES_AT, idleBytes);
+    }
+
     Snapshot snapshot(int mark) {
         return Snapshot.read(new ByteReader(bytes, placeOf(mark) + Long.BYTES, Snapshot.BYTES));
     }
@@ -76,6 +92,7 @@ final class TrimPoints implements Encodable {
             bytes = Arrays.copyOf(bytes, placeOf(2 * count + SPARE_MARKS));
         }
         BigEndian.putLong(bytes, placeOf(count), timeMillis);
+        setIdleBytesAfter(count, 0);
         put(snapshot, placeOf(count++) + Long.BYTES);
     }
 
@@ -104,10 +121,13 @@ final class TrimPoints implements Encodable {
     }
 
     static TrimPoints read(ByteReader in) {
-        record Mark(long timeMillis, Snapshot snapshot) {}
-        var all = in.list(MAX_MARKS, _ -> new Mark(in.u64(), Snapshot.read(in)));
+        record Mark(long timeMillis, Snapshot snapshot, long idleBytes) {}
+        var all = in.list(MAX_MARKS, _ -> new Mark(in.u64(), Snapshot.read(in), in.u64()));
         var trimPoints = new TrimPoints(Snapshot.read(in));
-        all.forEach(mark -> trimPoints.add(mark.timeMillis(), mark.snapshot()));
+        for (Mark mark : all) {
+            trimPoints.add(mark.timeMillis(), mark.snapshot());
+            trimPoints.setIdleBytesAfter(trimPoints.count - 1, mark.idleBytes());
+        }
         return trimPoints;
     }
 

@@ -82,6 +82,63 @@ class LogSummaryTest {
         assertThat(kept).isBetween(100_000L, 120_000L);
     }
 
+    /** Voters accept a checkpoint a minute, since a publisher may have asked for it. A leader needs no right to publish for that. */
+    @Test
+    void checkpointsThatCoverNothingPushNoRecordOutOfASizeLimit() {
+        retention = new Retention(Retention.UNLIMITED, 100_000);
+        IntStream.range(0, 20).forEach(_ -> passSecond(true));
+
+        for (int minute = 0; minute < 600; minute++) {
+            now += 60 * SECOND;
+            addCheckpoint();
+            passSecond(minute % 50 == 0);
+        }
+
+        assertThat(summary.start().head().nextOffset()).isZero();
+    }
+
+    @Test
+    void replicasAgreeWhateverTheRetentionsDatesAndCheckpointsWereAndWhereverTheyBegan() {
+        var random = new Random(3);
+        long[] ages = {20 * SECOND, 600 * SECOND, 86_400 * SECOND, 864_000 * SECOND, Retention.UNLIMITED};
+        long[] sizes = {4000, 30_000, 200_000, Retention.UNLIMITED};
+        var others = new ArrayList<LogSummary>();
+        int late = 0;
+        for (int step = 0; step < 4000; step++) {
+            if (random.nextInt(150) == 0) {
+                retention = new Retention(ages[random.nextInt(ages.length)], sizes[random.nextInt(sizes.length)]);
+            }
+            int before = batches.size();
+            if (random.nextInt(10) == 0) {
+                now += random.nextLong(1L << random.nextInt(12, 24));
+                late += summary.checkpointDueAtMillis(retention) < now - 20 * SECOND ? 1 : 0;
+                addCheckpoint();
+            }
+            passSecond(random.nextInt(4) > 0);
+            for (Batch batch : batches.subList(before, batches.size())) {
+                others.forEach(other -> other.add(batch));
+            }
+            Checkpoint last =
+                    batches.size() == before ? null : batches.getLast().checkpoint();
+            if (last != null && last.start().height() > 0) {
+                var unchecked = new QuorumProof(
+                        Phase.ATTEST, Leaf.of(0, batches.getLast()), new MerklePath(0, 1, List.of()), List.of());
+                var trim = CertifiedCheckpoint.of(new CertifiedRange(List.of(batches.getLast()), unchecked), 0);
+                LogSummary rebuilt = LogSummary.at(
+                        new LogStart(trim, histories.get((int) last.start().height()), List.of()));
+                batches.stream().skip(last.start().height()).forEach(batch -> rebuilt.add(batch));
+                others.addAll(List.of(rebuilt, summary.copy(), ByteReader.decode(summary.encode(), LogSummary::read)));
+                others.subList(0, Math.max(0, others.size() - 6)).clear();
+            }
+            for (LogSummary other : others) {
+                assertThat(other).isEqualTo(summary);
+                assertThat(other.checkpointDueAtMillis(retention)).isEqualTo(summary.checkpointDueAtMillis(retention));
+            }
+        }
+        assertThat(others).isNotEmpty();
+        assertThat(late).isGreaterThan(50);
+    }
+
     @Test
     void eachMemberIsChargedExactlyWhatItHasAboveTheTrimPoint() {
         retention = new Retention(100 * SECOND, 50_000);
@@ -217,14 +274,18 @@ class LogSummaryTest {
                             records))));
         }
         if (now >= summary.checkpointDueAtMillis(retention)) {
-            add(Batch.checkpointAfter(
-                    head,
-                    0,
-                    0,
-                    now,
-                    1,
-                    summary.checkpointAt(now, head, new SequenceTable(List.of()), retention, RowRemoval.NONE)));
+            addCheckpoint();
         }
+    }
+
+    private void addCheckpoint() {
+        add(Batch.checkpointAfter(
+                head,
+                0,
+                0,
+                now,
+                1,
+                summary.checkpointAt(now, head, new SequenceTable(List.of()), retention, RowRemoval.NONE)));
     }
 
     private void add(Batch batch) {

@@ -8,7 +8,7 @@ import org.tallystick.ledger.codec.MalformedException;
 /**
  * How much of each of a topic's partitions must be kept. Older data goes once either limit allows it.
  *
- * @param bytes counts the batches of one partition
+ * @param bytes counts the batches of one partition, but for checkpoints that cover no new record
  */
 public record Retention(long millis, long bytes) implements Encodable {
     /** Large enough to mean no limit, small enough to add to a time. */
