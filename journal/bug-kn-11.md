@@ -14,3 +14,5 @@ Writing the table less often was the other way. It would make a block depend on 
 The state file has 8 more bytes for each partition.
 
 **Not mended.** Beyond 512 MiB of open blocks a tiny message still takes more than twice its charge. The threat model says when.
+
+**Second reading.** By reading, the count of rows is the same on every replica, because the first batch after a trim point is a checkpoint, which sets it. What is not mended has a test: see [NEW-DISKS-5](bug-new-disks-5.md).

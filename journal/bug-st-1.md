@@ -16,3 +16,5 @@ The sorting of one long journal gives way too: see [ST-6](bug-st-6.md).
 On four real nodes, with passes of 1 MiB and 29 ms for each delete, about 1,200 files of a deleted topic were freed while a publisher of another waited 192 ms at most.
 
 **Cost.** A pass can wait for 16 deletes, or for about 64 MiB to be moved.
+
+**Second reading.** By reading only. A turn ends only between whole files, each of which is durable and indexed before the original goes, and the scrub leaves a file alone while it is moved. No way was found for a pass, a repair or a stop in between to lose a block.

@@ -14,3 +14,5 @@ cannot be read brings amnesia even if no later header is found, because one bad 
 **Test.** `UnreadableSectorTest`. On real btrfs, with a flipped bit in the stamp and one in history, a store started three times of three and its scrub listed the damage.
 
 **Cost.** A disk that fails the same read twice and then recovers makes the node fetch that block again, or rejoin.
+
+**Second reading.** Tests with a device that fails for a moment found [NEW-DISKS-1](bug-new-disks-1.md) and [NEW-DISKS-2](bug-new-disks-2.md). A bad sector right behind the last frame costs the votes once, and not at every start: `UnreadableSectorTest#aBadSectorRightBehindTheLastFrameBringsAmnesiaOnce`.

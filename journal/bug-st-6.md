@@ -10,3 +10,5 @@ a short one needs room for one more file. A block that already has a readable co
 **Test.** `SortOfLongJournalTest`, with small files in place of a reproducer that writes 3.5 GB. That one, at the default sizes, passed once on the fix.
 
 **Cost.** One more look at the index for each block that is moved.
+
+**Second reading.** By reading, a crash or a repair between the files of a move loses nothing: a block is left out only if a newer copy has just been read whole. A read that failed for a moment did lose one: see [NEW-DISKS-2](bug-new-disks-2.md).

@@ -11,3 +11,5 @@ into the temporary folder if the data folder has no room for it. With no room at
 **Tests.** `ReserveAndSmallMessagesTest` and `RestartOnAFullDiskTest`. On a real tmpfs, a store started when it was full but for a draft, and with 1 MB free. The simulator's disk that is `LOW` had exactly the reserve free, which can now be `EXHAUSTED`, so it has the most that is still `LOW`.
 
 **Cost.** Under such traffic a node calls its disk low or exhausted somewhat sooner.
+
+**Second reading.** The simulator's `LOW` disk was checked by reading. It is never `ENOUGH`, and no invariant depends on the figure. Fewer long moves are put off on it than before, which `SortOfLongJournalTest#itWaitsUntilTheCopyLeavesTheReserve` and the `EXHAUSTED` disk cover.

@@ -9,3 +9,5 @@
 **Test.** `ScrubOfBusyPartitionTest`.
 
 **Cost.** None.
+
+**Second reading.** By reading, a round now ends whatever is written meanwhile. It skipped the journal: see [NEW-DISKS-4](bug-new-disks-4.md).

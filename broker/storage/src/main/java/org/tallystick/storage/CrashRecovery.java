@@ -12,6 +12,7 @@ import org.tallystick.storage.device.Disk;
 import org.tallystick.storage.device.ImmutableFile;
 import org.tallystick.storage.device.KeyValueStore;
 import org.tallystick.storage.device.SpareFiles;
+import org.tallystick.storage.device.StorageException;
 import org.tallystick.storage.journal.FolderStamp;
 import org.tallystick.storage.journal.FrameHeader;
 import org.tallystick.storage.journal.JournalFrame;
@@ -33,6 +34,7 @@ final class CrashRecovery {
 
     /** @param unsavedBytes how much journal there is since the last state file */
     record Outcome(
+            FolderStamp stamp,
             JournalWriter writer,
             StoreState memory,
             Archive archive,
@@ -65,12 +67,27 @@ final class CrashRecovery {
             storeState.applyQueued();
             unsavedBytes += last.frameBytes();
         }
-        Optional<String> loss = stateFiles.knowOfFramesAfter(last)
-                ? Optional.of("a state file is damaged, and the journal no longer has all that it covered")
-                : journal.lossAfter(last);
+        Optional<String> loss = lossAfter(last, journal, stateFiles);
+        boolean wasLossMarked = repair.isLossMarked();
         if (loss.isPresent()) {
-            admitLoss(loss.get());
+            repair.markLoss();
         }
+        // A device that fails every read for a moment has lost nothing, and the steps below would destroy what it has.
+        // So damage counts only if it is still there once the marker has been written.
+        var again = new JournalScanner(disk, stamp, storeState.appNumbers());
+        if (stateFiles.isAnyDamageGone()
+                || (loss.isPresent()
+                        && (again.goesOnAfter(last)
+                                || lossAfter(last, again, stateFiles).isEmpty()))) {
+            if (loss.isPresent() && !wasLossMarked) {
+                repair.unmarkLoss();
+            }
+            throw new StorageException("""
+                    The disk failed to read a part of %s, and read it a moment later. Nothing is lost.
+                    Check the disk and its connection, and start the node again.\
+                    """.formatted(disk.describe("")));
+        }
+        loss.ifPresent(this::reportLoss);
         stateFiles.deleteDamaged();
         repair.cutAfter(last);
         var writer = new JournalWriter(disk, spareFiles, stamp, options.journalSizes(), storeState.appNumbers(), last);
@@ -90,11 +107,17 @@ final class CrashRecovery {
             repair.unmarkLoss();
             unsavedBytes = 0;
         }
-        return new Outcome(writer, storeState, archive, stateFiles, spareFiles, unsavedBytes);
+        return new Outcome(stamp, writer, storeState, archive, stateFiles, spareFiles, unsavedBytes);
     }
 
-    private void admitLoss(String evidence) throws IOException {
-        repair.markLoss();
+    private static Optional<String> lossAfter(FrameHeader last, JournalScanner journal, StateFiles stateFiles)
+            throws IOException {
+        return stateFiles.knowOfFramesAfter(last)
+                ? Optional.of("a state file is damaged, and the journal no longer has all that it covered")
+                : journal.lossAfter(last);
+    }
+
+    private void reportLoss(String evidence) {
         notes.accept("""
                 This node's journal has lost data that was on the disk: %s.
                 The node keeps what came before the damage and fetches the rest from the other members. It may have forgotten votes,

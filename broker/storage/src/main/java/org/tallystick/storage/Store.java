@@ -86,7 +86,7 @@ public final class Store implements Journal, History, AutoCloseable {
         rangeReader = new RangeReader(blocks);
         heightSearch = new HeightSearch(blocks);
         historyProofs = new HistoryProofs(blocks);
-        historyScrub = new HistoryScrub(blocks, outcome.stateFiles());
+        historyScrub = new HistoryScrub(blocks, outcome.stateFiles(), disk, outcome.stamp(), () -> append(List.of()));
         historyRepair = new HistoryRepair(blocks);
         backgroundWork = new BackgroundWork(disk, seat, outcome, options, background, writeFailure);
     }
@@ -125,11 +125,14 @@ public final class Store implements Journal, History, AutoCloseable {
     /** The records must not change afterwards, as they are applied later. */
     @Override
     public synchronized void appendAndSync(List<JournalRecord> records) {
+        if (isClosed || !records.isEmpty()) {
+            append(records);
+        }
+    }
+
+    private synchronized void append(List<JournalRecord> records) {
         if (isClosed) {
             throw new StorageException("The store in " + disk.describe("") + " is closed");
-        }
-        if (records.isEmpty()) {
-            return;
         }
         JournalFrame frame = writeFailure.guard(() -> writer.append(records));
         storeState.add(frame);

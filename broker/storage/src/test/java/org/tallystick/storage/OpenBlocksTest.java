@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.RetainedBytes;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
@@ -56,6 +57,28 @@ class OpenBlocksTest {
         Store restarted = testStore.start();
         assertThat(TestStore.scrubAll(restarted)).isEmpty();
         assertThat(restarted.height(PARTITIONS)).isEqualTo(ROWS + 100);
+    }
+
+    /** With passes of 1 KiB all open blocks may take 256 KiB, in place of 512 MiB, and these partitions need more. */
+    @Test
+    @KnownBug("NEW-DISKS-5")
+    void soDoTheyOnceTheOpenBlocksHaveFilledTheirRoom() throws IOException {
+        Store store = testStore.start();
+        for (int publisher = 0; publisher < ROWS; publisher++) {
+            sendToEach(store, publisher);
+        }
+        store.close();
+        testStore.options = new StoreOptions(512, 64 * Limits.KIB, 0, Limits.KIB).with(KeepPolicy.NEVER);
+        store = testStore.start();
+        long before = testStore.bytesIn("history-") + testStore.index.bytes();
+
+        long charged = 0;
+        for (int round = 0; round < 100; round++) {
+            charged += sendToEach(store, round);
+        }
+
+        long taken = testStore.bytesIn("history-") + testStore.index.bytes() - before;
+        assertThat((double) taken / charged).isLessThan(2.1);
     }
 
     @Test

@@ -179,6 +179,22 @@ class UnreadableSectorTest {
         assertThat(store.height(1)).isEqualTo(3);
     }
 
+    /** It may hide a frame, so it costs the votes. The start cuts it off, so it does that only once. */
+    @Test
+    void aBadSectorRightBehindTheLastFrameBringsAmnesiaOnce() throws IOException {
+        testStore.options = StoreOptions.TINY;
+        List<List<JournalRecord>> script = new BatchSource().messages(1, 3);
+        long position = testStore.run(script).locate(1, 3).orElseThrow().position();
+        spoil(Rot.FAILING_READ, Segments.name(0), position - position % Disk.SECTOR_BYTES);
+        Store store = start();
+        assertThat(store.recovered().hasAmnesia()).isTrue();
+        store.appendAndSync(List.of(new JournalRecord.Amnesia(false)));
+
+        for (int start = 0; start < 3; start++) {
+            assertThat(start().recovered().hasAmnesia()).isFalse();
+        }
+    }
+
     @Test
     void aFailureThatPassesCostsNeitherVotesNorHistory() {
         List<List<JournalRecord>> script = JournalScript.of(3, 40);

@@ -122,18 +122,28 @@ public final class Archive {
             done.addAll(staying);
             toCopy.removeIf(done::contains);
         }
+        // The journal goes after this, so what the device failed to read only for a moment is copied again.
+        List<IncomingBlock> again = copy(toCopy);
+        if (!again.isEmpty() && !copy(again).isEmpty()) {
+            throw new IOException("reads of the journal fail and succeed by turns");
+        }
+        // Not needed for safety. It bounds the directories that a restart has to read.
+        store.flush();
+    }
+
+    /** Returns those that it could not read, and now can. */
+    private List<IncomingBlock> copy(List<IncomingBlock> blocks) throws IOException {
         try (Disk.Reader journal = disk.openBulkReader()) {
-            var files = new ArchiveWrite(disk, spareFiles, journal, apps, nextFile, toCopy, fileBytes);
+            var files = new ArchiveWrite(disk, spareFiles, journal, apps, nextFile, blocks, fileBytes);
             nextFile += files.fileCount();
             archiveWrite = files;
             for (HistoryFile file : files.finish()) {
                 adopt(file);
             }
+            return files.readableAfterAll(new JournalCopier(journal, apps));
         } finally {
             archiveWrite = null;
         }
-        // Not needed for safety. It bounds the directories that a restart has to read.
-        store.flush();
     }
 
     /** Takes a share of the {@link #add} that is under way, if any. */

@@ -3,7 +3,9 @@ package org.tallystick.storage.archive;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -17,6 +19,7 @@ import org.tallystick.storage.journal.Checksums;
 /** Writes incoming blocks into new history files. One thread does it, and others may join in, taking a file each. */
 final class ArchiveWrite {
     private final List<FutureTask<HistoryFile>> files = new ArrayList<>();
+    private final Queue<IncomingBlock> unread = new ConcurrentLinkedQueue<>();
 
     /** @param fileBytes about the most that a file takes */
     ArchiveWrite(
@@ -74,12 +77,28 @@ final class ArchiveWrite {
         return written;
     }
 
-    private static HistoryFile write(HistoryFile.Writer file, List<IncomingBlock> contents, JournalCopier journal)
+    /** After {@link #finish}: those that were written as damaged, and can be read now that the device has taken a write. */
+    List<IncomingBlock> readableAfterAll(JournalCopier journal) throws IOException {
+        var readable = new ArrayList<IncomingBlock>();
+        var bytes = new ByteWriter();
+        for (IncomingBlock block : unread) {
+            encode(block, journal, bytes.clear());
+            if (bytes.size() > 0) {
+                readable.add(block);
+            }
+        }
+        return readable;
+    }
+
+    private HistoryFile write(HistoryFile.Writer file, List<IncomingBlock> contents, JournalCopier journal)
             throws IOException {
         var bytes = new ByteWriter();
         var lifetime = FileLifetime.NONE;
         for (IncomingBlock block : contents) {
             encode(block, journal, bytes.clear());
+            if (bytes.size() == 0) {
+                unread.add(block);
+            }
             file.add(block.start(), block.batchCount(), block.batchBytes(), bytes);
             lifetime = lifetime.orLater(FileLifetime.of(block.lastTimeMillis(), block.retention()));
         }

@@ -255,7 +255,10 @@ final class SpaceReclaimer {
         // Kept segments can hold a whole journal, which unpacks to several times its size.
         long bytesEach = isOneFile(bytes) ? Long.MAX_VALUE : fileBytes;
         for (var rest = new ArrayDeque<>(moves); !rest.isEmpty(); ) {
-            writeFile(rest, bytesEach, lifetime);
+            if (!writeFile(rest, bytesEach, lifetime)) {
+                hasPutOff = true;
+                return false;
+            }
             if (!rest.isEmpty() && !mayGoOn.getAsBoolean()) {
                 return false;
             }
@@ -263,9 +266,14 @@ final class SpaceReclaimer {
         return true;
     }
 
-    private void writeFile(Queue<Move> moves, long maxBytes, FileLifetime lifetime) throws IOException {
+    /**
+     * Returns false if a block could not be read for its copy, and can be now that the device has taken a write. Then it was the
+     * device that failed for a moment, and the original must stay until it has been copied again.
+     */
+    private boolean writeFile(Queue<Move> moves, long maxBytes, FileLifetime lifetime) throws IOException {
         HistoryFile.Writer file = archive.newFile();
         var bytes = new ByteWriter();
+        var unread = new ArrayList<BlockEntry>();
         long written = 0;
         while (written < maxBytes && !moves.isEmpty()) {
             Move move = moves.remove();
@@ -276,11 +284,21 @@ final class SpaceReclaimer {
             } else {
                 archive.blockAt(block).copyTo(bytes.clear());
                 file.add(block.start(), block.batchCount(), block.batchBytes(), bytes);
+                if (bytes.size() == 0) {
+                    unread.add(block);
+                }
             }
             written += move.bytes();
         }
         archive.adopt(file.finish(lifetime, 0));
         movedInTurnBytes += written;
+        for (BlockEntry block : unread) {
+            archive.blockAt(block).copyTo(bytes.clear());
+            if (bytes.size() > 0) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** A move that was cut short leaves such copies, and each new attempt would add to them. One counts only if it can be read. */

@@ -11,6 +11,10 @@ import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.storage.archive.Block;
+import org.tallystick.storage.device.Disk;
+import org.tallystick.storage.journal.FolderStamp;
+import org.tallystick.storage.journal.FrameHeader;
+import org.tallystick.storage.journal.JournalScanner;
 import org.tallystick.storage.state.LogBounds;
 import org.tallystick.storage.state.StateFiles;
 
@@ -21,6 +25,9 @@ public final class HistoryScrub {
 
     private final BlockLocator blocks;
     private final StateFiles stateFiles;
+    private final Disk disk;
+    private final FolderStamp stamp;
+    private final Runnable appendEmptyFrame;
     private @Nullable Position position;
 
     /** The head of the partition that is being read, as it was when the scrub came to it. */
@@ -39,7 +46,11 @@ public final class HistoryScrub {
 
     private record Checked(long lastHeight, int bytes) {}
 
-    public HistoryScrub(BlockLocator blocks, StateFiles stateFiles) {
+    public HistoryScrub(
+            BlockLocator blocks, StateFiles stateFiles, Disk disk, FolderStamp stamp, Runnable appendEmptyFrame) {
+        this.disk = disk;
+        this.stamp = stamp;
+        this.appendEmptyFrame = appendEmptyFrame;
         this.blocks = blocks;
         this.stateFiles = stateFiles;
     }
@@ -80,6 +91,7 @@ public final class HistoryScrub {
         }
         if (isRoundOver) {
             blocks.storeState.scrubStateFile(blocks.archive, stateFiles, notes);
+            checkJournal(notes);
         }
         int nextPartition = done < partitions.size() ? partitions.get(done) : Integer.MAX_VALUE;
         position = new Position(
@@ -89,6 +101,29 @@ public final class HistoryScrub {
                 from.bytesChecked() + bytes);
         blocks.archive.saveScrubPosition(position);
         return new ScrubProgress(position.rounds(), isRoundOver ? 0 : done, partitions.size(), position.bytesChecked());
+    }
+
+    /** A running node still knows the votes in a rotten frame, and a restart would lose them. So it saves them now (P7). */
+    private void checkJournal(Consumer<String> notes) throws IOException {
+        FrameHeader saved = blocks.storeState.lastSavedFrame();
+        // An archive pass that ends meanwhile frees these frames, and their files may be written over.
+        if (!isJournalWholeFrom(saved) && saved.equals(blocks.storeState.lastSavedFrame())) {
+            // A start looks for the frame that the state file names, which must not be the rotten one.
+            appendEmptyFrame.run();
+            blocks.storeState.archivePass(blocks.archive, stateFiles);
+            notes.accept("The scrub found the journal in " + disk.describe("")
+                    + " damaged, and has saved the state anew. No vote is lost. Check the disk.");
+        }
+    }
+
+    private boolean isJournalWholeFrom(FrameHeader saved) {
+        FrameHeader last = blocks.storeState.lastFrame();
+        try {
+            return new JournalScanner(disk, stamp, blocks.storeState.appNumbers()).isWhole(saved, last);
+        } catch (IOException notTheData) {
+            // A free segment may have been renamed while they were listed. The next round looks again.
+            return true;
+        }
     }
 
     private Checked check(LogBounds bounds, long height, Consumer<String> notes) {

@@ -2,8 +2,10 @@ package org.tallystick.storage.journal;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.JournalRecord;
@@ -27,6 +29,9 @@ public final class JournalScanner {
     private final AppNumbers apps;
     private final NavigableMap<Integer, Long> sizes;
 
+    /** Where a frame may begin whose read has failed. A later read may succeed, and must not make it pass for a torn one. */
+    private final Set<Long> unreadable = new HashSet<>();
+
     /** @param apps as of the frame before the one that is decoded */
     public JournalScanner(Disk disk, FolderStamp stamp, AppNumbers apps) throws IOException {
         this.apps = apps;
@@ -47,11 +52,25 @@ public final class JournalScanner {
                 || !exists(header.position(), header.frameBytes())) {
             return null;
         }
-        byte[] body = readAround(header.position() + FrameHeader.BYTES, header.bodyBytes());
+        byte[] body = readOfFrame(header.position(), FrameHeader.BYTES, header.bodyBytes());
         return Checksums.of(body, 0, body.length) == header.bodyChecksum() ? new Intact(header, body) : null;
     }
 
-    /** Describes the evidence, if there is any, that something after {@code last} was synced and is gone. */
+    /** Whether a start from a state file that names {@code saved} would find that frame, and all up to {@code last}. */
+    public boolean isWhole(FrameHeader saved, FrameHeader last) throws IOException {
+        FrameHeader reached = saved.sequence() == 0 ? saved : headerAt(saved.position());
+        while (reached != null && reached.sequence() < last.sequence()) {
+            Intact frame = next(reached);
+            reached = frame == null ? null : frame.header();
+        }
+        return last.equals(reached);
+    }
+
+    public boolean goesOnAfter(FrameHeader last) throws IOException {
+        return next(last) != null;
+    }
+
+    /** Describes the evidence, if any, that something was synced and is gone. This scanner must have found no frame after {@code last}. */
     public Optional<String> lossAfter(FrameHeader last) throws IOException {
         int missing = Segments.segmentOf(last.end());
         while (sizes.containsKey(missing)) {
@@ -70,8 +89,8 @@ public final class JournalScanner {
         // One bad stretch can hide several frames whole, so what cannot be read is never taken for a torn end.
         // The next segment is entered only once the one after it exists.
         int lastSegment = Segments.segmentOf(last.end());
-        if (isFrameUnreadable(last.end())
-                || (sizes.containsKey(lastSegment + 2) && isFrameUnreadable(Segments.position(lastSegment + 1, 0)))) {
+        if (unreadable.contains(last.end())
+                || (sizes.containsKey(lastSegment + 2) && unreadable.contains(Segments.position(lastSegment + 1, 0)))) {
             return Optional.of("the disk cannot read the frame that may follow " + Segments.describe(disk, last.end()));
         }
         // A frame is written only once the one before is synced. So even a header proves that all before it were whole.
@@ -86,15 +105,12 @@ public final class JournalScanner {
         return Optional.empty();
     }
 
-    private boolean isFrameUnreadable(long position) throws IOException {
-        FrameHeader header = headerAt(position);
+    private byte[] readOfFrame(long frame, int offset, int length) throws IOException {
         try {
-            if (exists(position, FrameHeader.BYTES)) {
-                var _ = Segments.read(disk, position, FrameHeader.BYTES + (header == null ? 0 : header.bodyBytes()));
-            }
-            return false;
-        } catch (MalformedException unreadable) {
-            return true;
+            return Segments.read(disk, frame + offset, length);
+        } catch (MalformedException failure) {
+            unreadable.add(frame);
+            return readAround(frame + offset, length);
         }
     }
 
@@ -123,7 +139,7 @@ public final class JournalScanner {
 
     private @Nullable FrameHeader headerAt(long position) throws IOException {
         return exists(position, FrameHeader.BYTES)
-                ? FrameHeader.decodeSalted(readAround(position, FrameHeader.BYTES), 0, salt, position)
+                ? FrameHeader.decodeSalted(readOfFrame(position, 0, FrameHeader.BYTES), 0, salt, position)
                 : null;
     }
 

@@ -49,6 +49,19 @@ public final class StateFiles {
         return damaged.stream().anyMatch(sequence -> sequence > last.sequence());
     }
 
+    /** Whether a file that was found damaged can be loaded now. */
+    public boolean isAnyDamageGone() throws IOException {
+        for (long sequence : damaged) {
+            try {
+                var _ = StateImage.read(new StatePieces.Reader(disk, NAMES.name(sequence)));
+                return true;
+            } catch (MalformedException stillDamaged) {
+                // The next may have recovered.
+            }
+        }
+        return false;
+    }
+
     public void deleteDamaged() throws IOException {
         for (long sequence : damaged) {
             disk.delete(NAMES.name(sequence));

@@ -129,6 +129,11 @@ public final class StoreState implements TrimState {
         return saved;
     }
 
+    public FrameHeader lastFrame() {
+        applyQueued();
+        return locked(state::lastFrame);
+    }
+
     /** About what the next archive pass will write beyond the size of its journal: the batches' growth, and a state file. */
     public long passExtraBytes() {
         return growthBytes.get() + stateFileBytes;
