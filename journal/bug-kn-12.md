@@ -11,3 +11,5 @@
 No exchange of 142 groups was run.
 
 **Cost.** A proposal counts eight times its length, and a credential has a quarter of a share. With the smallest share that is about 250 groups. Beyond that a quorum must first raise `governance-bytes`.
+
+**Second reading.** By reading only. A long record must decode as a proposal, which has at least one change, and decoding does no public-key work. A forged one has no effect, and is charged eight times its length to the liar's own share. Nothing was found.

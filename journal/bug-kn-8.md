@@ -18,3 +18,5 @@ fill the newcomer's limits. Any other name that was taken before the proposal st
 
 **Cost.** Names such as `cash.registers` are no longer available. One member's proposal closes the common names under one prefix until it is rejected or expires.
 It closes nothing in a member's namespace, and a liar could already take any common name first.
+
+**Second reading.** By reading only. Both rules follow from the log and its times, and hold for a topic that a proposal creates too. A liar's proposal closes no name in a member's namespace, and so no member's registers. Nothing was found beyond the cost above.

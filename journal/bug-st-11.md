@@ -7,8 +7,10 @@
 **Fix.** It now refuses a range that the enacted recovery gives up, or that is of a later recovery, as the replica does. It also refuses one that contradicts
 the node's own chain: the head, a readable batch at the range's last height, or the start of a block that holds that height or the next.
 
-**What it rests on.** A range that ends inside a damaged block meets no hash of the node's own. There the certificate and the recovery's bases decide, so by reading, a liar who had a quorum of retired keys could still place a forged range there. Demanding a hash of its own would leave a lost file beyond repair.
+**What it rests on.** A range that ends inside a damaged block meets no hash of the node's own. There the certificate and the recovery's bases decide. Demanding a hash of its own would leave a lost file beyond repair.
 
 **Test.** `RepairOfAnotherBranchTest`, in the store. It has not been run with a lying peer on real processes.
 
 **Cost.** Up to two more blocks are read for each repair.
+
+**Second reading.** The first reading feared that a quorum of leaked retired keys could forge a range that ends inside a damaged block. It does not reach the store: the inspector checks answers for repairs too, and refuses a certificate with f or fewer keys in use unless an anchor shows its batch in a later checkpoint's history. `ForgottenRekeyTest#norDoThreeRetiredKeysCertifyABatchThatIsShownAsALock` now offers such a range as a repair.

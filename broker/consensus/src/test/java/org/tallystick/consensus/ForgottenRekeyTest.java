@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.MemoryExchange.Node;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.LockChain;
 import org.tallystick.consensus.message.Proposal;
@@ -117,6 +118,11 @@ class ForgottenRekeyTest {
 
         assertThatThrownBy(() -> exchange.node(0, ABSENT.getFirst()).inspector.inspect(LYING_LEADER, lock))
                 .hasMessageContaining("retired");
+        // Nor as a repair, which goes round the replica to a store that may have no hash to compare it with.
+        var repair = new HistoryReply(
+                HistoryQuery.Purpose.REPAIR, 1, List.of(new CertifiedRange(List.of(rival), lock.proof())));
+        assertThatThrownBy(() -> exchange.node(0, ABSENT.getFirst()).inspector.inspect(LYING_LEADER, repair))
+                .hasMessageContaining("retired, and it has no anchor");
     }
 
     private SigningKey rotateAndPublishWithoutTheAbsent() {
