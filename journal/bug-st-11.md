@@ -14,3 +14,4 @@ the node's own chain: the head, a readable batch at the range's last height, or 
 **Cost.** Up to two more blocks are read for each repair.
 
 **Second reading.** The first reading feared that a quorum of leaked retired keys could forge a range that ends inside a damaged block. It does not reach the store: the inspector checks answers for repairs too, and refuses a certificate with f or fewer keys in use unless an anchor shows its batch in a later checkpoint's history. `ForgottenRekeyTest#norDoThreeRetiredKeysCertifyABatchThatIsShownAsALock` now offers such a range as a repair.
+Two siblings were found: [NEW-DISKS-6](bug-new-disks-6.md), which this fix caused, and [NEW-DISKS-7](bug-new-disks-7.md).

@@ -100,6 +100,8 @@ final class CrashRecovery {
                 options.keepPolicy(),
                 notes);
         if (repair.isLossMarked()) {
+            archive.setAsideBeyond(
+                    partition -> storeState.bounds(partition).head().height());
             // P7: a node that may have lost votes starts with amnesia, and casts none until the others let it rejoin.
             storeState.add(writer.append(List.of(new JournalRecord.Amnesia(true))));
             // So that no later start has to cross the damage. A crash before the marker is gone only repeats all this.

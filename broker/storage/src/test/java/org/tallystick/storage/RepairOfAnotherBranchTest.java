@@ -7,6 +7,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.message.RecoveryBases;
 import org.tallystick.ledger.log.Batch;
@@ -16,6 +18,7 @@ import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.storage.archive.BatchLocation;
+import org.tallystick.storage.journal.Segments;
 
 /**
  * The batches that a recovery gave up keep their certificates, so a liar's answer to a query for repairs passes the inspector
@@ -51,6 +54,52 @@ class RepairOfAnotherBranchTest {
         assertThat(store.repair(firstEightOf(logWithEnding("lost"), 0), null)).isFalse();
         assertThat(store.repair(firstEightOf(kept, LeaderSchedule.firstViewOf(1, SampleRecords.SEAT.size())), null))
                 .isTrue();
+    }
+
+    /** Group 0 certifies the governance log, so in any other group the recovery's number and bases say nothing of it. */
+    @Test
+    void theGovernanceLogIsRepairedInAGroupThatHasHadARecoveryOfItsOwn() throws IOException {
+        List<List<JournalRecord>> governance = new BatchSource().messages(0, 10);
+        List<List<JournalRecord>> other = logWithEnding(0, "lost");
+        testStore.run(governance).close();
+        Store store = testStore.start();
+        store.appendAndSync(List.of(new JournalRecord.RecoveryStatus(1, 0, new RecoveryBases(1, List.of()))));
+        BatchLocation place = store.locate(0, 2).orElseThrow();
+        testStore.disk.flipBit(place.file(), place.position());
+        assertThat(TestStore.scrubAll(store)).isNotEmpty();
+
+        assertThat(store.repair(
+                        new TestStore(2)
+                                .run(other.subList(0, 8))
+                                .read(0, 0, Limits.MIB)
+                                .orElseThrow(),
+                        null))
+                .isFalse();
+        assertThat(store.repair(
+                        new TestStore(2).run(governance).read(0, 0, Limits.MIB).orElseThrow(), null))
+                .isTrue();
+        assertThat(TestStore.scrubAll(store)).isEmpty();
+    }
+
+    /** The node forgets its last batches, a recovery gives them up, and the log grows past their heights again. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesALostBranchComeBackFromTheNodesOwnFiles(boolean isIndexLost) throws IOException {
+        testStore.options = new StoreOptions(512, Limits.KIB, 0, Limits.MIB);
+        testStore.run(logWithEnding("lost").subList(0, 10)).close();
+        testStore.disk.flipBit(testStore.files("state-").getLast(), 70);
+        testStore.disk.truncate(Segments.name(0), 0);
+        Store store = testStore.start();
+        assertThat(store.recovered().hasAmnesia()).isTrue();
+        assertThat(store.height(PARTITION)).isZero();
+
+        kept.forEach(store::appendAndSync);
+        store.close();
+        if (isIndexLost) {
+            testStore.index.clear();
+        }
+
+        assertServesTheKeptLog(testStore.start());
     }
 
     private CertifiedRange firstEightOf(List<List<JournalRecord>> log, long view) {
@@ -97,11 +146,15 @@ class RepairOfAnotherBranchTest {
 
     /** Both branches have the same first five batches. */
     private static List<List<JournalRecord>> logWithEnding(String branch) {
+        return logWithEnding(PARTITION, branch);
+    }
+
+    private static List<List<JournalRecord>> logWithEnding(int partition, String branch) {
         var batchSource = new BatchSource();
-        var log = new ArrayList<>(batchSource.messages(PARTITION, 5));
+        var log = new ArrayList<>(batchSource.messages(partition, 5));
         for (int i = 0; i < 10; i++) {
             byte[] value = branch.getBytes(StandardCharsets.UTF_8);
-            log.add(batchSource.certified(List.of(batchSource.batch(PARTITION, 0, value))));
+            log.add(batchSource.certified(List.of(batchSource.batch(partition, 0, value))));
         }
         return log;
     }

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.Encodable;
@@ -97,6 +98,33 @@ public final class Archive {
                 The directory of %s is damaged (%s), so the file was set aside, and may be deleted.
                 No vote is affected. The scrub will find which batches it held, and they will be fetched from other members.\
                 """.formatted(disk.describe(file), damage.getMessage()));
+    }
+
+    /**
+     * For a start that has lost part of the journal. A recovery may give up the batches that the node has forgotten, and their
+     * blocks must not be served once the log has grown to their heights again. It is durable after the next {@link #add}.
+     */
+    public void setAsideBeyond(IntToLongFunction headHeights) throws IOException {
+        turn.lock();
+        try {
+            spaceReclaimer.setAsideBeyond(headHeights);
+        } finally {
+            turn.unlock();
+        }
+    }
+
+    /** Takes a file, which may be gone already, and its kept segments out of use. Nothing is deleted, as it may be the last copy. */
+    void setAside(long number) throws IOException {
+        var files = new ArrayList<>(List.of(HistoryFile.NAMES.name(number)));
+        for (int segment = 0; disk.exists(KeptSegments.name(number, segment)); segment++) {
+            files.add(KeptSegments.name(number, segment));
+        }
+        for (String file : files) {
+            if (disk.exists(file)) {
+                disk.rename(file, JournalRepair.SET_ASIDE_PREFIX + file);
+                disk.syncFolder();
+            }
+        }
     }
 
     /** Returns once the blocks are durable and can be read. Each partition's should be in order, to lie side by side. */

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;
@@ -217,6 +218,29 @@ final class SpaceReclaimer {
             }
         }
         return key != null;
+    }
+
+    /** Sets aside each file that has blocks beyond a partition's head, once its other blocks have a copy elsewhere. */
+    void setAsideBeyond(IntToLongFunction headHeights) throws IOException {
+        for (var key = index.fileFrom(ArchiveIndex.FileKey.FIRST);
+                key.isPresent();
+                key = index.fileFrom(key.get().next())) {
+            long number = key.get().file();
+            FileSummary file = index.summary(key.get())
+                    .or(() -> directoryOf(number).map(FileSummary::of))
+                    .orElse(null);
+            if (file == null) {
+                continue;
+            }
+            List<FileSummary.Item> kept = file.items().stream()
+                    .filter(block -> block.lastHeight() <= headHeights.applyAsLong(block.partition()))
+                    .toList();
+            if (kept.size() < file.items().size()
+                    && (kept.isEmpty() || move(number, kept, Map.of(), file.lifetime(), () -> true))) {
+                archive.setAside(number);
+                index.remove(key.get(), file.items());
+            }
+        }
     }
 
     private void delete(ArchiveIndex.FileKey key, FileSummary file) throws IOException {

@@ -12,6 +12,7 @@ import org.tallystick.consensus.message.RecoveryBases;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Accumulator;
+import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.SequenceTable;
@@ -81,6 +82,12 @@ public final class HistoryRepair {
      * that this node still has at any of its heights. Inside a damaged block it has none, so the recovery's bases count too.
      */
     private boolean isOfAnotherBranch(CertifiedRange range) {
+        if (range.partition() == Catalog.GOVERNANCE_PARTITION) {
+            // Its views are group 0's, of which another group's recovery says nothing. But all of it is in memory.
+            return !storeState
+                    .governanceHashAt(range.last().height())
+                    .equals(range.last().hash());
+        }
         RecoveryBases recovery = storeState.enactedRecovery();
         Leaf leaf = range.certificate().leaf();
         if (recovery.endsBefore(leaf.view()) || recovery.givesUp(leaf)) {

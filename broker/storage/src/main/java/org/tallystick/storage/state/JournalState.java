@@ -181,6 +181,10 @@ final class JournalState {
         }
     }
 
+    Batch governanceAt(long height) {
+        return governance.get(Math.toIntExact(height - 1));
+    }
+
     private void govern(Batch batch) {
         governance.add(batch);
         catalog.apply(batch);

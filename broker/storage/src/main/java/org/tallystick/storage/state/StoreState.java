@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.message.RecoveryBases;
+import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.SequenceTable;
@@ -268,6 +269,11 @@ public final class StoreState implements TrimState {
     public long lastCheckpointMillis(int partition) {
         applyQueued();
         return locked(() -> partitionOf(partition).log.summary().lastCheckpointMillis());
+    }
+
+    /** The governance log must reach that height. */
+    public Digest governanceHashAt(long height) {
+        return locked(() -> state.governanceAt(height).hash());
     }
 
     public RecoveryBases enactedRecovery() {
