@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.Encodable;
@@ -99,6 +100,33 @@ public final class Archive {
                 """.formatted(disk.describe(file), damage.getMessage()));
     }
 
+    /**
+     * For a start that has lost part of the journal. A recovery may give up the batches that the node has forgotten, and their
+     * blocks must not be served once the log has grown to their heights again. It is durable after the next {@link #add}.
+     */
+    public void setAsideBeyond(IntToLongFunction headHeights) throws IOException {
+        turn.lock();
+        try {
+            spaceReclaimer.setAsideBeyond(headHeights);
+        } finally {
+            turn.unlock();
+        }
+    }
+
+    /** Takes a file, which may be gone already, and its kept segments out of use. Nothing is deleted, as it may be the last copy. */
+    void setAside(long number) throws IOException {
+        var files = new ArrayList<>(List.of(HistoryFile.NAMES.name(number)));
+        for (int segment = 0; disk.exists(KeptSegments.name(number, segment)); segment++) {
+            files.add(KeptSegments.name(number, segment));
+        }
+        for (String file : files) {
+            if (disk.exists(file)) {
+                disk.rename(file, JournalRepair.SET_ASIDE_PREFIX + file);
+                disk.syncFolder();
+            }
+        }
+    }
+
     /** Returns once the blocks are durable and can be read. Each partition's should be in order, to lie side by side. */
     public void add(List<IncomingBlock> incoming, JournalSpan span) throws IOException {
         turn.lock();
@@ -122,18 +150,28 @@ public final class Archive {
             done.addAll(staying);
             toCopy.removeIf(done::contains);
         }
+        // The journal goes after this, so what the device failed to read only for a moment is copied again.
+        List<IncomingBlock> again = copy(toCopy);
+        if (!again.isEmpty() && !copy(again).isEmpty()) {
+            throw new IOException("reads of the journal fail and succeed by turns");
+        }
+        // Not needed for safety. It bounds the directories that a restart has to read.
+        store.flush();
+    }
+
+    /** Returns those that it could not read, and now can. */
+    private List<IncomingBlock> copy(List<IncomingBlock> blocks) throws IOException {
         try (Disk.Reader journal = disk.openBulkReader()) {
-            var files = new ArchiveWrite(disk, spareFiles, journal, apps, nextFile, toCopy, fileBytes);
+            var files = new ArchiveWrite(disk, spareFiles, journal, apps, nextFile, blocks, fileBytes);
             nextFile += files.fileCount();
             archiveWrite = files;
             for (HistoryFile file : files.finish()) {
                 adopt(file);
             }
+            return files.readableAfterAll(new JournalCopier(journal, apps));
         } finally {
             archiveWrite = null;
         }
-        // Not needed for safety. It bounds the directories that a restart has to read.
-        store.flush();
     }
 
     /** Takes a share of the {@link #add} that is under way, if any. */

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;
@@ -219,6 +220,29 @@ final class SpaceReclaimer {
         return key != null;
     }
 
+    /** Sets aside each file that has blocks beyond a partition's head, once its other blocks have a copy elsewhere. */
+    void setAsideBeyond(IntToLongFunction headHeights) throws IOException {
+        for (var key = index.fileFrom(ArchiveIndex.FileKey.FIRST);
+                key.isPresent();
+                key = index.fileFrom(key.get().next())) {
+            long number = key.get().file();
+            FileSummary file = index.summary(key.get())
+                    .or(() -> directoryOf(number).map(FileSummary::of))
+                    .orElse(null);
+            if (file == null) {
+                continue;
+            }
+            List<FileSummary.Item> kept = file.items().stream()
+                    .filter(block -> block.lastHeight() <= headHeights.applyAsLong(block.partition()))
+                    .toList();
+            if (kept.size() < file.items().size()
+                    && (kept.isEmpty() || move(number, kept, Map.of(), file.lifetime(), () -> true))) {
+                archive.setAside(number);
+                index.remove(key.get(), file.items());
+            }
+        }
+    }
+
     private void delete(ArchiveIndex.FileKey key, FileSummary file) throws IOException {
         // The file goes first: an entry left behind is tidied up next time, but a file would stay for ever.
         archive.retire(key.file());
@@ -255,7 +279,10 @@ final class SpaceReclaimer {
         // Kept segments can hold a whole journal, which unpacks to several times its size.
         long bytesEach = isOneFile(bytes) ? Long.MAX_VALUE : fileBytes;
         for (var rest = new ArrayDeque<>(moves); !rest.isEmpty(); ) {
-            writeFile(rest, bytesEach, lifetime);
+            if (!writeFile(rest, bytesEach, lifetime)) {
+                hasPutOff = true;
+                return false;
+            }
             if (!rest.isEmpty() && !mayGoOn.getAsBoolean()) {
                 return false;
             }
@@ -263,9 +290,14 @@ final class SpaceReclaimer {
         return true;
     }
 
-    private void writeFile(Queue<Move> moves, long maxBytes, FileLifetime lifetime) throws IOException {
+    /**
+     * Returns false if a block could not be read for its copy, and can be now that the device has taken a write. Then it was the
+     * device that failed for a moment, and the original must stay until it has been copied again.
+     */
+    private boolean writeFile(Queue<Move> moves, long maxBytes, FileLifetime lifetime) throws IOException {
         HistoryFile.Writer file = archive.newFile();
         var bytes = new ByteWriter();
+        var unread = new ArrayList<BlockEntry>();
         long written = 0;
         while (written < maxBytes && !moves.isEmpty()) {
             Move move = moves.remove();
@@ -276,11 +308,21 @@ final class SpaceReclaimer {
             } else {
                 archive.blockAt(block).copyTo(bytes.clear());
                 file.add(block.start(), block.batchCount(), block.batchBytes(), bytes);
+                if (bytes.size() == 0) {
+                    unread.add(block);
+                }
             }
             written += move.bytes();
         }
         archive.adopt(file.finish(lifetime, 0));
         movedInTurnBytes += written;
+        for (BlockEntry block : unread) {
+            archive.blockAt(block).copyTo(bytes.clear());
+            if (bytes.size() > 0) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** A move that was cut short leaves such copies, and each new attempt would add to them. One counts only if it can be read. */
