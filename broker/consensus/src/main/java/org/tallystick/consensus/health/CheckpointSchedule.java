@@ -81,7 +81,8 @@ public final class CheckpointSchedule {
                 if (!isWanted(partition)) {
                     timeout.timesOf(partition).wantToldAt = env.now();
                 }
-                timeout.timesOf(partition).wantCheckpoint(entry.timeMillis(), env.wallMillis());
+                timeout.timesOf(partition)
+                        .wantCheckpoint(entry.timeMillis(), env.wallMillis(), partition.chain.lastCheckpointMillis());
             });
         }
     }

@@ -29,7 +29,7 @@ public final class PartitionTimes {
     /** How long it may be due before it is owed. */
     long checkpointMarginMicros;
 
-    /** The latest expiry for which a publisher has asked for a checkpoint. It is not journalled, since the publisher keeps asking. */
+    /** The expiry for which a publisher has asked for a checkpoint. It is not journalled, since the publisher keeps asking. */
     long wantedMillis;
 
     /** When this replica last told its peers of the checkpoint that a publisher wants, or first heard of it from one. */
@@ -58,9 +58,12 @@ public final class PartitionTimes {
     private long hurriedFromView = -1;
     private final TokenBucket hurryMicros = TokenBucket.ofTime(HURRIES_SAVED_UP * MICROS_PER_HURRY);
 
-    /** A publisher waits for a checkpoint that has reached this time. One that is still to come by this replica's clock is ignored. */
-    public void wantCheckpoint(long timeMillis, long clockMillis) {
-        if (timeMillis <= clockMillis) {
+    /**
+     * A publisher waits for a checkpoint that has reached this time. One that is still to come by this replica's clock is ignored. So is
+     * any while an earlier request is unmet, or a liar could keep the time ahead of the leader's clock until the leader was blamed.
+     */
+    public void wantCheckpoint(long timeMillis, long clockMillis, long lastCheckpointMillis) {
+        if (timeMillis <= clockMillis && wantedMillis <= lastCheckpointMillis) {
             wantedMillis = Math.max(wantedMillis, timeMillis);
         }
     }

@@ -102,7 +102,11 @@ public final class Requests {
             if (isLocal(request) && isAllowed(partition, request)) {
                 // Its publisher can go on only with a proof of absence, and an idle partition would never make one
                 // (P8).
-                timeout.timesOf(partition).wantCheckpoint(header.publisher().expiresAtMillis(), env.wallMillis());
+                timeout.timesOf(partition)
+                        .wantCheckpoint(
+                                header.publisher().expiresAtMillis(),
+                                env.wallMillis(),
+                                partition.chain.lastCheckpointMillis());
             }
             refuse(request, Refusal.ID_EXPIRED);
         } else if (isLocal(request) && !disk.space().takesSlicesFor(partition.id)) {
