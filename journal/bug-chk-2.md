@@ -10,3 +10,5 @@ So a lying leader can delay such a message by about 6 s. An ID with less than th
 **Test.** `IdsInTheirLastMinuteTest`, and `PublisherLimitsTest#slicesThatHaveExpiredOnlyByTheLeadersClockGetNobodyBlamed`.
 
 **Cost.** Where honest clocks are over 5 s apart, which sets off an alert, an app can cause changes of view with IDs that expire between them.
+
+**Second reading.** A test with IDs at the other end of their life found [NEW-PROGRESS-3](bug-new-progress-3.md). IDs with under 6 s to live are [NEW-PROGRESS-7](bug-new-progress-7.md).

@@ -9,3 +9,5 @@
 **Test.** `StaleGovernanceHeightTest`.
 
 **Cost.** A replica that restarts within 10 s of a governance batch refuses the height before it that much sooner. A leader that still names it is replaced.
+
+**Second reading.** We read the change, and found no fault. We wrote no test.

@@ -18,3 +18,5 @@ how busy the machine is. The limit on heartbeats has no test of its own.
 The reproducer on real processes, `CollidingVotesHaltTest`, waits by the clock and is left out. It passed when run once on the fix.
 
 **Cost.** One more system call in each turn of the replica's thread. An honest peer's costly message is owed in full too.
+
+**Second reading.** We read how an inbox's debt is kept, and the cache of the oldest loggable slice, and found no fault. We wrote no new costly message.

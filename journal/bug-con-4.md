@@ -13,3 +13,5 @@ We did not cap a signer's partial votes on one bundle. An honest replica can nee
 **Tests.** `PaddedBundlesTest`, and `DribbledProofsTest`, which counts the votes that are journalled. The reproducer on real processes, `DribbledVotesTest`, waits by the clock and is left out. It passed when run once on the fix.
 
 **Cost.** A partition that falls idle has its lock's proof cut once. No format has changed.
+
+**Second reading.** We read `Quorum.cutTo`, which picks votes by the same method as the proofs, and found no fault. We wrote no test of the partial votes that open rounds hold.

@@ -9,3 +9,5 @@
 **Test.** `RestartedTimersTest`.
 
 **Cost.** None.
+
+**Second reading.** We read `reconsider`. A timer starts again only if the first slice has changed or was held back, and we found no way for a leader to bring that about without logging the slice. We wrote no test.

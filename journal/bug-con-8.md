@@ -9,3 +9,5 @@
 **Test.** `UnchargedAncestorsTest`.
 
 **Cost.** None.
+
+**Second reading.** We read `noteLiveBatches`. A replica still charges only what it has prepared, so one that never saw a batch proposed does not charge it. We wrote no test.

@@ -10,3 +10,5 @@ and dropped its rival, and the others timed it for the rival.
 **Test.** `UnloggableRivalTest`.
 
 **Cost.** None that we know of. The refusal comes at once, where it used to take two periods.
+
+**Second reading.** We read how a rival gives way, and found no fault. We wrote no test.

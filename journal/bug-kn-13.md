@@ -10,3 +10,5 @@ At first it counted for every replica, and the longest delay in the story `spam`
 **Test.** `LeaderAheadAloneTest`, which is that seed as a story.
 
 **Cost.** None. A leader could always give up its own view.
+
+**Second reading.** By reading: the new word goes through the same checks as a leader's planned ask, so a liar gains nothing by it. We wrote no test.

@@ -20,3 +20,6 @@ While clocks are further apart than the slack, such a partition still changes le
 
 **Not settled.** Of 217 seeds with `--clocks-apart`, two still had an honest leader accused (3069 and 3112, with `--amnesia --groups 2`; they replay differently since). Both had drawn the simulator's tiny limit on uncertified batches,
 which a refused checkpoint can fill, so that the leader proposes nothing elsewhere. That is the likely cause, and the real limit is thousands of times larger, but we did not confirm it.
+
+**Second reading.** We compared the simulator with its state before the fix. Without `--clocks-apart`, no invariant or deadline is looser. With it, only expiry gets longer, by the 110 s of the protocol. We read `keepsAllThatIsOwed` and found no early trim.
+A seed that accused an honest leader, with the same tiny limit, led to [NEW-PROGRESS-5](bug-new-progress-5.md). We could not check that the two seeds above had that cause.

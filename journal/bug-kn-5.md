@@ -20,3 +20,5 @@ In one run of the strict `tools/storm outages 1`, all 135,664 messages had an ou
 
 **Cost.** A new message between nodes, and one more byte in FinalSequence. A liar, or an app that may publish, can have a checkpoint made once a minute in an idle partition, as a trickle of messages always could.
 Governance commands are not covered: that log is never trimmed, so it makes no checkpoint on request.
+
+**Second reading.** Tests of what a liar can do with `CheckpointsWanted` found [NEW-PROGRESS-2](bug-new-progress-2.md) and [NEW-PROGRESS-10](bug-new-progress-10.md).

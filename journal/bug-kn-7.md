@@ -9,3 +9,5 @@
 **Test.** `NoFitLeaderTest`, which is that seed as a story.
 
 **Cost.** While nobody is fit, a dead leader costs a timeout.
+
+**Second reading.** By reading: a liar that alone calls itself fit leads again after each timeout, but only for as long as every honest member is unfit, and none of them takes slices then. We wrote no test.

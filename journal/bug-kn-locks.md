@@ -14,3 +14,5 @@ While nothing at all can be certified, a replica still takes saved locks at 250 
 **Test.** `SavedUpLocksTest`.
 
 **Cost.** An idle partition in which a batch was abandoned gets one more checkpoint.
+
+**Second reading.** By reading, liars cannot put the checkpoint off with requests of their own, nor with a certificate that leaves the lock good. What is left has a test now: [NEW-PROGRESS-8](bug-new-progress-8.md).

@@ -14,3 +14,5 @@ There is still a ceiling, of about 16 MiB for each round trip. That is more than
 On real processes, with the workload that first showed it, publishing went on at about 930 of 1,200 messages a second while the two others were down, where it had stopped.
 
 **Cost.** A node that is catching up holds about 32 MiB more, and fetches about an eighth of a long partition twice. No message has changed.
+
+**Second reading.** A node that falls behind while it is in touch still calls itself current. P7 is about one that returns, and `HomeThatIsFarBehindTest` shows that its clients publish, read and learn the true next sequence number all the same. We read `StripeFetcher`, and found no way for a liar to do more than slow it.

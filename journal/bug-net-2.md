@@ -20,3 +20,6 @@ A slice is repeated or shown only after twice its lane's wait. That is a delay a
 In the last two runs the queues outlast a round's life of 30 s, and some views change. The runs behind real shaped links were not repeated.
 
 **Cost.** A new peer message, `LaneProbe`: at most ten a second in a busy lane, with their echoes. While the links of f + 1 members are full, a leader that censors is replaced later.
+
+**Second reading.** The fix let a leader with a slow line keep its partitions: [NEW-PROGRESS-1](bug-new-progress-1.md). Tests of its siblings found [NEW-PROGRESS-4](bug-new-progress-4.md) in `CatchUp`, which is fixed, and [NEW-PROGRESS-6](bug-new-progress-6.md) in `PublishHedge`, which is not.
+By reading, a liar's false or missing echoes change only what is sent to that liar, or raise the shared wait to that of the slowest honest link.
