@@ -21,8 +21,7 @@ In one run of the strict `tools/storm outages 1`, all 135,664 messages had an ou
 **Cost.** A new message between nodes, and one more byte in FinalSequence. A liar, or an app that may publish, can have a checkpoint made once a minute in an idle partition, as a trickle of messages always could.
 Governance commands are not covered: that log is never trimmed, so it makes no checkpoint on request.
 
-**Second reading.** Tests of what a liar can do with `CheckpointsWanted` found [NEW-PROGRESS-2](bug-new-progress-2.md) and [NEW-PROGRESS-10](bug-new-progress-10.md).
-
 **Second reading.** The publisher still gave up if group 0 came back later than the topic's group: [NEW-CLIENT-2](bug-new-client-2.md). The reproducer is kept unchanged, and `ExpiringLoad` is stricter than it was.
 The replacement in `PublisherIdsTest` no longer read the log, so it now checks that no message took two offsets.
 A governance command that outlasts its ID breaks no promise. Its outcome is truly reported as unknown, nothing is queued behind it in an order, and a topic, proposal, vote or enactment that is sent again is first looked for in the log.
+Tests of what a liar can do with `CheckpointsWanted` found [NEW-PROGRESS-2](bug-new-progress-2.md) and [NEW-PROGRESS-10](bug-new-progress-10.md).

@@ -25,7 +25,7 @@ class SlowUplinkTest {
     private record Frame(ScriptedNode.Session session, ToNode message, int bytes) {}
 
     /** The way to one member. What is under way when a connection closes is lost. */
-    private final class Way {
+    private static final class Way {
         private final ScriptedNode node;
         private final ArrayDeque<Frame> frames = new ArrayDeque<>();
         private final Set<ToNode> arrived = Collections.newSetFromMap(new IdentityHashMap<>());
