@@ -16,3 +16,5 @@ and for an app that may not read. An equal batch fails with an error that gives 
 
 **Cost.** The first batch of a new epoch waits for a quorum's answer and about six round trips to a member. A renumbered record that is logged is reported as failed. A new batch that equals one of the producer's last five
 in all its bytes and timestamps is refused if it is the first of an epoch.
+
+**Second reading.** Three ways to double a record all the same were reproduced and fixed, among them the dead gateway's slice: see [NEW-KAFKA-1](bug-new-kafka-1.md). By reading, the probe is sent only under numbers that the log is proven to hold, so it is neither logged nor fences anyone.

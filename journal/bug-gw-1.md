@@ -16,3 +16,5 @@ The fix of [CHK-7](bug-chk-7.md) covers those.
 
 **Cost.** A refusal can come later, by as long as an outage lasts. A client that gives a batch up without raising its epoch gets the retriable error in place of refusals
 until its next batch in that partition is acknowledged, or for 15 minutes.
+
+**Second reading.** By reading only: no doubt was found that outlasts the batch it is about by more than the page says, and no two refusals that wait for each other. The shortened tests lack only their controls, and now also check what kcat reports.

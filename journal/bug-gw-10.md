@@ -11,3 +11,5 @@
 **Test.** `OffsetsByTimeTest`, on real processes.
 
 **Cost.** One more question to a quorum when the answer is "none".
+
+**Second reading.** By reading only: an answer of "none" was true when the first query was answered. Nothing was found.

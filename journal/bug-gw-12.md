@@ -12,3 +12,5 @@ over all its requests and connections. Beyond that they are not unpacked, and ge
 **Tests.** `UnpackingBombsTest` and `LongUnpackingTest`, on real processes.
 
 **Cost.** One user's compressed traffic is limited to 128 MiB a second, with 256 bytes added for each record.
+
+**Second reading.** By reading only: snappy's lengths and the headers are counted before anything is allocated for them. Nothing was found.

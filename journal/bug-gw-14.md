@@ -11,3 +11,5 @@
 **Test.** `FreshOffsetsTest`, on real processes. It runs 600 rounds of the race, where the first case ran 3,000, and asks for the end without a quorum.
 
 **Cost.** Without a quorum a consumer cannot start at the end. It can still start at the beginning or at an offset.
+
+**Second reading.** By reading only. At the rate that was seen, 600 rounds would miss the race about one time in seven, so it is the tests of KN-1 that hold that rule. The gateway's own part, the refusal of a marked end, is tested without a race.

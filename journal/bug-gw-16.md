@@ -9,3 +9,5 @@
 **Test.** `ReceiptsFromOneMemberTest`, on real processes.
 
 **Cost.** None.
+
+**Second reading.** By reading only: a kept look-up is used only for its own offset, and is dropped once it is served. Nothing was found.

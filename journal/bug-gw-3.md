@@ -9,3 +9,5 @@
 **Test.** `PartedBatchOffsetsTest`, with kcat on real processes.
 
 **Cost.** Clients other than Java's see another negative number than −1.
+
+**Second reading.** By reading only: the base stays negative over the largest batch. Nothing was found.

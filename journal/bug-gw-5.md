@@ -11,3 +11,5 @@
 **Test.** `ReplacedBusyGatewayTest`, on real processes.
 
 **Cost.** None.
+
+**Second reading.** By reading only: every path to `OUT_OF_ORDER_SEQUENCE_NUMBER` waits for the claim. Nothing was found.

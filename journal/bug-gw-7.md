@@ -9,3 +9,5 @@
 **Test.** `CommitUnderWayTest`, on real processes.
 
 **Cost.** An OffsetFetch can wait for one or two writes.
+
+**Second reading.** By reading only: a read waits for the write itself, and so also for a commit whose answer has timed out. Nothing was found.

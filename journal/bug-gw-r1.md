@@ -12,3 +12,5 @@ A batch that is wholly logged but lacks receipts succeeds with an unknown offset
 **Test.** `BatchOutcomeTest`. The case was not provoked on real processes.
 
 **Cost.** None.
+
+**Second reading.** That a trimmed record counts as logged is wrong for a client that uses its numbers again: see [NEW-KAFKA-2](bug-new-kafka-2.md).

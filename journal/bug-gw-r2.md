@@ -9,3 +9,5 @@
 **Test.** `HandoverLogTest#anEntryThatComesAfterTheClaimIsLostFails`.
 
 **Cost.** None.
+
+**Second reading.** By reading only: entries and notes both fail at once after the claim has ended. Nothing was found.

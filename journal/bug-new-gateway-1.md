@@ -13,3 +13,5 @@ The consumer would have skipped the new records below that offset, and been told
 **Tests.** `ReceiptsFromOneMemberTest` for the header, on real processes, and `FetchBuffersTest` for the error. No gateway was run through a real recovery with a loss.
 
 **Cost.** One more header on records that are read without a quorum.
+
+**Second reading.** The error was forgotten if the consumer paused the partition for 30 s: see [NEW-KAFKA-3](bug-new-kafka-3.md).

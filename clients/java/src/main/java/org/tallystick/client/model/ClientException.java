@@ -1,8 +1,10 @@
 package org.tallystick.client.model;
 
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.proof.SequenceProof;
 import org.tallystick.ledger.proof.SliceProof;
 
@@ -13,6 +15,7 @@ public final class ClientException extends RuntimeException {
     private final Failure failure;
     private final transient @Nullable Object proof;
     private @Nullable Failure refusal;
+    private transient @Nullable List<Digest> recordHashes;
 
     public ClientException(Failure failure, String message) {
         this(failure, message, null);
@@ -49,6 +52,13 @@ public final class ClientException extends RuntimeException {
         return error;
     }
 
+    /** @param recordHashes of the slice that holds the number, verified like its proof */
+    public static ClientException conflict(String message, SliceProof holder, List<Digest> recordHashes) {
+        var error = new ClientException(Failure.SEQUENCE_CONFLICT, message, holder);
+        error.recordHashes = List.copyOf(recordHashes);
+        return error;
+    }
+
     /** True if that is the failure, or is why the members have refused a message whose outcome is unknown. */
     public boolean isDueTo(Failure reason) {
         return failure == reason || refusal == reason;
@@ -61,6 +71,11 @@ public final class ClientException extends RuntimeException {
     /** For a conflict or a fencing, the verified slice that the log holds instead. */
     public Optional<SliceProof> evidence() {
         return proof instanceof SliceProof slice ? Optional.of(slice) : Optional.empty();
+    }
+
+    /** For a conflict, the hash of each record in the {@link #evidence}. Otherwise it is empty. */
+    public List<Digest> recordHashes() {
+        return recordHashes == null ? List.of() : recordHashes;
     }
 
     /** Stands in for {@link #evidence} or a receipt once the slice has expired. */

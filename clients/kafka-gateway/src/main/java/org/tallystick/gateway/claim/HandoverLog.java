@@ -3,6 +3,7 @@ package org.tallystick.gateway.claim;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
@@ -10,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongFunction;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.ledger.codec.ByteReader;
@@ -28,7 +30,17 @@ public final class HandoverLog {
     /** An entry is kept until its time has passed, or this many have followed it. */
     public static final int MAX_ENTRIES = 200_000;
 
-    public static final int MAX_NOTE_BYTES = 256 * Limits.KIB;
+    /** The values that every write repeats. With the most entries that a write can have, they still fit the register. */
+    public enum Note {
+        CONSUMERS(256 * Limits.KIB),
+        STAMPS(64 * Limits.KIB);
+
+        public final int maxBytes;
+
+        Note(int maxBytes) {
+            this.maxBytes = maxBytes;
+        }
+    }
 
     private static final int ENTRIES_PER_PAGE = 200;
     private static final int MAX_ENTRIES_PER_WRITE = 2000;
@@ -59,16 +71,18 @@ public final class HandoverLog {
         }
     }
 
-    private record Contents(List<Page> pages, List<Entry> newest, byte[] note) {
+    private record Contents(List<Page> pages, List<Entry> newest, List<byte[]> notes) {
         static Contents of(byte[] bytes) {
             return bytes.length == 0
-                    ? new Contents(List.of(), List.of(), bytes)
+                    ? new Contents(List.of(), List.of(), noNotes())
                     : ByteReader.decode(
                             bytes,
                             in -> new Contents(
                                     in.list(MAX_ENTRIES, Page::read),
                                     in.list(MAX_ENTRIES_PER_WRITE, Entry::read),
-                                    in.bytes(MAX_NOTE_BYTES)));
+                                    Stream.of(Note.values())
+                                            .map(note -> in.bytes(note.maxBytes))
+                                            .toList()));
         }
     }
 
@@ -82,9 +96,9 @@ public final class HandoverLog {
     private final List<CompletableFuture<Void>> beingWritten = new ArrayList<>();
     private final List<byte[]> inherited = new ArrayList<>();
 
-    private byte[] note = {};
+    private List<byte[]> notes = noNotes();
 
-    /** Completes once the note is certified. */
+    /** Completes once the notes are certified. */
     private CompletableFuture<Void> noted = CompletableFuture.completedFuture(null);
 
     private boolean isNoteUnwritten;
@@ -108,18 +122,22 @@ public final class HandoverLog {
         return written;
     }
 
-    /** One value that every write repeats. It is the last holder's until {@link #setNote} is called. */
-    public byte[] note() {
-        return note;
+    private static List<byte[]> noNotes() {
+        return new ArrayList<>(Collections.nCopies(Note.values().length, new byte[0]));
+    }
+
+    /** It is the last holder's until {@link #setNote} is called. */
+    public byte[] note(Note note) {
+        return notes.get(note.ordinal());
     }
 
     /** Completes, like {@link #append}, once this note or a later one is certified. */
-    public CompletableFuture<Void> setNote(byte[] bytes) {
+    public CompletableFuture<Void> setNote(Note note, byte[] bytes) {
         if (end != null) {
             return CompletableFuture.failedFuture(end);
         }
-        if (!Arrays.equals(bytes, note)) {
-            note = bytes;
+        if (!Arrays.equals(bytes, note(note))) {
+            notes.set(note.ordinal(), bytes);
             if (!isNoteUnwritten) {
                 isNoteUnwritten = true;
                 noted = new CompletableFuture<>();
@@ -155,7 +173,9 @@ public final class HandoverLog {
             isNoteUnwritten = false;
             beingWritten.add(noted);
         }
-        return new ByteWriter().list(pages).list(newest).bytes(note).toArray();
+        var out = new ByteWriter().list(pages).list(newest);
+        notes.forEach(out::bytes);
+        return out.toArray();
     }
 
     /** What {@link #encode} returned last is certified at this offset. */
@@ -197,7 +217,7 @@ public final class HandoverLog {
                 () -> {
                     pages.clear();
                     pages.addAll(last.pages);
-                    note = last.note;
+                    notes = new ArrayList<>(last.notes);
                     newest.clear();
                     newest.addAll(last.newest);
                     entries.addAll(last.newest);

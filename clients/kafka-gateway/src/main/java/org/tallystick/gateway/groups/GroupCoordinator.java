@@ -41,7 +41,7 @@ import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.TopicPartition;
-import org.tallystick.gateway.claim.HandoverLog;
+import org.tallystick.gateway.claim.HandoverLog.Note;
 import org.tallystick.gateway.claim.ServingClaim;
 import org.tallystick.gateway.fetch.ReceiptTopics;
 import org.tallystick.gateway.wire.Futures;
@@ -58,7 +58,7 @@ public final class GroupCoordinator {
     private static final int MAX_GROUPS = 2000;
     private static final int MAX_NAME_LENGTH = 255;
     private static final long TICK_MILLIS = 100;
-    private static final int MAX_TRACES = HandoverLog.MAX_NOTE_BYTES / ConsumerTrace.BYTES;
+    private static final int MAX_TRACES = Note.CONSUMERS.maxBytes / ConsumerTrace.BYTES;
 
     /** Who sent a request. */
     public record Caller(String clientId, String host, MemoryShare memory) {}
@@ -110,7 +110,7 @@ public final class GroupCoordinator {
     private void inherit() {
         if (!hasInherited) {
             hasInherited = true;
-            for (var in = new ByteReader(claim.handover().note()); in.remaining() > 0; ) {
+            for (var in = new ByteReader(claim.handover().note(Note.CONSUMERS)); in.remaining() > 0; ) {
                 ConsumerTrace trace = ConsumerTrace.read(in);
                 awaited.computeIfAbsent(trace.group(), _ -> new AwaitedConsumers())
                         .add(trace, now());
@@ -126,7 +126,7 @@ public final class GroupCoordinator {
                         groups.values().stream().flatMap(ConsumerGroup::traces))
                 .limit(MAX_TRACES)
                 .forEach(out::put);
-        return claim.handover().setNote(out.toArray());
+        return claim.handover().setNote(Note.CONSUMERS, out.toArray());
     }
 
     private <T> CompletableFuture<T> onceStored(T answer) {

@@ -14,15 +14,17 @@ import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.protocol.Errors;
-import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.claim.HandoverLog;
+import org.tallystick.gateway.claim.HandoverLog.Note;
 import org.tallystick.gateway.claim.ServingClaim;
 import org.tallystick.gateway.wire.ClientSoftware;
+import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.roster.Names;
@@ -37,11 +39,13 @@ final class IdempotentProducers implements ProducerState.Runs {
 
     private record Place(SharedIds.Id id, TopicPartition partition) {}
 
+    private final GatewayApp app;
     private final ServingClaim claim;
     private final Executor thread;
     private final Duration idle;
     private final SharedIds ids;
     private final Doubts doubts;
+    private final TriedStamps stamps;
 
     /** The one that was used the longest ago comes first. */
     private final Map<Key, ProducerState> states = new LinkedHashMap<>(16, 0.75f, true);
@@ -49,12 +53,14 @@ final class IdempotentProducers implements ProducerState.Runs {
     private CompletableFuture<Void> inherited = CompletableFuture.failedFuture(new IllegalStateException());
     private long runCount;
 
-    IdempotentProducers(TallyClient client, ServingClaim claim, Executor thread, Duration idle) {
+    IdempotentProducers(GatewayApp app, ServingClaim claim, Executor thread, Duration idle) {
+        this.app = app;
         this.claim = claim;
         this.thread = thread;
         this.idle = idle;
-        this.ids = new SharedIds(client, claim, thread, idle);
+        this.ids = new SharedIds(app.client(), claim, thread, idle);
         this.doubts = new Doubts(thread, idle);
+        this.stamps = new TriedStamps(idle);
     }
 
     /**
@@ -145,7 +151,21 @@ final class IdempotentProducers implements ProducerState.Runs {
         return claim.handover().append(out.toArray(), ids.forgottenAtMillis(run.id));
     }
 
+    /** Of the clients that are tested, only kafkajs stamps a retry anew, and it gives no name. */
+    @Override
+    public CompletableFuture<Void> storeStamp(TopicPartition partition, Topic topic, IncomingBatch batch) {
+        return batch.sender() != ClientSoftware.UNNAMED || app.allows(topic, Right.READ)
+                ? CompletableFuture.completedFuture(null)
+                : claim.handover().setNote(Note.STAMPS, stamps.add(partition, batch, System.currentTimeMillis()));
+    }
+
+    @Override
+    public List<Long> storedStamps(TopicPartition partition, IncomingBatch batch) {
+        return stamps.of(partition, batch);
+    }
+
     private void inherit() {
+        stamps.inherit(claim.handover().note(Note.STAMPS));
         var holders = new HashMap<Place, SequenceRun>();
         for (byte[] entry : claim.handover().takeInherited()) {
             var in = new ByteReader(entry);
@@ -156,7 +176,11 @@ final class IdempotentProducers implements ProducerState.Runs {
             long lateUpTo = in.i64();
             ProducerState state = stateOf(new Key(producerId, partition));
             SequenceRun holder = holders.get(new Place(run.id, partition));
-            if (lateUpTo > 0 && holder != null && state.isLastRun(holder)) {
+            if (lateUpTo > 0
+                    && holder != null
+                    && state.isLastRun(holder)
+                    && epoch == state.epoch()
+                    && holder.firstSequence == run.firstSequence) {
                 holder.inheritLate(lateUpTo);
                 continue;
             }

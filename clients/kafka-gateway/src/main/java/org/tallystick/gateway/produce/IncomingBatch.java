@@ -45,7 +45,7 @@ record IncomingBatch(
         ClientSoftware sender,
         @Nullable ApiException refusal) {
     /** Bounds what a few compressed bytes can unpack to. */
-    private static final int MAX_UNPACKED_BYTES = 32 * Limits.MIB;
+    static final int MAX_UNPACKED_BYTES = 32 * Limits.MIB;
 
     private static final int MAX_RECORDS = 100_000;
     private static final int MAX_HEADERS = 400_000;

@@ -33,17 +33,23 @@ record PinnedBatch(
     /**
      * Tries other timestamps if the outcome is a conflict. Never fails.
      *
-     * @param guess the timestamp of a try that is known to be logged. It serves an app that may not read the topic
+     * @param guesses the timestamps of earlier tries. They serve an app that may not read the topic
      */
-    CompletableFuture<BatchOutcome> restampAfter(BatchOutcome outcome, @Nullable Long guess) {
-        CompletableFuture<BatchOutcome> last = guess == null || conflictIn(outcome) == null
-                ? readAndRestamp(outcome, -1)
-                : restamped(outcome.logged(), guess)
-                        .send()
-                        .thenCompose(guessed -> guessed.error() == null
-                                ? CompletableFuture.completedFuture(guessed)
-                                : readAndRestamp(outcome, -1));
-        return last.exceptionally(error -> new BatchOutcome(outcome.logged(), outcome.receipts(), error));
+    CompletableFuture<BatchOutcome> restampAfter(BatchOutcome outcome, List<Long> guesses) {
+        return guess(outcome, guesses, 0)
+                .exceptionally(error -> new BatchOutcome(outcome.logged(), outcome.receipts(), error));
+    }
+
+    /** A batch's slices may have been logged from different tries, so the guesses begin again whenever one has got further. */
+    private CompletableFuture<BatchOutcome> guess(BatchOutcome outcome, List<Long> guesses, int next) {
+        if (next == guesses.size() || conflictIn(outcome) == null) {
+            return readAndRestamp(outcome, -1);
+        }
+        PinnedBatch again = restamped(outcome.logged(), guesses.get(next));
+        return again.send()
+                .thenCompose(guessed -> guessed.logged() > outcome.logged()
+                        ? again.guess(guessed, guesses, 0)
+                        : guess(outcome, guesses, next + 1));
     }
 
     /** @param triedUpTo the last record that has been given the log's timestamp. Each round goes further, so they end */

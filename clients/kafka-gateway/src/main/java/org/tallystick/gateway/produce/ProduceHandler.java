@@ -64,7 +64,7 @@ public final class ProduceHandler {
     /** @param thread the claim's */
     public ProduceHandler(GatewayApp app, ServingClaim claim, Executor thread, Duration producerIdle) {
         this.app = app;
-        this.idempotent = new IdempotentProducers(app.client(), claim, thread, producerIdle);
+        this.idempotent = new IdempotentProducers(app, claim, thread, producerIdle);
     }
 
     public static ApiException noTransactions() {

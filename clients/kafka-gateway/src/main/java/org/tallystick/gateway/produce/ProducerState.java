@@ -7,14 +7,17 @@ import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.apache.kafka.common.errors.InvalidProducerEpochException;
 import org.apache.kafka.common.errors.OutOfOrderSequenceException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.gateway.wire.ClientSoftware;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.gateway.wire.StepQueue;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.log.Limits;
 
 /** One idempotent producer in one partition. Its thread does all. */
 final class ProducerState {
@@ -32,6 +35,11 @@ final class ProducerState {
          * @param lateUpTo 0 for a new run. Otherwise see {@link SequenceRun#onSendingLate}
          */
         CompletableFuture<Void> store(ProducerState producer, SequenceRun run, long lateUpTo);
+
+        /** Completes once the next gateway could learn the timestamp of this try, from the log or from {@link TriedStamps}. */
+        CompletableFuture<Void> storeStamp(TopicPartition partition, Topic topic, IncomingBatch batch);
+
+        List<Long> storedStamps(TopicPartition partition, IncomingBatch batch);
 
         /** Whether it is so far back in the handover log that it may soon be dropped. */
         boolean isFarBack(long runNumber);
@@ -51,6 +59,9 @@ final class ProducerState {
 
     /** Kept until a batch of the present epoch has been found to be a new one. */
     private @Nullable EarlierEpoch earlierEpoch;
+
+    /** Of the present epoch's batches. An earlier gateway's may have had any size. */
+    private int largestBatchBytes;
 
     private long lastRunNumber;
     private short epoch = -1;
@@ -109,6 +120,7 @@ final class ProducerState {
         epoch = itsEpoch;
         nextPosition = -1;
         mustAskTheLog = true;
+        largestBatchBytes = IncomingBatch.MAX_UNPACKED_BYTES;
         add(run);
     }
 
@@ -142,7 +154,7 @@ final class ProducerState {
             return ready.thenApply(_ -> List.of());
         }
         unanswered++;
-        return order.then(() -> Futures.on(thread, ready).thenCompose(_ -> send(batch)))
+        return order.then(() -> Futures.on(thread, ready).thenCompose(topic -> send(topic, batch)))
                 .thenCompose(receipts -> receipts)
                 .whenComplete((_, _) -> {
                     unanswered--;
@@ -155,7 +167,7 @@ final class ProducerState {
     }
 
     /** Completes when the next batch may follow, with the future of this one's receipts. */
-    private CompletableFuture<CompletableFuture<List<Receipt>>> send(IncomingBatch batch) {
+    private CompletableFuture<CompletableFuture<List<Receipt>>> send(Topic topic, IncomingBatch batch) {
         if (isOfAnEarlierEpoch(batch)) {
             // The epoch rose while it waited here. Its producer has renumbered it, and sends it again after this error
             // alone.
@@ -168,12 +180,13 @@ final class ProducerState {
                 boolean isKnown = hasSeenEpochRise || !runs.stream().allMatch(this::isForgotten);
                 runs.forEach(SequenceRun::end);
                 if (!runs.isEmpty()) {
-                    earlierEpoch = new EarlierEpoch(partition, List.copyOf(runs), ids, thread);
+                    earlierEpoch = new EarlierEpoch(partition, List.copyOf(runs), largestBatchBytes, ids, thread);
+                    largestBatchBytes = 0;
                 }
                 runs.clear();
                 epoch = batch.epoch();
                 nextPosition = isKnown ? 0 : firstSequenceSeen;
-                return send(batch);
+                return send(topic, batch);
             });
         }
         if (nextPosition < 0) {
@@ -181,7 +194,11 @@ final class ProducerState {
         }
         runs.removeIf(this::isForgotten);
         long position = nearest(nextPosition, batch.firstSequence());
-        return endRunIfBeyondProof(position).thenCompose(_ -> sendFrom(position, batch, 0));
+        // If an earlier try has been sent and has not failed, that is the one which the log takes.
+        CompletableFuture<Void> stamped = position + batch.contents().size() <= nextPosition
+                ? CompletableFuture.completedFuture(null)
+                : stored.storeStamp(partition, topic, batch);
+        return stamped.thenCompose(_ -> endRunIfBeyondProof(position)).thenCompose(_ -> sendFrom(position, batch, 0));
     }
 
     /**
@@ -228,11 +245,16 @@ final class ProducerState {
             throw outOfOrder();
         }
         int end = index + (int) Math.min(batch.contents().size() - index, run.endPosition() - position);
-        CompletableFuture<List<Receipt>> receipts = sendUnder(run, position, batch, index, end);
-        if (end == batch.contents().size()) {
+        return followedByTheRest(sendUnder(run, position, batch, index, end), position + end - index, batch, end);
+    }
+
+    /** Sends the records from this index on, if there are any, once those before it are acknowledged. */
+    private CompletableFuture<CompletableFuture<List<Receipt>>> followedByTheRest(
+            CompletableFuture<List<Receipt>> receipts, long position, IncomingBatch batch, int index) {
+        if (index == batch.contents().size()) {
             return CompletableFuture.completedFuture(receipts);
         }
-        return receipts.thenCompose(head -> sendFrom(position + end - index, batch, end)
+        return receipts.thenCompose(head -> sendFrom(position, batch, index)
                 .thenApply(rest -> rest.thenApply(
                         tail -> Stream.concat(head.stream(), tail.stream()).toList())));
     }
@@ -273,7 +295,10 @@ final class ProducerState {
         }
         if (earlierEpoch != null) {
             // The logged batches are the first of those that are renumbered, so none follows a new one.
-            return earlierEpoch.requireNotLogged(batch).thenCompose(_ -> {
+            return earlierEpoch.requireNotLogged(batch, position).thenCompose(sequel -> {
+                if (sequel.isPresent()) {
+                    return overtakeEarlierEpoch(sequel.get(), batch);
+                }
                 earlierEpoch = null;
                 return beginRun(position, batch, index);
             });
@@ -287,17 +312,52 @@ final class ProducerState {
         });
     }
 
+    /**
+     * P4: a member may have kept slices of the earlier epoch, this very batch among them, and could log them after the comparison. So
+     * the batch takes their numbers, and the log takes either it or them. If them, it is compared again. Until that is decided nothing
+     * else is sent, not even a second slice of the batch, which could be logged behind one of theirs.
+     */
+    private CompletableFuture<CompletableFuture<List<Receipt>>> overtakeEarlierEpoch(
+            SequenceRun run, IncomingBatch batch) {
+        long position = run.firstPosition;
+        int count = batch.contents().size();
+        int head = count <= Limits.MAX_SLICE_RECORDS && batch.bytes() <= Limits.MIB ? count : 1;
+        lastRunNumber = stored.count();
+        long lateUpTo = ids.isPastHalfLife(run.id) ? run.onSendingLate(position + head) : 0;
+        return stored.store(this, run, lateUpTo).thenCompose(_ -> {
+            run.onStoredAsLate(lateUpTo);
+            add(run);
+            CompletableFuture<List<Receipt>> first = sendUnder(run, position, batch, 0, head);
+            return first.handle((_, error) -> error).thenCompose(error -> {
+                if (KafkaErrors.is(Failure.SEQUENCE_CONFLICT, error)) {
+                    runs.clear();
+                    return beginRun(position, batch, 0);
+                }
+                earlierEpoch = null;
+                return followedByTheRest(first, position + head, batch, head);
+            });
+        });
+    }
+
     private CompletableFuture<List<Receipt>> sendUnder(
             SequenceRun run, long position, IncomingBatch batch, int from, int to) {
         PinnedBatch pinned = ids.pin(
                 run.id, partition, run.sequenceAt(position), batch.contents().subList(from, to));
         CompletableFuture<BatchOutcome> sent = pinned.send();
+        largestBatchBytes = Math.max(largestBatchBytes, batch.bytes());
+        // P1: kafkajs passes the numbers of a batch that it has given up to its next one.
+        boolean mayBeAnothers =
+                batch.sender() == ClientSoftware.UNNAMED && (!run.isCertain() || position < run.sentUpTo());
         long end = position + to - from;
         nextPosition = position <= nextPosition ? Math.max(nextPosition, end) : nextPosition;
         CompletableFuture<List<Receipt>> receipts = sent.thenComposeAsync(
                         outcome -> {
                             if (outcome.error() != null) {
-                                return Futures.on(thread, pinned.restampAfter(outcome, lastStampMillis));
+                                // Under a later epoch's numbers the log may hold an earlier one's records, which differ
+                                // in their timestamps alone. Clients that stamp anew never raise their epoch.
+                                return batch.epoch() > 0
+                                        ? CompletableFuture.completedFuture(outcome)
+                                        : Futures.on(thread, pinned.restampAfter(outcome, guessesFor(batch)));
                             }
                             lastStampMillis = pinned.contents().getLast().timestampMillis();
                             return CompletableFuture.completedFuture(outcome);
@@ -312,12 +372,23 @@ final class ProducerState {
                                 && ids.isOwn(outcome.receipts().getLast())) {
                             run.onOwnSliceLogged();
                         }
+                        if (mayBeAnothers && outcome.receipts().size() < outcome.logged()) {
+                            throw new TimeoutException(
+                                    "The log took records under these numbers and has trimmed them, so nothing shows whether"
+                                            + " they were these. Restart the producer.");
+                        }
                     }
                     return outcome.receiptsOrThrow();
                 });
         run.onSent(end, receipts);
         settled = CompletableFuture.allOf(settled, receipts).handle((_, _) -> null);
         return receipts;
+    }
+
+    private List<Long> guessesFor(IncomingBatch batch) {
+        return Stream.concat(Stream.ofNullable(lastStampMillis), stored.storedStamps(partition, batch).stream())
+                .distinct()
+                .toList();
     }
 
     /** The producer sends the batch again. What is proven absent then begins a new run, and all else keeps its numbers. */

@@ -141,7 +141,7 @@ public final class GatewayApp {
                 });
     }
 
-    private boolean allows(Topic topic, Right right) {
+    public boolean allows(Topic topic, Right right) {
         return topic.access().of(right).includes(member, id.name());
     }
 }

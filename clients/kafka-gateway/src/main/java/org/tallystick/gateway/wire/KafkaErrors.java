@@ -19,7 +19,7 @@ public final class KafkaErrors {
     private KafkaErrors() {}
 
     public static Throwable causeOf(Throwable error) {
-        return error instanceof CompletionException && error.getCause() != null ? error.getCause() : error;
+        return error instanceof CompletionException && error.getCause() != null ? causeOf(error.getCause()) : error;
     }
 
     public static boolean is(Failure failure, @Nullable Throwable error) {

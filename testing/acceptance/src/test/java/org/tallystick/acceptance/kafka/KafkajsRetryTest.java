@@ -14,7 +14,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.client.model.Message;
-import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.CreateTopic;
@@ -85,7 +84,6 @@ class KafkajsRetryTest {
     }
 
     @Test
-    @KnownBug("NEW-GATEWAY-2")
     void andTheNextGatewayRecognisesThatOneToo() throws IOException {
         String topic = writeOnlyTopic();
         produce(topic, 0, 1_000, "a");
@@ -93,6 +91,12 @@ class KafkajsRetryTest {
         gatewayRig.killAndRestartGateway();
 
         assertThat(produce(topic, 0, 2_000, "a")).isEqualTo("0");
+
+        gatewayRig.killAndRestartGateway();
+
+        assertThat(produce(topic, 0, 3_000, "other")).isEqualTo("REQUEST_TIMED_OUT");
+        assertThat(produce(topic, 0, 4_000, "a")).isEqualTo("0");
+        assertThat(produce(topic, 1, 5_000, "b")).isEqualTo("1");
     }
 
     private static String writeOnlyTopic() {

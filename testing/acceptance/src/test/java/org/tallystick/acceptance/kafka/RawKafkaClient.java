@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
@@ -74,6 +75,13 @@ final class RawKafkaClient implements AutoCloseable {
                         .putInt(frame.length)
                         .put(frame)
                         .array());
+    }
+
+    /** Without this it has no name, like kafkajs. */
+    void introduceAs(String software) throws IOException {
+        send(encode(
+                new ApiVersionsRequestData().setClientSoftwareName(software).setClientSoftwareVersion("1"), (short) 3));
+        receive();
     }
 
     void beginHandshake() throws IOException {

@@ -52,6 +52,7 @@ class SleeperInATrimmedPartitionTest {
         Instant expiry = Instant.ofEpochMilli(
                 gatewayRig.log(smallTopic).getFirst().publisher().expiresAtMillis());
         gateway = startGateway(app, 600);
+        assertThat(produceAsAnother("given up", "")).isEqualTo("1");
         try (Publisher other = gatewayRig.client.newPublisher(PublisherOptions.DEFAULT)) {
             // Others go on publishing, until the ID's row has gone.
             while (Instant.now().isBefore(expiry.plusSeconds(100))) {
@@ -82,6 +83,24 @@ class SleeperInATrimmedPartitionTest {
         assertThat(produce(briefTopic, 1, 3_000)).isNotEqualTo("OUT_OF_ORDER_SEQUENCE_NUMBER");
 
         assertThat(endOf(briefTopic)).isEqualTo(end);
+    }
+
+    /** kafkajs, which gives no name, passes the numbers of a batch that it has given up to its next one. No other client does. */
+    @Test
+    void aNewBatchUnderTheNumbersOfATrimmedOneIsNotAcknowledged() throws IOException {
+        assertThat(produceAsAnother("given up", "apache-kafka-java"))
+                .as("a retry")
+                .isEqualTo("-1");
+        assertThat(produceAsAnother("the next", "")).isEqualTo("REQUEST_TIMED_OUT");
+    }
+
+    private String produceAsAnother(String value, String software) throws IOException {
+        try (var rawKafkaClient = new RawKafkaClient(port)) {
+            if (!software.isEmpty()) {
+                rawKafkaClient.introduceAs(software);
+            }
+            return rawKafkaClient.produce(smallTopic, RawKafkaClient.records(Compression.NONE, 2, 0, 0, value));
+        }
     }
 
     private long endOf(String topic) {

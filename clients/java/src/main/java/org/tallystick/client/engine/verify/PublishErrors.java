@@ -8,7 +8,7 @@ import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.proof.FinalSequenceProof;
 import org.tallystick.ledger.proof.SequenceProof;
-import org.tallystick.ledger.proof.SliceProof;
+import org.tallystick.ledger.wire.ToClient;
 
 /** What an application is told when a {@link Sequencer} ends a message without a receipt. */
 final class PublishErrors {
@@ -32,13 +32,13 @@ final class PublishErrors {
                 proof);
     }
 
-    static ClientException conflict(long sequence, long offset, SliceProof proof) {
-        return new ClientException(
-                Failure.SEQUENCE_CONFLICT,
+    static ClientException conflict(long sequence, long offset, ToClient.Logged holder) {
+        return ClientException.conflict(
                 "Sequence number " + sequence + " already holds different bytes, at offset " + offset
                         + ". This message was not published."
                         + " A resend must repeat the original exactly; a new message needs a new number.",
-                proof);
+                holder.proof(),
+                holder.recordHashes());
     }
 
     static ClientException fenced(Encodable proof) {

@@ -356,7 +356,7 @@ public final class Sequencer<M extends OutgoingRecord> {
             if (holder.recordHashes().get(index).equals(own.get(i))) {
                 results.acknowledge(message, new LoggedRecord(message.bytes, tree.path(index), proof));
             } else {
-                conflict = PublishErrors.conflict(sequence, proof.firstOffset() + index, proof);
+                conflict = PublishErrors.conflict(sequence, proof.firstOffset() + index, holder);
                 results.fail(message, conflict);
             }
         }
