@@ -410,7 +410,11 @@ public final class Requests {
         SequenceState state = SequenceState.after(logged.header());
         // Any other slice, or one that was held back, may have been waiting for its publisher, who can make that as
         // long as it likes.
+        // Nor does one count whose ID a slower clock did not allow yet: the leader had to wait for it to be repeated.
         boolean wasAwaited = !queue.wasHeldBack
+                && logged.header()
+                        .publisher()
+                        .isValidAt(env.wallMillis() - 2 * env.tuning().clockToleranceMillis())
                 && queue.first().submission().slice().digest().equals(logged.digest());
         while (!queue.byFirstSequence.isEmpty() && state.hasPassed(queue.first().header())) {
             PublisherQueue.Request request =
@@ -606,6 +610,9 @@ public final class Requests {
      * it to this replica alone, whose lone complaint would never end.
      */
     void pushLate(PublisherQueue queue, boolean isLeaderUnfit, boolean isLongOverdue) {
+        if (queue.partition.isLeader()) {
+            waiting.includeInherited(queue);
+        }
         if (!relays.mayRepeatToAll(Math.max(queue.since, queue.shownAt))) {
             return;
         }
