@@ -1,15 +1,18 @@
 # NEW-CORE-6: after a loss in the governance log, a change of the roster spoils other groups' messages
 
-This bug is open.
-
 **How it showed.** In a test, written after reading the fixes of [CON-5](bug-con-5.md) and [REC-5](bug-rec-5.md). A recovery of group 0 lost governance heights that another group's batches name. A key was then changed,
 at a height below those. A message that the other group had acknowledged, and still holds, no longer verified under the new roster.
 
-**Cause.** A batch's epoch must be that of its governance height. The governance log grows back to the heights that group 0's own bases name, but the plan knows nothing of those that other groups' batches name.
+**Cause.** A batch's epoch had to be that of its governance height. The governance log grows back to the heights that group 0's own bases name, but the plan knows nothing of those that other groups' batches name.
 
-**What it takes.** Group 0 loses decisions beyond f, and no supplied copy from another group has them: the authorities sign `--without-other-groups`, or the honest copies lag. And the roster changes before the log is as long as it was.
+**Options.** To hold back changes until the log has grown past the lost heights needs a bound on them, and there is none unless every other group answers. That is a new protocol, lets one group hold up the others,
+and misses the heights that only an app's receipt names.
 
-**Fixes that were weighed.** None was coded. The plan cannot state a height that nobody has shown it, which is this very case. To let a batch's epoch lie below that of its height would let such a batch pass for a rekey checkpoint,
-and change whose a record is, in every verifier. A whole fix has the other groups prove their heights to the running group 0, and makes a change of the roster wait for all of them. That is a new protocol, and lets one group hold up the others.
+**Fix.** A batch is of the epoch that its header states. Verifiers let that lie below the epoch of its height if the change that ended it was certified in a recovery's views (`SeatHistory.allows`). A conclusive certificate shows
+that honest voters found the two equal, and they still demand that of every new batch. All that went by the height now goes by the header: whose a record is, whether its credential counted,
+whether a checkpoint is the rekey checkpoint, and whether retired keys may still finish a batch.
 
-**Test.** `LostRevocationTest#aKeptMessageStillVerifiesIfTheRosterChangesBeforeTheLogHasGrownBack`, marked as expected to fail.
+**Tests.** `LostRevocationTest#aKeptMessageStillVerifiesIfTheRosterChangesBeforeTheLogHasGrownBack` is the first reproducer, unchanged. The two cases after it show the rekey checkpoint and a batch that was under way, and both failed with
+the replica's old rules put back. `AttributionTest` and the vector `names-a-lost-height` give the seat to a newcomer. The case was not run on real processes.
+
+**Cost.** A rule of the receipt's format changed, in the Java and the JavaScript verifier. A partition's stored summary has 8 bytes more. The certificates of a lost branch of the governance log now verify after a change of the roster, as they did before it.

@@ -16,4 +16,4 @@ If decisions are lost all the same, a node logs that a certified batch contradic
 
 **Cost.** One more step and one more kind of file in a recovery of group 0. Each member stops one node of another group for it. An empty node that cannot reach the parent group waits 3 s.
 
-**Second reading.** A test shows that a change of the roster after such a loss makes the other group's kept messages fail to verify. That is open, as [NEW-CORE-6](bug-new-core-6.md).
+**Second reading.** A test showed that a change of the roster after such a loss made the other group's kept messages fail to verify: see [NEW-CORE-6](bug-new-core-6.md).

@@ -113,7 +113,7 @@ export function isFor(leaf: Leaf, header: Header): boolean {
 export function checkCertificate(roster: Roster, header: Header, certificate: QuorumProof): boolean {
   must(certificate.phase === ATTEST, "the votes in a certificate are not attestations");
   must(isFor(certificate.leaf, header), `the certificate is not for the batch at height ${header.height}`);
-  must(header.epoch === roster.epochAt(header.governanceHeight), "a batch is of another epoch than the roster says");
+  must(roster.allows(header.epoch, header.governanceHeight), "a batch is of another epoch than the roster says");
   must(header.partition !== 0 || header.group === 0, "a governance batch is not of group 0");
   const signers = new Set(certificate.entries.map((entry) => entry.signer));
   must(signers.size === certificate.entries.length, "a member signs a certificate twice");

@@ -134,7 +134,8 @@ export function applyChange(roster: Roster, { epoch, batch, certificate }: Epoch
 
   const nodes = new Map(motion.nodes.map(({ group, keys }) => [group, keys]));
   const { member, holder, keepsCredentials } = motion;
-  return roster.withChange({ member, holder, keepsCredentials, nodes, beganAtHeight: header.height });
+  const followsARecovery = certificate.leaf.view >> 40n > 0n;
+  return roster.withChange({ member, holder, keepsCredentials, nodes, beganAtHeight: header.height, followsARecovery });
 }
 
 /** The roster under which a file of this group is checked. */

@@ -58,7 +58,7 @@ export function checkProvenance(known: Roster, provenance: Provenance, header: H
 
 /** Checks that a slice of this batch is issued, and gives the name of its member. */
 export function checkIssued(roster: Roster, slice: SignedSlice, header: Header): string {
-  const epoch = roster.epochAt(header.governanceHeight);
+  const { epoch } = header;
   const { name } = roster.holder(slice.member, epoch);
   const message = signedBytes("credential", roster.exchange, slice.encodedApp);
   must(

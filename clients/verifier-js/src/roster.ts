@@ -20,6 +20,8 @@ export interface Change {
   /** The seat's nodes, by group. Those of other groups stay as they were. */
   nodes: Map<number, Keys>;
   beganAtHeight: bigint;
+  /** Whether it was certified in the views of a recovery. */
+  followsARecovery: boolean;
 }
 
 /** The epochs in which a key was a node's. */
@@ -92,8 +94,10 @@ export class Roster {
       );
   }
 
-  epochAt(governanceHeight: bigint): number {
-    return this.changes.findLastIndex((change) => change.beganAtHeight <= governanceHeight) + 1;
+  /** An epoch that ended after a recovery may have batches which name lost heights above its end. */
+  allows(epoch: number, governanceHeight: bigint): boolean {
+    const ofHeight = this.changes.findLastIndex((change) => change.beganAtHeight <= governanceHeight) + 1;
+    return epoch === ofHeight || (epoch < ofHeight && this.changes[epoch]!.followsARecovery);
   }
 
   /** A node's present keys, as far as the founding and the changes tell. Charters play no part. */

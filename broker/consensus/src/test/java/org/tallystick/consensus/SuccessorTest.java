@@ -74,8 +74,7 @@ class SuccessorTest {
 
         Batch logged =
                 Objects.requireNonNull(witness.log.get(PARTITION)).getFirst().first();
-        assertThat(group.latest.memberNameAt(logged.header().governanceHeight(), SEAT))
-                .isEqualTo("newcomer");
+        assertThat(group.latest.memberNameIn(logged.header().epoch(), SEAT)).isEqualTo("newcomer");
     }
 
     /** A connection brings a change of the roster sooner than the governance log does. */

@@ -80,9 +80,10 @@ public final class Checkpoints {
      */
     public @Nullable Checkpoint next(Partition partition, long timeMillis, long clockMillis, long governanceHeight) {
         Placements placements = placementsOf(partition);
-        long dueSince = isResuming(partition) || hasUnstatedTime(partition, clockMillis)
+        boolean isFirstOfEpoch = partition.chain.summaryAtTip().checkpointedIn() < epochs.at(governanceHeight);
+        long dueSince = isFirstOfEpoch || isResuming(partition) || hasUnstatedTime(partition, clockMillis)
                 ? Long.MAX_VALUE
-                : Math.max(epochs.beginningAt(governanceHeight), placements.lastGrowthUpTo(governanceHeight));
+                : placements.lastGrowthUpTo(governanceHeight);
         Retention retention = partition.retentionAt(governanceHeight);
         Checkpoint due = partition.chain.checkpointAt(
                 timeMillis, governanceHeight, retention, dueSince, takesRequests(partition, governanceHeight));
@@ -126,7 +127,7 @@ public final class Checkpoints {
     /** True once a certified checkpoint ties all that it holds to the group's present keys, or if it never had others. */
     private boolean hasRekeyCheckpoint(Partition partition) {
         long rekeyHeight = epochs.rekeyHeight();
-        return rekeyHeight <= partition.createdAt || rekeyHeight <= partition.chain.checkpointedUnder();
+        return rekeyHeight <= partition.createdAt || epochs.lastRekeying() <= partition.chain.checkpointedIn();
     }
 
     /** What its next checkpoint states. Only the governance log has any, and a recovery's checkpoint may be about to change them. */

@@ -40,12 +40,11 @@ public final class Epochs {
         return roster.seatHistory().epochAt(governanceHeight);
     }
 
-    /** The governance height at which the epoch of that one began. */
-    long beginningAt(long governanceHeight) {
-        return roster.seatHistory().startOf(at(governanceHeight));
+    int lastRekeying() {
+        return lastRekeying;
     }
 
-    /** A partition's rekey checkpoint is its first that is judged under this height. Nothing of an earlier epoch can follow. */
+    /** A partition's rekey checkpoint is its first of the epoch that began at this height. Nothing of an earlier epoch can follow. */
     long rekeyHeight() {
         return rekeyHeight;
     }
@@ -65,10 +64,9 @@ public final class Epochs {
      * cannot tell whether it has.
      */
     boolean honours(int through, Partition partition, BooleanSupplier isUpToDate) {
-        // The least governance height that a batch after its certified head can name.
-        long judgedUnder =
-                Math.max(partition.createdAt, partition.chain.certified().governanceHeight());
-        return through >= lastRekeying || (through >= at(judgedUnder) && isUpToDate.getAsBoolean());
+        // The least epoch that a batch after its certified head can be of.
+        int leastEpoch = Math.max(at(partition.createdAt), partition.chain.certifiedEpoch());
+        return through >= lastRekeying || (through >= leastEpoch && isUpToDate.getAsBoolean());
     }
 
     void learn(Roster other) {

@@ -54,6 +54,11 @@ public final class LogSummary implements Encodable {
     private long lastCheckpointMillis;
     private long checkpointedUnder;
 
+    // The epochs of the last batch and of the last checkpoint. Their governance heights do not tell, as those may have
+    // been lost.
+    private int epoch;
+    private int checkpointedIn;
+
     /** The rows at the last checkpoint, and one for each ID's first slice since. */
     private long rows;
 
@@ -87,6 +92,8 @@ public final class LogSummary implements Encodable {
         copy.uncoveredSinceMillis = uncoveredSinceMillis;
         copy.lastCheckpointMillis = lastCheckpointMillis;
         copy.checkpointedUnder = checkpointedUnder;
+        copy.epoch = epoch;
+        copy.checkpointedIn = checkpointedIn;
         copy.rows = rows;
         copy.lastRemoval = lastRemoval;
         return copy;
@@ -100,6 +107,16 @@ public final class LogSummary implements Encodable {
     /** The governance height of the last checkpoint, or 0. */
     public long checkpointedUnder() {
         return checkpointedUnder;
+    }
+
+    /** The epoch of the last batch, or 0. */
+    public int epoch() {
+        return epoch;
+    }
+
+    /** The epoch of the last checkpoint, or 0. */
+    public int checkpointedIn() {
+        return checkpointedIn;
     }
 
     /** The time of the last checkpoint, or 0. */
@@ -135,6 +152,7 @@ public final class LogSummary implements Encodable {
     public void add(Batch batch) {
         history.append(batch.hash());
         totalBytes += batch.sizeBytes();
+        epoch = batch.header().epoch();
         long time = batch.header().timeMillis();
         Checkpoint checkpoint = batch.checkpoint();
         if (checkpoint == null) {
@@ -161,6 +179,7 @@ public final class LogSummary implements Encodable {
         lastCheckpointMillis = time;
         lastRemoval = checkpoint.removal().with(RowRemoval.NONE.rows());
         checkpointedUnder = batch.header().governanceHeight();
+        checkpointedIn = epoch;
     }
 
     private void onMarksChanged() {
@@ -280,6 +299,8 @@ public final class LogSummary implements Encodable {
         summary.uncoveredSinceMillis = in.u64();
         summary.lastCheckpointMillis = in.u64();
         summary.checkpointedUnder = in.u64();
+        summary.epoch = in.u32();
+        summary.checkpointedIn = in.u32();
         summary.rows = in.u64();
         summary.lastRemoval = RowRemoval.read(in);
         return summary;
@@ -295,6 +316,8 @@ public final class LogSummary implements Encodable {
                 .i64(uncoveredSinceMillis)
                 .i64(lastCheckpointMillis)
                 .i64(checkpointedUnder)
+                .u32(epoch)
+                .u32(checkpointedIn)
                 .i64(rows)
                 .put(lastRemoval);
     }

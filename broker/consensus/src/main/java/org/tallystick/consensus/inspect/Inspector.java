@@ -209,7 +209,7 @@ public final class Inspector {
                     "a proposal is not its leader's");
             check(
                     header.group() == seat.groupId()
-                            && header.epoch() == result.roster().seatHistory().epochAt(header.governanceHeight()),
+                            && result.roster().seatHistory().allows(header.epoch(), header.governanceHeight()),
                     "a batch is for another group or epoch");
             if (!entry.authenticators().isEmpty()) {
                 check(entry.authenticators().size() == entry.batch().slices().size(), "a batch lacks authenticators");

@@ -150,6 +150,14 @@ public final class Chain {
         return summary.checkpointedUnder();
     }
 
+    public int checkpointedIn() {
+        return summary.checkpointedIn();
+    }
+
+    public int certifiedEpoch() {
+        return summary.epoch();
+    }
+
     public boolean backsCheckpoint() {
         for (Link link : backed) {
             if (link.batch().checkpoint() != null) {

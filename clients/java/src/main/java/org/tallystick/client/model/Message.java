@@ -21,6 +21,7 @@ public final class Message {
     private final Position after;
     private final PublisherId publisher;
     private final Roster roster;
+    private final int epoch;
     private final long sequence;
     private final ByteBuffer record;
     private final Source source;
@@ -31,11 +32,19 @@ public final class Message {
     /** The member that served a message, and whether it said that it was cut off from the quorum. */
     public record Source(int member, boolean possiblyStale) {}
 
+    /** @param epoch that of its batch */
     public Message(
-            Position after, PublisherId publisher, Roster roster, long sequence, ByteBuffer record, Source source) {
+            Position after,
+            PublisherId publisher,
+            Roster roster,
+            int epoch,
+            long sequence,
+            ByteBuffer record,
+            Source source) {
         this.after = after;
         this.publisher = publisher;
         this.roster = roster;
+        this.epoch = epoch;
         this.sequence = sequence;
         this.record = record;
         this.source = source;
@@ -79,9 +88,7 @@ public final class Message {
     /** The name of the member that issued the publisher's credential. Its seat may have gone to another since. */
     public String publisherMember() {
         int member = publisher.app().member();
-        return member < roster.members().size()
-                ? roster.memberNameAt(after.batch().governanceHeight(), member)
-                : "member-" + member;
+        return member < roster.members().size() ? roster.memberNameIn(epoch, member) : "member-" + member;
     }
 
     /** The name that the member gave the app. It is that member's word. */

@@ -75,8 +75,8 @@ public record Receipt(Provenance provenance, byte[] record, MerklePath path, Sli
      * @param latest a roster that is no older than the receipt, such as the client's or {@link #latestRoster}
      */
     public String publisherMember(Roster latest) {
-        return latest.memberNameAt(
-                proof.batch().header().governanceHeight(), publisher().app().member());
+        return latest.memberNameIn(
+                proof.batch().header().epoch(), publisher().app().member());
     }
 
     /** The exchange-wide ID of its partition. */
@@ -164,7 +164,7 @@ public record Receipt(Provenance provenance, byte[] record, MerklePath path, Sli
         Roster roster = verifier.roster();
         Authorship authorship = proof.authorship();
         check(
-                authorship.credential(header).wasValidAt(batch.governanceHeight(), roster, new SignatureCache(1)),
+                authorship.credential(header).wasValidIn(batch.epoch(), roster, new SignatureCache(1)),
                 "the publisher's credential is not from the member that then held its seat");
         check(
                 header.publisher()

@@ -54,12 +54,22 @@ class AttributionTest {
                 .doesNotContain("customs");
     }
 
+    @Test
+    void norForABatchThatNamesALostHeightAboveTheChange() throws InvalidProofException {
+        CertifiedRange kept = proofFactory.keptThroughALoss();
+
+        assertThat(proofFactory.receipt(kept).publisherMember(proofFactory.roster))
+                .isEqualTo("customs");
+        assertThat(deliver(kept.first()).publisherMember()).isEqualTo("customs");
+    }
+
     private Message deliver(Batch batch) {
         Slice slice = batch.slices().get(0);
         return new Message(
                 Position.after(new TopicPartition("payments", 0), batch.head()),
                 slice.header().publisher(),
                 proofFactory.roster,
+                batch.header().epoch(),
                 0,
                 slice.records().views().get(0),
                 new Message.Source(1, false));

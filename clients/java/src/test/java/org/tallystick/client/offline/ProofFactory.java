@@ -52,6 +52,7 @@ import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Charter;
 import org.tallystick.ledger.roster.Credential;
 import org.tallystick.ledger.roster.Group;
+import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
@@ -82,6 +83,7 @@ final class ProofFactory {
     Roster roster;
 
     int group;
+    long view = 1;
     private final List<List<PrivateKeys>> groups = new ArrayList<>();
     private ChainHead governance;
 
@@ -262,7 +264,7 @@ final class ProofFactory {
     }
 
     CertifiedRange certified(Batch... batches) {
-        return new CertifiedRange(List.of(batches), votes(Phase.ATTEST, 1, batches[batches.length - 1], QUORUM));
+        return new CertifiedRange(List.of(batches), votes(Phase.ATTEST, view, batches[batches.length - 1], QUORUM));
     }
 
     /** For the last record of the first batch. */
@@ -274,6 +276,15 @@ final class ProofFactory {
                 records.toList().get(records.count() - 1),
                 new MerkleTree(records.hashes()).path(records.count() - 1),
                 SliceProof.of(range, 0, index));
+    }
+
+    /** A batch of the present epoch that names a governance height which a recovery then loses. Its seat goes to a newcomer below that. */
+    CertifiedRange keptThroughALoss() throws InvalidProofException {
+        CertifiedRange kept = certified(
+                Batch.after(genesis(PARTITION), group, roster.epoch(), TIME_MILLIS, 9, List.of(slice(0, "Kept"))));
+        view = LeaderSchedule.firstViewOf(1, authorities.size());
+        changeSeat(0, "newcomer");
+        return kept;
     }
 
     /** Charters a group, which signs from then on. */

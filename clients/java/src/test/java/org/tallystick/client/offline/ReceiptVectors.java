@@ -222,6 +222,11 @@ final class ReceiptVectors extends ProofVector.Maker {
                 "epoch-backdated",
                 with(later, backdated, proofFactory.certified(backdated).certificate()),
                 "governance height");
+        ProofFactory recovered = ProofFactory.ofSeven();
+        valid(
+                "names-a-lost-height",
+                recovered.receipt(recovered.keptThroughALoss()).encode(),
+                "'conclusive':true");
 
         Member holder = founding.members().get(1);
         SeatChange change = proofFactory.change(1, holder, true, PrivateKeys.generate(proofFactory.random));

@@ -70,7 +70,7 @@ public final class ChainAudit {
             for (Slice slice : batch.slices()) {
                 // An app can log a bad signature under good tags, but no honest replica lets a bad credential in.
                 Credential credential = slice.authorship().credential(slice.header());
-                if (!credential.wasValidAt(batch.header().governanceHeight(), verifier.roster(), requests)) {
+                if (!credential.wasValidIn(batch.header().epoch(), verifier.roster(), requests)) {
                     throw new InvalidProofException(
                             placeOf(batch.header())
                                     + " holds a record of an app whose credential is not from the member that then held its seat");

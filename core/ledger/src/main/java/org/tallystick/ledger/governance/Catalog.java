@@ -159,7 +159,7 @@ public final class Catalog implements EndedRows.Decisions {
 
     private @Nullable String enact(Batch batch) {
         try {
-            setRoster(Enactment.apply(batch, roster, null));
+            setRoster(Enactment.apply(batch, roster, recovery() > 0, null));
             decisions.onEnacted(
                     roster.seatHistory().amendments().get(roster.epoch() - 1).change());
             revisedAtHeight = head.height();

@@ -102,7 +102,7 @@ public record Enactment(Motion motion, List<MotionVote> approvals) implements En
      *
      * @throws MalformedException if it changes nothing
      */
-    public static Roster apply(Batch batch, Roster roster, @Nullable Encodable proof) {
+    public static Roster apply(Batch batch, Roster roster, boolean followsARecovery, @Nullable Encodable proof) {
         require(isBarrier(batch), "an enactment must be alone in its batch");
         var enactment =
                 ByteReader.decode(batch.slices().get(0).records().toList().get(0), Enactment::read);
@@ -111,7 +111,7 @@ public record Enactment(Motion motion, List<MotionVote> approvals) implements En
         if (objection != null) {
             throw new MalformedException(objection);
         }
-        return roster.with(new Amendment(enactment.change(), batch.height(), proof));
+        return roster.with(new Amendment(enactment.change(), batch.height(), followsARecovery, proof));
     }
 
     /** Why it would have no effect in a batch of that time, or null if it would have one. */

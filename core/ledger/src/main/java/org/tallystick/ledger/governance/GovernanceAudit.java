@@ -43,7 +43,7 @@ public record GovernanceAudit(Catalog catalog, int records, List<Ignored> ignore
                     InvalidProofException.check(
                             slice.authorship()
                                     .credential(slice.header())
-                                    .wasValidAt(batch.header().governanceHeight(), roster, signatures),
+                                    .wasValidIn(batch.header().epoch(), roster, signatures),
                             "a record is from an app that its member did not issue");
                 }
                 records += batch.header().recordCount();
@@ -51,7 +51,7 @@ public record GovernanceAudit(Catalog catalog, int records, List<Ignored> ignore
                         batch,
                         (app, objection) -> ignored.add(new Ignored(
                                 batch.height(),
-                                roster.memberNameAt(batch.header().governanceHeight(), app.member()) + "/" + app.name(),
+                                roster.memberNameIn(batch.header().epoch(), app.member()) + "/" + app.name(),
                                 objection)));
             }
         }

@@ -266,7 +266,7 @@ public final class Verifier {
                 "the certificate is for another batch");
         check(header.epoch() <= roster.epoch(), "the batch is from a later epoch than the roster");
         check(
-                header.epoch() == roster.seatHistory().epochAt(header.governanceHeight()),
+                roster.seatHistory().allows(header.epoch(), header.governanceHeight()),
                 "the batch's epoch is not that of its governance height");
         if (header.partition() == BatchHeader.GOVERNANCE_PARTITION) {
             check(header.group() == GroupTree.ROOT, "only group 0 orders the governance log");

@@ -7,10 +7,18 @@ import org.tallystick.ledger.codec.Encodable;
  * A change that has taken effect.
  *
  * @param height that of the governance batch that enacted it. A batch judged under this height or a later one is of its epoch
+ * @param followsARecovery true if it was certified after a recovery of group 0, so that its height may be one that was lost
  * @param proof what shows it to somebody who has the roster before it. Null where it was read from the governance log
  */
 public record Amendment(
-        SeatChange change, long height, @Nullable Encodable proof) {
+        SeatChange change,
+        long height,
+        boolean followsARecovery,
+        @Nullable Encodable proof) {
+    public Amendment(SeatChange change, long height, @Nullable Encodable proof) {
+        this(change, height, false, proof);
+    }
+
     /** One change has many proofs, as any quorum may certify it. */
     @Override
     public boolean equals(@Nullable Object other) {

@@ -22,13 +22,13 @@ public record Credential(AppId app, Signature issuerSignature) implements Encoda
         return issuer != null && roster.seatHistory().issuersOf(app.member()).contains(issuer);
     }
 
-    /** True if it counted for a batch with this governance height, so that the member which then held the seat has issued it. */
-    public boolean wasValidAt(long governanceHeight, Roster roster, SignatureCache signatures) {
+    /** True if it counted for a batch of this epoch, so that the member which then held the seat has issued it. */
+    public boolean wasValidIn(int epoch, Roster roster, SignatureCache signatures) {
         if (app.member() >= roster.members().size()) {
             return false;
         }
         byte[] message = SignaturePurpose.CREDENTIAL.message(roster.exchange(), app);
-        return roster.seatHistory().issuersIn(roster.seatHistory().epochAt(governanceHeight), app.member()).stream()
+        return roster.seatHistory().issuersIn(Math.min(epoch, roster.epoch()), app.member()).stream()
                 .anyMatch(key -> signatures.verifies(key, message, issuerSignature));
     }
 

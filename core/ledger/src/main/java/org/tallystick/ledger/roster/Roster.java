@@ -219,7 +219,7 @@ public final class Roster {
         return epoch() == 0 ? 0 : keyPeriods(group, member).get(0).from();
     }
 
-    /** The seat's present holder. For anything that is in a log, use {@link #memberNameAt}. */
+    /** The seat's present holder. For anything that is in a log, use {@link #memberNameIn}. */
     public String memberName(int member) {
         return members.get(member).name();
     }
@@ -229,11 +229,9 @@ public final class Roster {
         return members.stream().map(Member::name).toList();
     }
 
-    /** Who held the seat when a batch with this governance height was logged. A successor answers for none of it. */
-    public String memberNameAt(long governanceHeight, int member) {
-        return seatHistory
-                .holderIn(seatHistory.epochAt(governanceHeight), member)
-                .name();
+    /** Who held the seat when a batch of this epoch was logged. A successor answers for none of it. */
+    public String memberNameIn(int epoch, int member) {
+        return seatHistory.holderIn(Math.min(epoch, epoch()), member).name();
     }
 
     @Override

@@ -22,13 +22,22 @@ public record SeatHistory(List<Member> founders, List<Amendment> amendments) {
         return amendments.size();
     }
 
-    /** The epoch of a batch that is judged under this much of the governance log. */
+    /** The epoch of a new batch that is judged under this much of the governance log. */
     public int epochAt(long governanceHeight) {
         int epoch = amendments.size();
         while (epoch > 0 && amendments.get(epoch - 1).height() > governanceHeight) {
             epoch--;
         }
         return epoch;
+    }
+
+    /**
+     * Whether a batch with this governance height can be of that epoch. A recovery may lose heights that batches have named, and
+     * nobody can tell how many. So an epoch that ended after a recovery may have batches above its end, which must stay valid (P1).
+     */
+    public boolean allows(int epoch, long governanceHeight) {
+        int ofHeight = epochAt(governanceHeight);
+        return epoch == ofHeight || (epoch < ofHeight && amendments.get(epoch).followsARecovery());
     }
 
     /** The governance height at which an epoch began. */

@@ -17,6 +17,7 @@ import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.Verifier;
 import org.tallystick.ledger.roster.Amendment;
+import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.roster.Roster;
 
 /**
@@ -36,7 +37,8 @@ public record EpochProof(int epoch, Batch batch, QuorumProof certificate) implem
         check(certificate.anchor() == null, "a change of the roster needs a certificate of its own");
         new Verifier(roster, new SignatureCache(1)).verify(new CertifiedRange(List.of(batch), certificate));
         try {
-            return Enactment.apply(batch, roster, this);
+            return Enactment.apply(
+                    batch, roster, LeaderSchedule.recoveryOf(certificate.leaf().view()) > 0, this);
         } catch (MalformedException e) {
             throw new InvalidProofException("the roster did not change: " + e.getMessage());
         }

@@ -60,13 +60,15 @@ public final class MessageIterator {
                 recordIndex = 0;
             }
             if (offset++ >= fromOffset) {
-                return message(new Position(name, offset, batch.head()), slice.header(), index);
+                return message(
+                        new Position(name, offset, batch.head()), batch.header().epoch(), slice.header(), index);
             }
         }
         return null;
     }
 
-    private Message message(Position after, SliceHeader slice, int index) {
-        return new Message(after, slice.publisher(), roster, slice.firstSequence() + index, records.get(index), source);
+    private Message message(Position after, int epoch, SliceHeader slice, int index) {
+        return new Message(
+                after, slice.publisher(), roster, epoch, slice.firstSequence() + index, records.get(index), source);
     }
 }
