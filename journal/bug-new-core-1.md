@@ -12,3 +12,5 @@ nothing else to say, as before a leader's first proposal. It is not signed befor
 **Test.** `ForgottenPlacementTest#aPeerThatWentBackToABackupIsNoWitness`, which failed before the fix. The planted bug `governance-height-unsigned` is the old rule.
 
 **Cost.** In a following group, one more envelope at each start and for each range of the governance log. The latter needs no sync of its own.
+
+**Second reading.** By reading, no fault was found. If that envelope reaches none of the peers that the node later surveys, the loss goes unnoticed, like any other whose last envelope they lack.

@@ -10,3 +10,5 @@ that they did not know again yet. It then lost its disk, took that topic for a n
 **Test.** `ForgottenPlacementTest#aQuorumThatHadThePlacementBeforeARecoveryNoLongerCounts`, which failed before the fix. The planted bug `shared-height-outlasts-a-recovery` is the old rule.
 
 **Cost.** Such a node is silent for about two more heartbeats.
+
+**Second reading.** By reading, no fault was found. A reporter hears no heartbeat from its report until it enacts, so whatever it confirms for the new shared height it has had since its excuse.

@@ -12,3 +12,5 @@ At a recovery all that is left is an honest backup from before the change. The p
 **Test.** `RivalLockInAReportTest`, for both.
 
 **Cost.** Liars who hold such a lock can make the authorities choose.
+
+**Second reading.** By reading, a made-up lock of a later view has an honest vote there, and so extends what was committed. A test showed that a made-up *certificate* could still outrank an honest member's: see [NEW-CORE-7](bug-new-core-7.md).

@@ -15,4 +15,4 @@ matters has at most one retired key, since changes complete one at a time. A loc
 **Cost.** Each vote of a reported lock is looked at once more. No format changed.
 
 **Second reading.** Tests found two more uses for leaked keys where a recovery has lost the rekey checkpoint: [NEW-CORE-4](bug-new-core-4.md) after the plan, and [NEW-CORE-5](bug-new-core-5.md) in it.
-By reading, a certificate with a forged view gains nothing, since its anchor bounds the view.
+A certificate with a forged view seemed to gain nothing, since its anchor bounds the view. It did: see [NEW-CORE-7](bug-new-core-7.md).

@@ -87,6 +87,11 @@ public record NodeReport(
                     }
                     return new Proven(null, null, epoch);
                 }
+                // An anchor proves the batch, and not the view by which it would rank. No true head has a later
+                // checkpoint.
+                if (!hasAnHonestVote(head.certificate(), verifier, group)) {
+                    return new Proven(null, null, epoch);
+                }
             }
             if (lock == null) {
                 return new Proven(head, null, epoch);
@@ -118,8 +123,7 @@ public record NodeReport(
          * Of more than f keys in use one is honest, and votes only for valid batches in views that have begun. Nobody judges an
          * inherited batch again, so this is all that keeps a made-up one out of the log (P6).
          */
-        private static boolean hasAnHonestVote(QuorumProof proof, Verifier verifier, int group)
-                throws InvalidProofException {
+        static boolean hasAnHonestVote(QuorumProof proof, Verifier verifier, int group) throws InvalidProofException {
             int inUse = 0;
             for (int i = 0; i < proof.votes().size(); i++) {
                 inUse += verifier.verifyVote(group, proof, i).isCurrent() ? 1 : 0;

@@ -25,6 +25,7 @@ import org.tallystick.ledger.governance.RecoveryPlan;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.proof.CertifiedHeader;
+import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.ProofCache;
@@ -66,6 +67,14 @@ public final class RecoveryPlanner {
         final NodeReport.Proven claim;
 
         @Nullable
+        CertifiedHeader reached;
+
+        /** The highest of the certificates on the way there, whose views may be made up. */
+        @Nullable
+        Leaf peak;
+
+        /** The last of them that can be a base. */
+        @Nullable
         CertifiedHeader supplied;
 
         /** True once a range that it supplied has ended in its head. Those of its nodes in other groups may lead further. */
@@ -84,6 +93,22 @@ public final class RecoveryPlanner {
             if (claim.lock() != null) {
                 onShown(claim.lock().batches().getFirst().header());
             }
+        }
+
+        /**
+         * Thieves of retired keys can name any view up to its anchor's for a true batch, so only a certificate that stands alone has a
+         * rank (P1). And no node stores one that outranks the base, so none can be a base that lies behind a higher one (P8).
+         */
+        void onSupplied(CertifiedRange range, boolean standsAlone) {
+            Leaf leaf = range.certificate().leaf();
+            reached = CertifiedHeader.of(range, range.batches().size() - 1);
+            peak = peak == null ? leaf : higher(peak, leaf);
+            boolean mayBeBase = standsAlone && !peak.outranks(leaf);
+            supplied = mayBeBase ? reached : supplied;
+            onShown(range.first().header());
+            Leaf own = claim.head() == null ? null : claim.head().certificate().leaf();
+            isHeadSupplied |=
+                    own != null && own.batchHash().equals(leaf.batchHash()) && (mayBeBase || !peak.outranks(own));
         }
 
         void onShown(BatchHeader header) {
@@ -206,20 +231,14 @@ public final class RecoveryPlanner {
         }
         for (Holding holding : all) {
             if (holding.member == member) {
-                CertifiedHeader reached = holding.supplied != null ? holding.supplied : floorOf(all);
+                CertifiedHeader reached = holding.reached != null ? holding.reached : floorOf(all);
                 ChainHead head = reached == null
                         ? ChainHead.genesis(roster.exchange(), partition)
                         : ChainHead.at(reached.header());
                 if (!next.after(head).isEmpty()) {
-                    holding.supplied = CertifiedHeader.of(
-                            next.range(), next.range().batches().size() - 1);
-                    holding.onShown(next.range().first().header());
-                    CertifiedHeader own = holding.claim.head();
-                    holding.isHeadSupplied |= own != null
-                            && next.range()
-                                    .last()
-                                    .hash()
-                                    .equals(own.certificate().leaf().batchHash());
+                    holding.onSupplied(
+                            next.range(),
+                            NodeReport.Claim.hasAnHonestVote(next.range().certificate(), verifier, group));
                 }
             }
         }
