@@ -14,3 +14,7 @@ and sent SIGKILL to the old process ID, by then another's, when its pipe closed.
 **Test.** `ChildProcessTest` blocks every thread of the common pool. Its three tests fail without the fix.
 
 **Cost.** One idle thread for each child.
+
+**Second reading.** The first case was rerun: `pile-up` at a scale of 0.4, on four cores that were shared with other work. It did not hang. The nodes came back from the
+first power cut, publishing went on, and the later kills followed, until the run was stopped 100 s into its load. No process was left. Few messages were acknowledged after
+that cut, about 2,000 in 80 s of further faults, and the run's final checks were not reached.

@@ -12,7 +12,8 @@ written, no report is written. The service's data is now `/var/lib/tallystick/NA
 **Siblings.** A mark that could not be deleted would have stopped `enact`, which now says so and goes on. The guide's way out of a report made by mistake did not mention the
 mark. A data folder that `tally recover` made was open to other users, unlike one that the node makes.
 
-**Test.** `ReportMarkTest`, whose four tests failed before the fix. systemd itself was not run.
+**Test.** `ReportMarkTest`, whose four tests failed before the fix. `StartupTest` and `RecoverCommandTest#aLossIsRecordedAndNeitherNodesNorSubscribersCrossIt`
+were rerun on real processes. systemd itself was not run.
 
 **Cost.** An existing service must move its data one folder down. A new disk at another path, with a configuration whose folder cannot be written, is like a new machine:
 only the guide's rule to report again covers it.
