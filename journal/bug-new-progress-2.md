@@ -10,3 +10,5 @@
 
 **Cost.** The meaning of `totalBytes` has changed, so all nodes must run the same version. A partition holds its size limit in records, and their checkpoints besides.
 A liar's checkpoints stay until the records before them are trimmed, and are charged to nobody.
+
+**Second reading.** The same bug was found independently, and `LogSummaryTest#checkpointsThatCoverNothingPushNoRecordOutOfASizeLimit` failed before this fix.

@@ -102,7 +102,11 @@ public final class Requests {
             if (isLocal(request) && isAllowed(partition, request)) {
                 // Its publisher can go on only with a proof of absence, and an idle partition would never make one
                 // (P8).
-                timeout.timesOf(partition).wantCheckpoint(header.publisher().expiresAtMillis(), env.wallMillis());
+                timeout.timesOf(partition)
+                        .wantCheckpoint(
+                                header.publisher().expiresAtMillis(),
+                                env.wallMillis(),
+                                partition.chain.lastCheckpointMillis());
             }
             refuse(request, Refusal.ID_EXPIRED);
         } else if (isLocal(request) && !disk.space().takesSlicesFor(partition.id)) {
@@ -410,7 +414,11 @@ public final class Requests {
         SequenceState state = SequenceState.after(logged.header());
         // Any other slice, or one that was held back, may have been waiting for its publisher, who can make that as
         // long as it likes.
+        // Nor does one count whose ID a slower clock did not allow yet: the leader had to wait for it to be repeated.
         boolean wasAwaited = !queue.wasHeldBack
+                && logged.header()
+                        .publisher()
+                        .isValidAt(env.wallMillis() - 2 * env.tuning().clockToleranceMillis())
                 && queue.first().submission().slice().digest().equals(logged.digest());
         while (!queue.byFirstSequence.isEmpty() && state.hasPassed(queue.first().header())) {
             PublisherQueue.Request request =
@@ -606,6 +614,9 @@ public final class Requests {
      * it to this replica alone, whose lone complaint would never end.
      */
     void pushLate(PublisherQueue queue, boolean isLeaderUnfit, boolean isLongOverdue) {
+        if (queue.partition.isLeader()) {
+            waiting.includeInherited(queue);
+        }
         if (!relays.mayRepeatToAll(Math.max(queue.since, queue.shownAt))) {
             return;
         }

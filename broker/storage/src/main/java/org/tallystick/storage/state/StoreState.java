@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.message.RecoveryBases;
+import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.SequenceTable;
@@ -127,6 +128,11 @@ public final class StoreState implements TrimState {
     /** The journal is not needed up to the end of this frame. */
     public FrameHeader lastSavedFrame() {
         return saved;
+    }
+
+    public FrameHeader lastFrame() {
+        applyQueued();
+        return locked(state::lastFrame);
     }
 
     /** About what the next archive pass will write beyond the size of its journal: the batches' growth, and a state file. */
@@ -263,6 +269,11 @@ public final class StoreState implements TrimState {
     public long lastCheckpointMillis(int partition) {
         applyQueued();
         return locked(() -> partitionOf(partition).log.summary().lastCheckpointMillis());
+    }
+
+    /** The governance log must reach that height. */
+    public Digest governanceHashAt(long height) {
+        return locked(() -> state.governanceAt(height).hash());
     }
 
     public RecoveryBases enactedRecovery() {
