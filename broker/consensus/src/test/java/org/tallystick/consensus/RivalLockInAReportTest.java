@@ -4,13 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tallystick.consensus.MemoryExchange.MEMBERS;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.tallystick.consensus.MemoryExchange.Node;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.HistoryQuery;
+import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.LockChain;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.RecoveryBases;
@@ -51,6 +56,7 @@ class RivalLockInAReportTest {
     private final MemoryExchange exchange = new MemoryExchange(2);
     private final Roster founding = exchange.roster;
     private final CertifiedRange backup;
+    private LockChain forged;
 
     RivalLockInAReportTest() {
         exchange.govern(new CreateTopic("topic", 2, Retention.DEFAULT, false, 2));
@@ -85,8 +91,48 @@ class RivalLockInAReportTest {
         assertThatThrownBy(planner::plan).hasMessageContaining("member-2 and member-3 hold rival locks");
     }
 
+    /** Nothing refutes the lock, so it is the base. The liars have kept the certificate of its shorter rival, which is lost (P2). */
+    @Test
+    void whereItIsKeptTheLostRivalIsCertifiedNowhere() throws InvalidProofException {
+        RecoveryBases bases =
+                plannerWith(new NodeReport.Claim(PARTITION, null, null)).plan().bases();
+        exchange.network = (_, _, sent) -> !(sent instanceof Proposal);
+        for (int member = 0; member < MEMBERS; member++) {
+            long counter =
+                    Statement.Progress.counterAt(exchange.roster.keyEpoch(GROUP, member), exchange.wallMillis() + 1);
+            var journal = new ArrayList<JournalRecord>();
+            journal.add(new JournalRecord.RecoveryStatus(1, counter, bases));
+            journal.add(new JournalRecord.Counter(counter));
+            forged.batches().forEach(batch -> journal.add(new JournalRecord.Held(batch)));
+            journal.add(new JournalRecord.Adopted(forged.proof()));
+            exchange.start(GROUP, member, journal);
+        }
+        Node deceived = exchange.node(GROUP, RESTORED);
+        exchange.runFor(MemoryExchange.SECOND);
+        exchange.node(GROUP, LYING_LEADER)
+                .deliver(RESTORED, new HistoryReply(HistoryQuery.Purpose.CATCH_UP, 0, List.of(backup)));
+        exchange.runFor(MemoryExchange.SECOND / 100);
+        assertThat(deceived.log(PARTITION))
+                .as("what is certified of the lost branch")
+                .isEmpty();
+        exchange.network = (_, _, _) -> true;
+
+        Submission next = message("later", 0);
+        Node other = exchange.node(GROUP, 1);
+        other.submit(next);
+        exchange.runUntil(() -> other.timesLogged(next) == 1 && deceived.height(PARTITION) > 0);
+        assertThat(deceived.log(PARTITION).getFirst().first().hash())
+                .as("the first batch at two honest members")
+                .isEqualTo(other.log(PARTITION).getFirst().first().hash());
+        assertThat(Objects.requireNonNull(bases.keptOf(PARTITION))
+                        .givesUp(backup.certificate().leaf()))
+                .as("a reader refuses the rival")
+                .isTrue();
+    }
+
     private RecoveryPlanner plannerWith(NodeReport.Claim restored) throws InvalidProofException {
-        var rival = new NodeReport.Claim(PARTITION, null, rivalLock(exchange.rotate(GROUP, ROTATED)));
+        forged = rivalLock(exchange.rotate(GROUP, ROTATED));
+        var rival = new NodeReport.Claim(PARTITION, null, forged);
         Map<Integer, List<NodeReport.Claim>> claims = Map.of(RESTORED, List.of(restored), LYING_LEADER, List.of(rival));
         var planner = new RecoveryPlanner(exchange.roster, GROUP, 1);
         for (int member = 0; member < MEMBERS; member++) {

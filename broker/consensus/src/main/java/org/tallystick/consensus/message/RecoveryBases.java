@@ -37,7 +37,19 @@ public record RecoveryBases(
 
     public static final RecoveryBases NONE = new RecoveryBases(0, List.of());
 
-    public record Base(int partition, long view, long height, Digest batchHash) implements Encodable {
+    /**
+     * @param doubted how many of the batches just below it may have certified rivals, because retired keys may have made it up. No
+     *     proof from before the recovery counts at those heights, and the base's own certificate covers them
+     */
+    public record Base(int partition, long view, long height, Digest batchHash, int doubted) implements Encodable {
+        public Base(int partition, long view, long height, Digest batchHash) {
+            this(partition, view, height, batchHash, 0);
+        }
+
+        public Leaf leaf() {
+            return new Leaf(partition, view, height, batchHash);
+        }
+
         public static Base of(Leaf lock) {
             return new Base(lock.partition(), lock.view(), lock.height(), lock.batchHash());
         }
@@ -47,18 +59,20 @@ public record RecoveryBases(
             return certifiedHeight >= height || lock.outranks(view, height - 1);
         }
 
-        /** True for a batch that is surely neither the base nor an ancestor of it. */
+        /** True for a batch that is surely neither the base nor an ancestor of it, or that is doubted. */
         public boolean leavesOut(long otherHeight, Digest otherHash) {
-            return otherHeight > height || (otherHeight == height && height > 0 && !otherHash.equals(batchHash));
+            return otherHeight > height
+                    || (otherHeight == height && height > 0 && !otherHash.equals(batchHash))
+                    || (otherHeight < height && otherHeight >= height - doubted);
         }
 
         static Base read(ByteReader in) {
-            return new Base(in.u32(), in.u64(), in.u64(), Digest.read(in));
+            return new Base(in.u32(), in.u64(), in.u64(), Digest.read(in), in.u16());
         }
 
         @Override
         public void write(ByteWriter out) {
-            out.u32(partition).i64(view).i64(height).put(batchHash);
+            out.u32(partition).i64(view).i64(height).put(batchHash).u16(doubted);
         }
     }
 
@@ -105,10 +119,13 @@ public record RecoveryBases(
 
     /** What clients are told. Null if the group has had no recovery. */
     public @Nullable KeptHead keptOf(int partition) {
-        List<Leaf> line = basesAfter(partition, 0).stream()
-                .map(base -> new Leaf(partition, base.view(), base.height(), base.batchHash()))
-                .toList();
-        return number == 0 ? null : new KeptHead(number, line);
+        List<Base> line = basesAfter(partition, 0);
+        return number == 0
+                ? null
+                : new KeptHead(
+                        number,
+                        line.stream().map(Base::leaf).toList(),
+                        line.stream().map(Base::doubted).toList());
     }
 
     public Base of(int partition) {

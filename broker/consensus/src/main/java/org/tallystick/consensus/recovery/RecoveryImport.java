@@ -74,8 +74,7 @@ public final class RecoveryImport {
             LockChain lock = claim.lock();
             if (lock != null
                     && !locked.contains(claim.partition())
-                    && bases.of(claim.partition())
-                            .equals(RecoveryBases.Base.of(lock.proof().leaf()))
+                    && bases.of(claim.partition()).leaf().equals(lock.proof().leaf())
                     && claim.verify(verifier, seat.groupId()).lock() != null) {
                 List<Batch> fresh = SuppliedRange.continuing(headOf(claim.partition()), lock.batches());
                 if (!fresh.isEmpty()) {

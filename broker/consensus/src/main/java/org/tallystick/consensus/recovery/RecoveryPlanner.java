@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -22,6 +23,7 @@ import org.tallystick.ledger.crypto.VerifyingKey;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.PlacementProof;
 import org.tallystick.ledger.governance.RecoveryPlan;
+import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.proof.CertifiedHeader;
@@ -287,7 +289,8 @@ public final class RecoveryPlanner {
                     "the group has voted since recovery " + LeaderSchedule.recoveryOf(proven.view())
                             + ", so this one needs a higher number");
             if (base.height() > 0) {
-                bases.add(RecoveryBases.Base.of(base));
+                bases.add(new RecoveryBases.Base(
+                        partition, base.view(), base.height(), base.batchHash(), doubtedBelow(base, all)));
             }
             if (!proven.batchHash().equals(base.batchHash())) {
                 losses.add(new RecoveryPlan.Loss(partition, base.height(), proven.height()));
@@ -346,6 +349,34 @@ public final class RecoveryPlanner {
                                 + ", so one of them is false. See docs/guides/recovery.md");
             }
         }
+    }
+
+    /**
+     * A lock with a retired key may be made up, though nothing here refutes it. The liars may then hold the certificate of a shorter
+     * rival, which its rank would not tell from an ancestor's (P2). Returns how many batches lie between it and the last that is known
+     * to be certified.
+     */
+    private int doubtedBelow(Leaf base, List<Holding> all) {
+        List<Holding> holders = all.stream()
+                .filter(holding -> holding.claim.lock() != null
+                        && holding.claim.lock().proof().leaf().equals(base))
+                .toList();
+        if (holders.isEmpty()
+                || holders.size() > roster.group(group).maxFaulty()
+                || holders.stream().anyMatch(holding -> holding.claim.lockKeysThrough() >= roster.epoch())) {
+            return 0;
+        }
+        List<Batch> batches =
+                Objects.requireNonNull(holders.getFirst().claim.lock()).batches();
+        long certified = all.stream()
+                .flatMap(holding -> Stream.of(holding.claim.head(), holding.supplied))
+                .filter(Objects::nonNull)
+                .map(proof -> proof.certificate().leaf())
+                .filter(leaf ->
+                        leaf.height() <= base.height() && !Chain.contradict(batches, leaf.height(), leaf.batchHash()))
+                .mapToLong(Leaf::height)
+                .reduce(batches.getFirst().height() - 1, Math::max);
+        return (int) Math.max(0, base.height() - 1 - certified);
     }
 
     /** The roster would give the lost enactment's height one epoch and the log another, so no batch there could be valid (P8). */

@@ -1,5 +1,7 @@
 package org.tallystick.ledger.proof;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
@@ -14,17 +16,26 @@ import org.tallystick.ledger.roster.LeaderSchedule;
  * @param recovery the last recovery's number
  * @param line that recovery's base, then the base of the recovery in whose views this one lies, and so on. What an earlier
  *     recovery gave up can lie below the last base
+ * @param doubted for each base, how many of the batches just below it may have certified rivals
  */
-public record KeptHead(int recovery, List<Leaf> line) implements Encodable {
+public record KeptHead(int recovery, List<Leaf> line, List<Integer> doubted) implements Encodable {
+    public KeptHead(int recovery, List<Leaf> line) {
+        this(recovery, line, Collections.nCopies(line.size(), 0));
+    }
 
     /** True for a batch, certified in the views of recovery {@code since}, that is surely no part of the kept log. */
     public boolean givesUp(long since, long height, Digest hash) {
+        return givesUp(since, height, hash, false);
+    }
+
+    private boolean givesUp(long since, long height, Digest hash, boolean ifDoubted) {
         long number = recovery;
         for (int i = 0; i < line.size() && number > since; i++) {
             Leaf base = line.get(i);
             number = LeaderSchedule.recoveryOf(base.view());
             if (number < since
                     || height > base.height()
+                    || (ifDoubted && height < base.height() && height >= base.height() - doubted.get(i))
                     || (height == base.height() && !hash.equals(base.batchHash()))) {
                 return true;
             }
@@ -32,16 +43,24 @@ public record KeptHead(int recovery, List<Leaf> line) implements Encodable {
         return false;
     }
 
+    /** True also for a certificate that may be a lost rival's. If its batch is kept, a later certificate covers that. */
     public boolean givesUp(Leaf leaf) {
-        return givesUp(LeaderSchedule.recoveryOf(leaf.view()), leaf.height(), leaf.batchHash());
+        return givesUp(LeaderSchedule.recoveryOf(leaf.view()), leaf.height(), leaf.batchHash(), true);
     }
 
     public static KeptHead read(ByteReader in) {
-        return new KeptHead(in.u32(), in.list(LeaderSchedule.MAX_RECOVERY, Leaf::read));
+        int recovery = in.u32();
+        List<Leaf> line = in.list(LeaderSchedule.MAX_RECOVERY, Leaf::read);
+        var doubted = new ArrayList<Integer>();
+        while (doubted.size() < line.size()) {
+            doubted.add(in.u16());
+        }
+        return new KeptHead(recovery, line, List.copyOf(doubted));
     }
 
     @Override
     public void write(ByteWriter out) {
         out.u32(recovery).list(line);
+        doubted.forEach(out::u16);
     }
 }
