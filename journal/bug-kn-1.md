@@ -22,5 +22,6 @@ With a `nextSequence` and a `span` after acknowledgements added for the purpose,
 
 **Second reading.** A throw-away check ran in 170 fresh seeds (plain, with lost disks, with changes of roster and rights, and with two groups). Every 20 ms it looked for a quorum, liars included, that could have denied a certified batch without a mark,
 and at the end for a voter that still owed a height. It found neither. By reading, a node that lacks the partition answers `UNKNOWN_PARTITION`, which is not counted, and the gateway gives Kafka no marked end as final.
-`Shard.restart` has no height of its own to restore any more, as the replica is asked for each answer. A node that has restarted alone marks all its answers, so `Start.end()` waits there even for a client that trusts only that node.
+`Shard.restart` has no height of its own to restore any more, as the replica is asked for each answer. A node that has restarted alone, or has amnesia, marks all its answers. That stopped a client that may use only that node, against P5, as `ReturningMemberTest` showed.
+Such a client now takes a marked answer for `nextSequence`, `lastOf` and `Start.end()`, and its `span` stays marked (`OnlyMemberThatMarksItsAnswersTest`).
 After a loss, a liar could still make the answer too high: [NEW-CLIENT-5](bug-new-client-5.md).

@@ -110,7 +110,7 @@ public final class QuorumQuery {
                     boolean counts = !query.isDone
                             && (link.standing() != Standing.CATCHING_UP || answer instanceof ToClient.Status);
                     if (counts && answer != null && check.accept(member, answer)) {
-                        query.answers += answer instanceof ToClient.Answer said && said.possiblyStale() ? 0 : 1;
+                        query.answers += isCounted(route, answer) ? 1 : 0;
                         if (!isPatient) {
                             // The rest get only so long once one member has answered.
                             query.timeout.setIn(SLOW_RETRY_MICROS);
@@ -123,6 +123,12 @@ public final class QuorumQuery {
                 }
             });
         }
+    }
+
+    /** P5: a client that may use only one member takes its word on a publisher's last slice. One member never showed that nothing is newer. */
+    private static boolean isCounted(Route route, ToClient answer) {
+        boolean isMarked = answer instanceof ToClient.Answer said && said.possiblyStale();
+        return !isMarked || (route.members.isHomeOnly() && answer instanceof ToClient.Latest);
     }
 
     /** The client knows that the partition exists. So a member that does not has only yet to apply a new topic, and is asked again. */

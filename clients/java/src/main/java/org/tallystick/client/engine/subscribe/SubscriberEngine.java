@@ -4,6 +4,7 @@ import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -185,18 +186,20 @@ public final class SubscriberEngine {
         var checkpoint = new ProvenCheckpoint(trusted, assignment.cursor.partition, null);
         boolean isEnd = assignment.resumeAt == Start.Landmark.END;
         Inquiry inquiry = isEnd ? end : checkpoint;
+        var heard = new BitSet();
         QuorumQuery.AnswerCheck check = (member, answer) -> {
             if (answer instanceof ToClient.Failed failed && failed.problem() == QueryError.FORBIDDEN) {
                 stopIfForbidden(assignment);
             }
-            return inquiry.accept(answer);
+            heard.set(member, inquiry.accept(answer));
+            return heard.get(member);
         };
         boolean isEarliest = assignment.resumeAt == Start.Landmark.EARLIEST;
         int quorum = trusted.members.quorum();
         IntConsumer whenDone = answers -> {
             if (assignment.isRetired || assignment.isForbidden) {
                 fixed.complete(null);
-            } else if (answers >= (isEarliest ? 1 : quorum)) {
+            } else if (answers >= (isEarliest ? 1 : quorum) || (trusted.members.isHomeOnly() && !heard.isEmpty())) {
                 assignment.resumeAt = assignment.cursor.startAtLandmark(end, checkpoint);
                 activate(assignment, fixed, RecoveryCheck::start);
             } else {
