@@ -13,4 +13,8 @@ There is still a ceiling, of about 16 MiB for each round trip. That is more than
 
 On real processes, with the workload that first showed it, publishing went on at about 930 of 1,200 messages a second while the two others were down, where it had stopped.
 
+**A test that rested on the bug.** `RebuildTest` counted on one batch of 1 MiB for each round trip, so that 40 of them would take seconds. With stripes the node was current 4 s after the power cut, and voted after 6 s, just before its first
+line of progress was due. The node was right and the premise was wrong. The test now has 160 batches, and rests on `CatchUpThrottle`, which allows 8 MiB at once and then 8 MB a second while the others serve clients, on any machine.
+What is left after the power cut takes over 11 s at that rate, and is about ten times what a count that is a second old can hide. No step or assertion has changed. The power cut still comes after a third, and the node must still fetch less than the whole after it. In one run on an overloaded machine it passed: the node fetched 7.4 MiB a second, also after its source had died, and logged three lines of progress in the 16 s after the power cut.
+
 **Cost.** A node that is catching up holds about 32 MiB more, and fetches about an eighth of a long partition twice. No message has changed.

@@ -34,8 +34,12 @@ class RebuildTest {
     /** So many of the values that rot lie in a history file, and the others in the journal. */
     private static final int ARCHIVED = 4;
 
-    /** It fetches one of these for each round trip, and is far away, so on any machine the rebuild takes seconds. */
-    private static final int LARGE_BATCHES = 40;
+    /**
+     * Of 1 MiB each. While the others serve clients, {@code CatchUpThrottle} lets it fetch 8 MiB at once and then 8 MB a second, however
+     * fast the machine is. So what is left after the power cut takes over 11 s, and the first line of progress is due after 6 s. And the
+     * count of fetched bytes, which is up to a second old, cannot hide that the rebuild is over.
+     */
+    private static final int LARGE_BATCHES = 160;
 
     private static final List<Double> RTT_MILLIS = List.of(0.0, 0.0, 0.0, 300.0, 0.0, 0.0, 0.0);
 
