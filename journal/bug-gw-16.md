@@ -9,3 +9,5 @@
 **Test.** `ReceiptsFromOneMemberTest`, on real processes.
 
 **Cost.** None.
+
+**A race in the test.** It froze six members once all were current, which does not show that the seventh holds the message. It now first reads the message from that member alone. This was found by reading, and was not seen to fail.

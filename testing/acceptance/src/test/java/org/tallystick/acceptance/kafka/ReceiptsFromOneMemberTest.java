@@ -9,6 +9,9 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.Start;
 import org.tallystick.faults.ActiveFault;
 import org.tallystick.faults.control.Fault;
 
@@ -22,6 +25,7 @@ class ReceiptsFromOneMemberTest {
             String topic = gatewayRig.topic(1);
             gatewayRig.produce(topic, 0, 1);
             gatewayRig.exchange.awaitCurrent();
+            awaitHeldBy(gatewayRig, 6, topic);
 
             ActiveFault outage = gatewayRig.exchange.begin(Fault.PAUSE, 0, 1, 2, 3, 4, 5);
             try {
@@ -36,6 +40,22 @@ class ReceiptsFromOneMemberTest {
             } finally {
                 outage.end();
             }
+        }
+    }
+
+    /** A quorum may acknowledge a message without this member, which could not fetch it once the others are frozen. */
+    private static void awaitHeldBy(GatewayRig gatewayRig, int member, String topic) {
+        var alone = ClientOptions.DEFAULT.withOnlyMember(member).withRequestTimeout(GatewayRig.PATIENCE);
+        try (var client = TallyClient.connect(gatewayRig.profile, alone);
+                var subscriber = client.newSubscriber()) {
+            GatewayRig.until(
+                    "member " + member + " knew the topic",
+                    () -> client.listTopics().join().topics().stream()
+                            .anyMatch(known -> known.name().equals(topic)));
+            subscriber.subscribe(topic, Start.beginning()).join();
+            GatewayRig.until(
+                    "member " + member + " held the message",
+                    () -> !subscriber.poll(Duration.ofMillis(50)).isEmpty());
         }
     }
 
