@@ -10,9 +10,11 @@ a second time would avoid the question, but allows one batch in each back-off of
 **Fix.** `EarlierEpoch` compares the first batch of a new epoch with the producer's last slices. It gets their headers from the log, by sending a record under numbers that are proven to be taken. So it works after a restart,
 and for an app that may not read. An equal batch fails with an error that gives its offset in the log. The producer raises its epoch again, and the next batch is compared, until one is new.
 
-**What it does not cover.** A slice that a dead gateway sent, and that is logged only after the comparison. A slice that has been trimmed, or whose ID has expired. And the very first batch of an epoch from a client that gives no name, which none of those tested renumbers.
+**What it does not cover.** A slice that has been trimmed, or whose ID has expired. And the very first batch of an epoch from a client that gives no name, which none of those tested renumbers.
 
 **Test.** `RenumberedBatchTest`, on real processes, with and without a restart. The first case, with the real Java client behind a proxy that loses answers, was run again: B was logged once, and failed with that error.
 
 **Cost.** The first batch of a new epoch waits for a quorum's answer and about six round trips to a member. A renumbered record that is logged is reported as failed. A new batch that equals one of the producer's last five
 in all its bytes and timestamps is refused if it is the first of an epoch.
+
+**Second reading.** Three ways to double a record all the same were reproduced and fixed, among them the dead gateway's slice: see [NEW-KAFKA-1](bug-new-kafka-1.md). By reading, the probe is sent only under numbers that the log is proven to hold, so it is neither logged nor fences anyone.

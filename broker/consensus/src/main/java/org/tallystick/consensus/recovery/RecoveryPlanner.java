@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -22,9 +23,11 @@ import org.tallystick.ledger.crypto.VerifyingKey;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.PlacementProof;
 import org.tallystick.ledger.governance.RecoveryPlan;
+import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.proof.CertifiedHeader;
+import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.ProofCache;
@@ -66,6 +69,14 @@ public final class RecoveryPlanner {
         final NodeReport.Proven claim;
 
         @Nullable
+        CertifiedHeader reached;
+
+        /** The highest of the certificates on the way there, whose views may be made up. */
+        @Nullable
+        Leaf peak;
+
+        /** The last of them that can be a base. */
+        @Nullable
         CertifiedHeader supplied;
 
         /** True once a range that it supplied has ended in its head. Those of its nodes in other groups may lead further. */
@@ -84,6 +95,22 @@ public final class RecoveryPlanner {
             if (claim.lock() != null) {
                 onShown(claim.lock().batches().getFirst().header());
             }
+        }
+
+        /**
+         * Thieves of retired keys can name any view up to its anchor's for a true batch, so only a certificate that stands alone has a
+         * rank (P1). And no node stores one that outranks the base, so none can be a base that lies behind a higher one (P8).
+         */
+        void onSupplied(CertifiedRange range, boolean standsAlone) {
+            Leaf leaf = range.certificate().leaf();
+            reached = CertifiedHeader.of(range, range.batches().size() - 1);
+            peak = peak == null ? leaf : higher(peak, leaf);
+            boolean mayBeBase = standsAlone && !peak.outranks(leaf);
+            supplied = mayBeBase ? reached : supplied;
+            onShown(range.first().header());
+            Leaf own = claim.head() == null ? null : claim.head().certificate().leaf();
+            isHeadSupplied |=
+                    own != null && own.batchHash().equals(leaf.batchHash()) && (mayBeBase || !peak.outranks(own));
         }
 
         void onShown(BatchHeader header) {
@@ -206,20 +233,14 @@ public final class RecoveryPlanner {
         }
         for (Holding holding : all) {
             if (holding.member == member) {
-                CertifiedHeader reached = holding.supplied != null ? holding.supplied : floorOf(all);
+                CertifiedHeader reached = holding.reached != null ? holding.reached : floorOf(all);
                 ChainHead head = reached == null
                         ? ChainHead.genesis(roster.exchange(), partition)
                         : ChainHead.at(reached.header());
                 if (!next.after(head).isEmpty()) {
-                    holding.supplied = CertifiedHeader.of(
-                            next.range(), next.range().batches().size() - 1);
-                    holding.onShown(next.range().first().header());
-                    CertifiedHeader own = holding.claim.head();
-                    holding.isHeadSupplied |= own != null
-                            && next.range()
-                                    .last()
-                                    .hash()
-                                    .equals(own.certificate().leaf().batchHash());
+                    holding.onSupplied(
+                            next.range(),
+                            NodeReport.Claim.hasAnHonestVote(next.range().certificate(), verifier, group));
                 }
             }
         }
@@ -268,7 +289,8 @@ public final class RecoveryPlanner {
                     "the group has voted since recovery " + LeaderSchedule.recoveryOf(proven.view())
                             + ", so this one needs a higher number");
             if (base.height() > 0) {
-                bases.add(RecoveryBases.Base.of(base));
+                bases.add(new RecoveryBases.Base(
+                        partition, base.view(), base.height(), base.batchHash(), doubtedBelow(base, all)));
             }
             if (!proven.batchHash().equals(base.batchHash())) {
                 losses.add(new RecoveryPlan.Loss(partition, base.height(), proven.height()));
@@ -327,6 +349,34 @@ public final class RecoveryPlanner {
                                 + ", so one of them is false. See docs/guides/recovery.md");
             }
         }
+    }
+
+    /**
+     * A lock with a retired key may be made up, though nothing here refutes it. The liars may then hold the certificate of a shorter
+     * rival, which its rank would not tell from an ancestor's (P2). Returns how many batches lie between it and the last that is known
+     * to be certified.
+     */
+    private int doubtedBelow(Leaf base, List<Holding> all) {
+        List<Holding> holders = all.stream()
+                .filter(holding -> holding.claim.lock() != null
+                        && holding.claim.lock().proof().leaf().equals(base))
+                .toList();
+        if (holders.isEmpty()
+                || holders.size() > roster.group(group).maxFaulty()
+                || holders.stream().anyMatch(holding -> holding.claim.lockKeysThrough() >= roster.epoch())) {
+            return 0;
+        }
+        List<Batch> batches =
+                Objects.requireNonNull(holders.getFirst().claim.lock()).batches();
+        long certified = all.stream()
+                .flatMap(holding -> Stream.of(holding.claim.head(), holding.supplied))
+                .filter(Objects::nonNull)
+                .map(proof -> proof.certificate().leaf())
+                .filter(leaf ->
+                        leaf.height() <= base.height() && !Chain.contradict(batches, leaf.height(), leaf.batchHash()))
+                .mapToLong(Leaf::height)
+                .reduce(batches.getFirst().height() - 1, Math::max);
+        return (int) Math.max(0, base.height() - 1 - certified);
     }
 
     /** The roster would give the lost enactment's height one epoch and the log another, so no batch there could be valid (P8). */
