@@ -15,3 +15,5 @@
 **Test.** `LostGovernanceFromAnotherMemberTest`, with one method for each way.
 
 **Cost.** After a recovery of group 0, a client's first reading asks every member once. Without f + 1 answers that takes up to 2 s, in each reading.
+
+**Second reading.** By reading only, what was kept is believed only from f + 1 members, and outlives a fresh reading of the log. Nothing was found beyond what remains.

@@ -12,3 +12,5 @@ returned the other app's message. `nextSequence` gave the lost number, at which 
 **Test.** `LastWriteAfterALossTest`.
 
 **Cost.** Every answer's proof is checked, not only a higher one. After a recovery, such a read takes one more question to the members, until that publisher has written again.
+
+**Second reading.** By reading only, a proof is set aside only on the word of f + 1 members, so liars cannot bring back an older write. Nothing was found beyond what remains.

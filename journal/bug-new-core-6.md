@@ -16,3 +16,5 @@ whether a checkpoint is the rekey checkpoint, and whether retired keys may still
 the replica's old rules put back. `AttributionTest` and the vector `names-a-lost-height` give the seat to a newcomer. The case was not run on real processes.
 
 **Cost.** A rule of the receipt's format changed, in the Java and the JavaScript verifier. A partition's stored summary has 8 bytes more. The certificates of a lost branch of the governance log now verify after a change of the roster, as they did before it.
+
+**Second reading.** By reading, a voter still demands that a new batch's epoch be that of its governance height, so no leader can choose one. The catalog's replay and an `EpochProof` disagree on whether a change follows a recovery if it was locked before one and certified after it, but verifiers take their changes only from proofs. A vector showed that the epoch of a header before the certified one went unchecked: see [NEW-CORE-8](bug-new-core-8.md).

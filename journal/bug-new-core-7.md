@@ -14,3 +14,5 @@ A certificate is now no base if one that was supplied on the way to it outranks 
 **Test.** `ForgedViewInAReportTest`. Its first two cases failed before the fix. The third is the sibling's.
 
 **Cost.** The votes of each head and each supplied range are looked at once more. No format changed.
+
+**Second reading.** By reading only, no head or range of an honest member that counted before was found to be dropped now.

@@ -13,3 +13,5 @@ the marker away and refuses to start, saying that nothing is lost. The next star
 **Tests.** `PassingReadFailureTest#aStartNeverForgetsAVoteWithoutKnowingIt` and `#norDoesItLoseAnything` let the failures begin at each of a start's first 40 reads. No real device was made to fail.
 
 **Cost.** Such a failure costs one more start. A device that takes writes and still fails the read is believed.
+
+**Second reading.** By reading only, a start that refuses has cut no frame and deleted no state file, and leaves an earlier start's marker in place. Nothing was found.

@@ -11,3 +11,5 @@
 **Not changed.** A rebuild of the index still sets a file aside if two reads of its directory fail. The file is renamed, not deleted, and its batches are fetched again.
 
 **Cost.** A block that is really damaged is read once more. If the same happens to a pass twice in a row, the node stops and keeps its journal.
+
+**Second reading.** By reading only, a damaged copy never counts as the newer one, so the original stays until it has been copied whole. Nothing was found.

@@ -11,3 +11,5 @@ The store served the old batches in place of the new, and the scrub called them 
 
 **Cost.** Such a start looks at the summary of every file. What it sets aside no longer expires, so the operator must delete it, as the node's note says. With every state file lost, that is all of the history.
 A file whose other blocks there is no room to copy stays in use.
+
+**Second reading.** By reading only, a kept block survives also if both of its copies lie in files that are set aside. Nothing was found.

@@ -20,3 +20,5 @@ Waiting for the old ID to expire would also have done for the third, but stops t
 
 **Cost.** After a restart, the first batch of a new epoch takes up to 326 round trips to a member, where it took about six. Then, and after a failed batch, the second waits for the first's acknowledgement.
 A batch that begins with logged records is refused as a whole, with any new ones behind them.
+
+**Second reading.** By reading only, no kept slice can follow the new batch within one gateway process either, because the session rises whenever a slice is given up or refused. Nothing was found.

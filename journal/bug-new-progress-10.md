@@ -9,3 +9,5 @@
 **Test.** `MovingWantTest`.
 
 **Cost.** If the checkpoint for an earlier request falls just short of a publisher's expiry, that publisher waits a minute for the next.
+
+**Second reading.** By reading only, a request decides when a checkpoint is made, and not what it trims. Nothing was found.

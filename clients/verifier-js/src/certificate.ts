@@ -1,6 +1,6 @@
 // "Votes and certificates" in docs/reference/formats.md, as "Roster changes" extends it to changed rosters and anchors.
 
-import { type Checkpoint, type Header, readCheckpoint, readHeader, requireChain } from "./log.js";
+import { type Checkpoint, type Header, readCheckpoint, readHeader, requireChain, requireNoEpochFalls } from "./log.js";
 import type { Roster, Tenure } from "./roster.js";
 import { signedBytes, verifyEd25519 } from "./signature.js";
 import { climb, leafHash, type Path, readLongPath, readPath } from "./tree.js";
@@ -131,6 +131,7 @@ export function checkCertificate(roster: Roster, header: Header, certificate: Qu
 /** Checks the proof of a first header, and tells whether it is conclusive. */
 export function checkCertifiedHeader(roster: Roster, { headers, certificate }: CertifiedHeader): boolean {
   requireChain(headers);
+  requireNoEpochFalls(headers);
   must(
     headers.every((header) => header.group === headers[0]!.group),
     "the headers are not of one group",

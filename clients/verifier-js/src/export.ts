@@ -1,7 +1,7 @@
 // "Exports" in docs/reference/formats.md. One part is in memory at a time.
 
 import { checkCertificate, MOST_HEADERS, readQuorumProof } from "./certificate.js";
-import { type Header, isSignedByItsApp, nextOffset, readBatch, requireChain } from "./log.js";
+import { type Header, isSignedByItsApp, nextOffset, readBatch, requireChain, requireNoEpochFalls } from "./log.js";
 import { checkIssued, checkProvenance, readProvenance } from "./provenance.js";
 import type { Roster } from "./roster.js";
 import { MOST_PIECE_BYTES, type Source } from "./source.js";
@@ -43,6 +43,7 @@ export function checkExport(afterFirstLine: Source, known: Roster): ExportVerdic
       "the batches are not of one group",
     );
     requireChain(last ? [last, ...headers] : headers);
+    requireNoEpochFalls(headers);
     last = headers.at(-1)!;
     conclusive = checkCertificate(roster, last, range.certificate);
     for (const { header, slices } of range.batches) {

@@ -157,6 +157,14 @@ export function requireChain(headers: Header[]): void {
   });
 }
 
+/** For the headers under one certificate, whose keys are judged by the last one's epoch. */
+export function requireNoEpochFalls(headers: Header[]): void {
+  must(
+    headers.slice(1).every((header, i) => header.epoch >= headers[i]!.epoch),
+    "the epoch falls along the chain",
+  );
+}
+
 function readSnapshot(reader: Reader) {
   reader.u32(); // partition
   const height = reader.u64();

@@ -227,6 +227,13 @@ final class ReceiptVectors extends ProofVector.Maker {
                 "names-a-lost-height",
                 recovered.receipt(recovered.keptThroughALoss()).encode(),
                 "'conclusive':true");
+        // Only the last header is held against the keys, so epoch 0's would otherwise vouch for the first.
+        Batch postdated = Batch.after(genesis, 0, 3, ProofFactory.TIME_MILLIS, 0, ofEpochThree.slices());
+        Batch cover = Batch.after(postdated.head(), 0, 0, ProofFactory.TIME_MILLIS, 0, first.slices());
+        invalid(
+                "epoch-falls",
+                later.receipt(proofFactory.certified(postdated, cover)).encode(),
+                "epoch falls");
 
         Member holder = founding.members().get(1);
         SeatChange change = proofFactory.change(1, holder, true, PrivateKeys.generate(proofFactory.random));

@@ -133,7 +133,13 @@ public final class Verifier {
     public static void verifyLinks(List<Batch> batches) throws InvalidProofException {
         for (int i = 1; i < batches.size(); i++) {
             check(batches.get(i - 1).head().isFollowedBy(batches.get(i).header()), "the hash chain is broken");
+            checkEpochs(batches.get(i - 1).header(), batches.get(i).header());
         }
+    }
+
+    /** Keys are judged by the last header's epoch. So no earlier header may claim a later one, or retired keys could vouch for it. */
+    private static void checkEpochs(BatchHeader before, BatchHeader next) throws InvalidProofException {
+        check(before.epoch() <= next.epoch(), "the epoch falls along the hash chain");
     }
 
     public void verify(CertifiedHeader proof) throws InvalidProofException {
@@ -142,6 +148,7 @@ public final class Verifier {
             check(ChainHead.at(last).isFollowedBy(next), "the hash chain is broken");
             // Callers judge the first header's group, and the certificate is checked under the keys of the last one's.
             check(next.group() == last.group(), "the hash chain passes from one group to another");
+            checkEpochs(last, next);
             last = next;
         }
         verifyCertificate(last, last.hash(), proof.certificate());
