@@ -242,6 +242,11 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-net-1](bug-net-1.md) | NET-1: a distant member that missed seconds of a busy partition never caught up, and called itself ready |
 | [bug-net-2](bug-net-2.md) | NET-2: a burst of large messages filled narrow links with copies, and all partitions stopped for minutes |
 | [bug-net-3](bug-net-3.md) | NET-3: a subscriber on a slow line never got past a large message |
+| [bug-new-client-1](bug-new-client-1.md) | NEW-CLIENT-1: `SavedPositions.resume` undid a save that a handler had made |
+| [bug-new-client-2](bug-new-client-2.md) | NEW-CLIENT-2: a publisher dropped a message if group 0 came back later than the topic's group |
+| [bug-new-client-3](bug-new-client-3.md) | NEW-CLIENT-3: a client took the lost branch of the governance log, and a quorum seemed to confirm it |
+| [bug-new-client-4](bug-new-client-4.md) | NEW-CLIENT-4: a message signed under a clock far ahead can be logged after the publisher's later ones |
+| [bug-new-client-5](bug-new-client-5.md) | NEW-CLIENT-5: after a loss, one liar made a register read return another app's message |
 | [bug-new-commands-1](bug-new-commands-1.md) | NEW-COMMANDS-1: a node started with a heap that two liars could fill |
 | [bug-new-commands-2](bug-new-commands-2.md) | NEW-COMMANDS-2: small faults of the commands and the node's process |
 | [bug-new-core-1](bug-new-core-1.md) | NEW-CORE-1: in a following group, a restored backup made another member vote twice |
@@ -250,11 +255,38 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-core-4](bug-new-core-4.md) | NEW-CORE-4: after a recovery, retired keys forged a message |
 | [bug-new-core-5](bug-new-core-5.md) | NEW-CORE-5: one leaked key made a plan keep a rival of an honest member's certified batch |
 | [bug-new-core-6](bug-new-core-6.md) | NEW-CORE-6: after a loss in the governance log, a change of the roster spoils other groups' messages |
+| [bug-new-core-7](bug-new-core-7.md) | NEW-CORE-7: retired keys made a plan cut short the log that an honest member held |
+| [bug-new-core-8](bug-new-core-8.md) | NEW-CORE-8: below a base that a leaked key had made up, an honest member certified a lost rival |
+| [bug-new-core-9](bug-new-core-9.md) | NEW-CORE-9: retired keys could vouch for a batch of a later epoch |
+| [bug-new-disks-1](bug-new-disks-1.md) | NEW-DISKS-1: two failed reads at a start made a node forget its last votes, and not know it |
+| [bug-new-disks-2](bug-new-disks-2.md) | NEW-DISKS-2: two failed reads made an archive pass or a move destroy a good copy |
+| [bug-new-disks-4](bug-new-disks-4.md) | NEW-DISKS-4: the scrub skipped the journal's frames |
+| [bug-new-disks-5](bug-new-disks-5.md) | NEW-DISKS-5: beyond 512 MiB of open blocks, tiny messages take many times their charge |
+| [bug-new-disks-6](bug-new-disks-6.md) | NEW-DISKS-6: after a recovery, a following group could not repair its copy of the governance log |
+| [bug-new-disks-7](bug-new-disks-7.md) | NEW-DISKS-7: a node that had lost its state served a lost branch from its own old files |
 | [bug-new-gateway-1](bug-new-gateway-1.md) | NEW-GATEWAY-1: batches that a recovery had lost could reach a Kafka consumer unmarked |
 | [bug-new-gateway-2](bug-new-gateway-2.md) | NEW-GATEWAY-2: after a restart, a retry with new timestamps is not recognised if the app may not read the topic |
+| [bug-new-kafka-1](bug-new-kafka-1.md) | NEW-KAFKA-1: a renumbered batch could still be logged twice, in three ways |
+| [bug-new-kafka-2](bug-new-kafka-2.md) | NEW-KAFKA-2: a new kafkajs batch could be acknowledged for a trimmed one, and so be lost |
+| [bug-new-kafka-3](bug-new-kafka-3.md) | NEW-KAFKA-3: a consumer that paused a partition on a lost branch was let read on |
+| [bug-new-kafka-4](bug-new-kafka-4.md) | NEW-KAFKA-4: just after a restart, the offsets of a live group could be reset from outside |
+| [bug-new-kafka-5](bug-new-kafka-5.md) | NEW-KAFKA-5: a retry that could not be compared got a final error |
 | [bug-new-library-1](bug-new-library-1.md) | NEW-LIBRARY-1: `Register.replace` could overwrite a value that `latest` had not shown |
 | [bug-new-library-2](bug-new-library-2.md) | NEW-LIBRARY-2: `proveExtension` called the start of a log expired |
 | [bug-new-library-3](bug-new-library-3.md) | NEW-LIBRARY-3: one member could make an export or an audit last for weeks |
+| [bug-new-operator-1](bug-new-operator-1.md) | NEW-OPERATOR-1: a node that had reported for a recovery could still start from another data folder |
+| [bug-new-operator-2](bug-new-operator-2.md) | NEW-OPERATOR-2: a rival's file named `-h` made `tally verify *` exit 0 |
+| [bug-new-operator-3](bug-new-operator-3.md) | NEW-OPERATOR-3: a node with a wrong clock called itself ready |
+| [bug-new-progress-1](bug-new-progress-1.md) | NEW-PROGRESS-1: a leader with a slow line kept its partitions for good |
+| [bug-new-progress-2](bug-new-progress-2.md) | NEW-PROGRESS-2: one liar could push records out of a topic with a size limit, with no right to publish there |
+| [bug-new-progress-3](bug-new-progress-3.md) | NEW-PROGRESS-3: one app could stretch honest nodes' timeouts to seconds |
+| [bug-new-progress-4](bug-new-progress-4.md) | NEW-PROGRESS-4: a member on a narrow line fetched mostly copies while it caught up |
+| [bug-new-progress-5](bug-new-progress-5.md) | NEW-PROGRESS-5: an honest leader was accused for a slice that it had inherited and shown itself |
+| [bug-new-progress-6](bug-new-progress-6.md) | NEW-PROGRESS-6: on a very slow line a publisher never gets a large message out |
+| [bug-new-progress-7](bug-new-progress-7.md) | NEW-PROGRESS-7: a censoring leader outlasts an ID that has under about 6 s to live |
+| [bug-new-progress-8](bug-new-progress-8.md) | NEW-PROGRESS-8: a liar can overrun its share of the disks by the locks of the last minutes |
+| [bug-new-progress-9](bug-new-progress-9.md) | NEW-PROGRESS-9: two spammers raise the p99 by about 1.6 times, where the story allows 1.5 |
+| [bug-new-progress-10](bug-new-progress-10.md) | NEW-PROGRESS-10: liars could depose an honest leader with requests for a checkpoint |
 | [bug-new-publishing-1](bug-new-publishing-1.md) | NEW-PUBLISHING-1: two governance commands of one client could share a slice |
 | [bug-ops-1](bug-ops-1.md) | OPS-1: one member's apps could run a node out of memory by pinging and not reading |
 | [bug-ops-3](bug-ops-3.md) | OPS-3: `tally subscribe --group` skipped messages, and exited 0 |

@@ -8,6 +8,6 @@
 
 **Sibling.** `__receipts` topics use the same look-up.
 
-**Tests.** `ReceiptsWithTheHomeDownTest`, in the simulator, and `HandoverLogTest#aSuccessorReadsManyPagesInFewRoundsAndKeepsTheirOrder`. The first case, on real processes, was run again and passed. It is too long to keep.
+**Tests.** `ReceiptsWithTheHomeDownTest`, in the simulator, and `HandoverLogTest#aSuccessorReadsManyPagesInFewRoundsAndKeepsTheirOrder`. The first case, `TakeoverWithHomeDownTest` on real processes, was run again and passed. It is too long to keep.
 
 **Cost.** None.

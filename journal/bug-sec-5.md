@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Second reading.** By reading, a change of standing starts the question again, so the second check cannot be dodged that way, and a subscription ends when the rights change. Nothing was found.
+
+The second reproducer, `StalledReaderTest`, passed on real nodes with this fix, and is not kept.

@@ -11,6 +11,7 @@ import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.faults.lies.Lie;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.roster.LeaderSchedule;
@@ -87,6 +88,20 @@ class ClocksSetBackTest extends SevenMemberStory {
 
         assertThat(sender.failures.values()).singleElement().matches(error -> error.failure() == Failure.ID_EXPIRED);
         assertThat(readAt(CUSTOMS)).containsExactly("ahead");
+    }
+
+    /** P8 asks this, and the test above shows why P4 forbids it. */
+    @Test
+    @KnownBug("CHK-5")
+    void aJobThatDatesItsOwnIdResumesOnceTheClocksAreRight() {
+        long expiryMillis = exchange.context().world().trueDateMillis()
+                + Duration.ofMinutes(30).toMillis();
+        dateABatchAhead(DAY, 0);
+        var sender = new TestPublisher(exchange, teller, PublisherOptions.DEFAULT.withId(7, expiryMillis));
+
+        sender.send(releases, 0, "job").await();
+
+        assertThat(readAt(CUSTOMS)).containsExactly("ahead", "job");
     }
 
     /** A liar can do what this leader's clock does. A checkpoint with that batch's time could trim records early. */
