@@ -19,6 +19,8 @@ import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.faults.ActiveFault;
 import org.tallystick.faults.control.Fault;
+import org.tallystick.knownbugs.KnownBug;
+import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.SliceHeader;
 
 /**
@@ -55,6 +57,27 @@ class RenumberedBatchTest {
     @Test
     void norAreTheyByTheNextGateway() throws IOException {
         renumberAfter(gatewayRig::killAndRestartGateway);
+    }
+
+    /** The log has nothing left to compare the batch with. */
+    @Test
+    @KnownBug("NEW-KAFKA-6")
+    void norAreTheyOnceTheyAreTrimmed() throws IOException {
+        var brief = new TopicPartition(gatewayRig.name("brief"), 0);
+        gatewayRig.client.createTopic(brief.topic(), 1, Retention.SHORTEST).join();
+        try (var rawKafkaClient = new RawKafkaClient(gatewayRig.port)) {
+            rawKafkaClient.produce(brief.topic(), RawKafkaClient.records(Compression.NONE, 1, 0, 0, "given up"));
+            rawKafkaClient.produce(brief.topic(), RawKafkaClient.records(Compression.NONE, 1, 0, 1, "b"));
+            GatewayRig.until(
+                    "both were trimmed",
+                    () -> gatewayRig.client.span(brief).join().start().nextOffset() == 2);
+
+            rawKafkaClient.produce(brief.topic(), RawKafkaClient.records(Compression.NONE, 1, 1, 0, "b"));
+        }
+
+        assertThat(gatewayRig.client.span(brief).join().end().nextOffset())
+                .as("records that have been logged")
+                .isEqualTo(2);
     }
 
     private void renumberAfter(Runnable event) throws IOException {
