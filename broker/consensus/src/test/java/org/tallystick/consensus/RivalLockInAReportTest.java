@@ -56,7 +56,6 @@ class RivalLockInAReportTest {
     private final MemoryExchange exchange = new MemoryExchange(2);
     private final Roster founding = exchange.roster;
     private final CertifiedRange backup;
-    private LockChain forged;
 
     RivalLockInAReportTest() {
         exchange.govern(new CreateTopic("topic", 2, Retention.DEFAULT, false, 2));
@@ -94,8 +93,9 @@ class RivalLockInAReportTest {
     /** Nothing refutes the lock, so it is the base. The liars have kept the certificate of its shorter rival, which is lost (P2). */
     @Test
     void whereItIsKeptTheLostRivalIsCertifiedNowhere() throws InvalidProofException {
-        RecoveryBases bases =
-                plannerWith(new NodeReport.Claim(PARTITION, null, null)).plan().bases();
+        LockChain forged = rivalLock(exchange.rotate(GROUP, ROTATED));
+        RecoveryPlanner planner = plannerWith(new NodeReport.Claim(PARTITION, null, null), forged);
+        RecoveryBases bases = planner.plan().bases();
         exchange.network = (_, _, sent) -> !(sent instanceof Proposal);
         for (int member = 0; member < MEMBERS; member++) {
             long counter =
@@ -131,7 +131,10 @@ class RivalLockInAReportTest {
     }
 
     private RecoveryPlanner plannerWith(NodeReport.Claim restored) throws InvalidProofException {
-        forged = rivalLock(exchange.rotate(GROUP, ROTATED));
+        return plannerWith(restored, rivalLock(exchange.rotate(GROUP, ROTATED)));
+    }
+
+    private RecoveryPlanner plannerWith(NodeReport.Claim restored, LockChain forged) throws InvalidProofException {
         var rival = new NodeReport.Claim(PARTITION, null, forged);
         Map<Integer, List<NodeReport.Claim>> claims = Map.of(RESTORED, List.of(restored), LYING_LEADER, List.of(rival));
         var planner = new RecoveryPlanner(exchange.roster, GROUP, 1);
