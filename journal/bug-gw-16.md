@@ -10,4 +10,6 @@
 
 **Cost.** None.
 
+**A race in the test.** It froze six members once all were current, which does not show that the seventh holds the message. It now first reads the message from that member alone. This was found by reading, and was not seen to fail.
+
 **Second reading.** By reading only: a kept look-up is used only for its own offset, and is dropped once it is served. Nothing was found.
