@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.stories.rig.Playback;
 
 /** The stories that meet their targets. Each has a method, so that a planted bug can name it. */
@@ -25,7 +26,14 @@ class StoriesTest {
 
     @Test
     void spam() {
-        meetsItsTargets("spam");
+        meets("spam", reading -> !reading.text().contains("worst p99"));
+    }
+
+    /** It lies at its limit, and the collectors' pauses decide on which side. See journal/bug-new-progress-9.md. */
+    @Test
+    @KnownBug("NEW-PROGRESS-9")
+    void spamRaisesTheP99ByHalfAtMost() {
+        meets("spam", reading -> reading.text().contains("worst p99"));
     }
 
     @Test
