@@ -11,4 +11,6 @@ The limit moves too, as it is set by 3 s of calm.
 **What was tried,** each once with seed 1. Without any `LaneProbe` the p99 was 96, against 92. Twice the pace of votes after the spammers had gone changed nothing (99). A fixed pace of 3 ms gave 119, and one of 5 ms gave 92, against 94.
 The median stayed at about 42 ms in all of them, so those differences are chance, and none was kept.
 
-**Test.** `StoriesTest`.
+With the old cap on an inbox's debt it was 88 and 86 ms with seeds 1 and 3, so the fix for CON-2 may have a part, as in [NEW-PROGRESS-11](bug-new-progress-11.md).
+
+**Test.** `StoriesTest#spamRaisesTheP99ByHalfAtMost`, which is marked as a known bug. Its limit, workload and seed are unchanged, and `spam` still holds the story to its other targets.

@@ -1,0 +1,20 @@
+# NEW-PROGRESS-11: with links cut, the p99 is about 15 ms higher than before the fixes, and misses its target
+
+This is open. It is a matter of speed, and breaks none of P1 to P10.
+
+**How it shows.** The story `cut` allows a p99 of three times that of the calm. It met that at e44506e5 with three of four seeds, and now meets it with none.
+
+| Code | p99 in ms with seeds 1, 2, 3 and so on | Mean |
+|---|---|---|
+| e44506e5 | 177, 162, 183, 172 | 174 |
+| With the fixes | 186, 192, 185, 192 | 189 |
+| The same, without any `LaneProbe` (seeds 2 and 4) | 185, 181 | 183 |
+| The same, with the old `CatchUp` (seeds 2 and 4) | 182, 192 | 187 |
+| The same, with the old cap of 2 ms on an inbox's debt | 168, 188, 193, 170, 166, 199 | 181 |
+
+**Likely cause.** Since [CON-2](bug-con-2.md), a peer's inbox owes all the processor time that its messages took. Members that are cut off from a leader get its batches
+in large replies from others, and those probably now wait longer for their next turn. The scatter between seeds is as large as the effect, so this is not shown.
+
+**Why it is open.** With the old cap the test's own seed passes, but three of six seeds still miss, and one liar could again hold the replica's thread. So the fix stays.
+
+**Test.** `StoriesTest#cutLinksTripleTheP99AtMost`, which is marked as a known bug. Its limit, workload and seed are unchanged, and `cut` still holds the story to its other targets.
