@@ -14,9 +14,11 @@ Timestamps are no longer set aside in any epoch but the first ([GW-2](bug-gw-2.m
 
 Waiting for the old ID to expire would also have done for the third, but stops the producer for up to 30 minutes.
 
-**What it does not cover.** A slice that has been trimmed leaves nothing to compare with.
+**What it does not cover.** A slice that has been trimmed leaves nothing to compare with. That is the open bug NEW-KAFKA-6, which `RenumberedBatchTest#norAreTheyOnceTheyAreTrimmed` shows.
 
 **Tests.** Four more in `RenumberedBatchTest`, each of which failed before. The first way was not provoked with librdkafka itself.
 
 **Cost.** After a restart, the first batch of a new epoch takes up to 326 round trips to a member, where it took about six. Then, and after a failed batch, the second waits for the first's acknowledgement.
 A batch that begins with logged records is refused as a whole, with any new ones behind them.
+
+**Second reading.** By reading only, no kept slice can follow the new batch within one gateway process either, because the session rises whenever a slice is given up or refused. Nothing was found.
