@@ -328,3 +328,10 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-st-9](bug-st-9.md) | ST-9: one busy partition held the scrub for ever |
 | [bug-st-10](bug-st-10.md) | ST-10: the archive pass hung once the state passed 1 GiB |
 | [bug-st-11](bug-st-11.md) | ST-11: a repair accepted batches of another branch |
+
+### Checks and readings of the fixes
+
+| Page | What it records |
+|---|---|
+| [the-promise-check-after-the-fixes](the-promise-check-after-the-fixes.md) | The promise check, after the fixes |
+| [what-the-fixes-cost](what-the-fixes-cost.md) | What the fixes cost |

@@ -17,4 +17,4 @@ in large replies from others, and those probably now wait longer for their next 
 
 **Why it is open.** With the old cap the test's own seed passes, but three of six seeds still miss, and one liar could again hold the replica's thread. So the fix stays.
 
-**Test.** `StoriesTest#cutLinksTripleTheP99AtMost`, which is marked as a known bug. Its limit, workload and seed are unchanged, and `cut` still holds the story to its other targets.
+**Test.** `StoriesTest#cutLinksTripleTheP99AtMost`, which is marked as a known bug. Its limit, workload and seed are unchanged, and `cut` still holds the story to its other targets, and to a miss of a tenth at most.

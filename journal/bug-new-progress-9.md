@@ -13,4 +13,4 @@ The median stayed at about 42 ms in all of them, so those differences are chance
 
 With the old cap on an inbox's debt it was 88 and 86 ms with seeds 1 and 3, so the fix for CON-2 may have a part, as in [NEW-PROGRESS-11](bug-new-progress-11.md).
 
-**Test.** `StoriesTest#spamRaisesTheP99ByHalfAtMost`, which is marked as a known bug. Its limit, workload and seed are unchanged, and `spam` still holds the story to its other targets.
+**Test.** `StoriesTest#spamRaisesTheP99ByHalfAtMost`, which is marked as a known bug. Its limit, workload and seed are unchanged, and `spam` still holds the story to its other targets, and to a miss of a tenth at most.

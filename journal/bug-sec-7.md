@@ -17,3 +17,5 @@ for four times the limit for a handshake now ends the connection.
 **Cost.** A line that cannot carry one record of 16 KiB in 20 s between nodes, or 40 s to a client, loses its connection.
 
 **Second reading.** With either half of the fix taken out, `DamagedRecordTest` fails. By reading, a paused connection is not timed out, and a peer is blamed only for a MALFORMED close of an open connection.
+
+A third reproducer, `RepeatedPacketTest`, is not kept, and no run of it on the fix is recorded.

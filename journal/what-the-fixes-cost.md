@@ -1,0 +1,31 @@
+# What the fixes cost
+
+Each bug's page says what its own fix cost. This page has the sum.
+
+## Speed
+
+`./tally bench workloads/peak.yaml --scale 0.08 --share-verification` ran on one otherwise idle virtual machine of 32 cores, with old (e44506e5) and new (ce7be557) in turn, three times each.
+That is 20,000 messages a second to 6,000 partitions. Every run acknowledged and delivered all 1,463,473 messages, with no change of leader.
+
+| | Old | New |
+|---|---|---|
+| Brokers' CPU, s | 1,070, 1,029, 1,037 | 1,082, 1,050, 1,072 |
+| Delivery p50, ms | 26.6, 22.8, 25.0 | 25.1, 25.7, 29.3 |
+| Delivery p99, ms | 76, 40, 74 | 45, 113, 111 |
+
+The brokers' median is 3% higher. The p99 scatters too widely for three runs to show a change, but its median is worse, so one is not ruled out. Nothing was measured on separate machines.
+
+Under faults, the story `cut` has a p99 that is [about 15 ms higher](bug-new-progress-11.md). In the [promise check](the-promise-check-after-the-fixes.md), a backlog on starved cores took twice as long to clear as before,
+in one run that shared its cores. That is unexplained.
+
+## Availability
+
+- A member that may have forgotten its votes, or awaits a certificate, no longer counts towards a quorum read ([KN-1](bug-kn-1.md)).
+- `Start.end()` and the gateway's end offsets wait for a quorum ([LIB-10](bug-lib-10.md), [GW-14](bug-gw-14.md)).
+- A following group speaks up to 200 ms later in a new topic ([KN-3](bug-kn-3.md)).
+- After a recovery that loses a revocation, the credentials concerned can start no new ID in the partitions that acted on it ([FORK-6](bug-fork-6.md)).
+- `/ready` needs a member to spare ([OPS-10](bug-ops-10.md)), and a node refuses too small a heap ([NEW-COMMANDS-1](bug-new-commands-1.md)).
+
+## Formats
+
+The data folder, checkpoints and so receipts, heartbeats, recovery reports, three answers to clients and the gateway's claim have all changed. Nothing that e44506e5 wrote can be read, and old and new nodes cannot run together.
