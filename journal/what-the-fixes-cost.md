@@ -29,3 +29,7 @@ in one run that shared its cores. That is unexplained.
 ## Formats
 
 The data folder, checkpoints and so receipts, heartbeats, recovery reports, three answers to clients and the gateway's claim have all changed. Nothing that e44506e5 wrote can be read, and old and new nodes cannot run together.
+
+## Seeds
+
+On the code of ce7be557, 550 fresh seeds passed and none failed: 9100001 to 9100250 plain, and a hundred each from 9200001 with `--rosters --politics`, from 9300001 with `--groups 2`, and from 9400001 with `--amnesia --rosters`.
