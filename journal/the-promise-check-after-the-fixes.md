@@ -4,7 +4,7 @@ Before the fixes, 116 promises were listed from the project's goals and document
 records all that clients send and get back while nodes fail under load, and judges the record with a checker that uses no code of the project. The clients are the Java library, Kafka's Java client and `tally`.
 This page records its runs on the fixes. Whoever ran it wrote none of them.
 
-**In 21 finished runs, with 2,732,741 acknowledged messages, 13,930,275 deliveries, 16,534,408 messages read back from single members and 222 killed nodes, no acknowledged message was lost, doubled, altered or reordered.
+**In 23 finished runs, with 3,948,484 acknowledged messages, 16,956,627 deliveries, 24,705,480 messages read back from single members and 246 killed nodes, no acknowledged message was lost, doubled, altered or reordered.
 `dates` failed, so P8 and C1 are still broken after a clock was far ahead.**
 
 ## What was changed in the harness
@@ -22,7 +22,7 @@ This page records its runs on the fixes. Whoever ran it wrote none of them.
 
 ## The runs
 
-Every run is listed, each with a new seed, and none was repeated to make it pass. Each had eight cores, but until the last few a fourth run shared them, so the times are long. The wait is the longest for an acknowledgement while progress was promised.
+Every run is listed, each with a new seed, and none was repeated to make it pass. Each had eight cores, but at the first two commits a further run mostly shared them, so those times are long. The wait is the longest for an acknowledgement while progress was promised.
 Names in the faults' column are the lying node's faults, with the times that they fired.
 
 | Commit | Scenario | Seed | Acknowledged | Delivered | Wait | Faults | Verdict |
@@ -49,6 +49,8 @@ Names in the faults' column are the lying node's faults, with the times that the
 | 8c4ceb25 | `starve` | 41999 | 113,115 | 226,230 | 9 s | nodes killed 7, freezes 1, overloads 1, `censor` 4,048, `equivocate` 30,342, `tamper` 8,664 | Held |
 | 8c4ceb25 | `hiccups` | 24452 | 178,676 | 1,198,295 | 5 s | freezes 6, network cuts 22, restarts 7, gateways killed 7, `slow_disk` 23 | Held |
 | 8c4ceb25 | `network` | 38238 | 184,381 | 1,296,668 | 12 s | freezes 1, network cuts 9, wrong clocks 3, gateways killed 7 | Held |
+| ce7be557 | `overload` | 38270 | 1,102,809 | 2,207,224 | 48 s | freezes 2, overloads 1 | Held |
+| ce7be557 | `recovery` | 11449 | 112,934 | 819,128 | 11 s | nodes killed 24, empty disks 2, old disks 4, recoveries 2, gateways killed 6 | Held |
 
 ## What failed
 
@@ -69,7 +71,9 @@ The clients were still connecting when the first freeze came, so it does not jud
 
 **In `renumber`** the record that used to be doubled is logged once, but its producer is given an error that names its offset, as [CHK-7](bug-chk-7.md) says.
 
-**Not run:** `overload`, for want of time. No scenario has several groups, a recovery with a loss, a real full disk, a distant member, or an attack on memory.
+**In `overload`**, whose topics keep messages for 60 s, 803 publishes ended with `RECEIPT_EXPIRED`, where none did before the fixes. That says that a message was logged and has expired, which the checker cannot confirm in such a topic.
+
+**Not covered.** No scenario has several groups, a recovery with a loss, a real full disk, a distant member, or an attack on memory.
 
 ## The 116 promises
 
@@ -80,11 +84,11 @@ P1 to P10 are those of the [threat model](../docs/threat-model.md). The other le
 |---|---|---|---|---|
 | P1-P10, the ten | P1-P7, P10 | P9 (governance on full disks, and no node out of memory) | P8 | |
 | B1-B12, the other goals | B1, B3, B4, B10, B11 | B2 (the signers), B6 (retentions of seconds and minutes), B9 (the chain) | | B5, B7, B8, B12 |
-| C1-C26, the client library | C2-C7, C12, C13, C15-C22 | C8 (the same bytes), C14 (not `DIVERGED`), C25 (node keys), C26 (time never falls) | C1 | C9-C11, C23, C24 |
+| C1-C26, the client library | C2-C4, C6, C7, C12, C13, C15-C22 | C5 (unknown outcomes), C8 (the same bytes), C14 (not `DIVERGED`), C25 (node keys), C26 (time never falls) | C1 | C9-C11, C23, C24 |
 | K1-K14, the gateway | K2-K4, K6 | K1 (Java), K5 (doubles), K7 (no forged headers), K8 (not the 30 days) | | K9-K14 |
 | G1-G17, governance | | G1 (deletion and retention), G3 (taking effect), G4 (honest leaders), G5 (refusal), G7 (the default), G8 (name and receipts), G12 (not the time), G13 (node keys), G16 (the true history) | | G2, G6, G9-G11, G14, G15, G17 |
 | E1-E11, evidence and audits | E7, E10 | E1 and E4 (a sound, an altered and a truncated file), E5 and E6 (sound data), E8 (liars are named), E11 (it succeeds and verifies) | | E2, E3, E9 |
-| O1-O17, nodes and commands | O1-O6, O9 | O8 (too few cores), O15 (text), O16 (no gaps) | | O7, O10-O14, O17 |
+| O1-O17, nodes and commands | O1-O6, O8, O9 | O15 (text), O16 (no gaps) | | O7, O10-O14, O17 |
 | R1-R9, recovery beyond f | R1, R8 | R2 and R3 (without liars) | | R4-R7, R9 |
 
 C4 says that a message which fails with `OVER_QUOTA` is not logged. It holds because a message that was sent no longer fails in that way.
