@@ -4,7 +4,7 @@ Before the fixes, 116 promises were listed from the project's goals and document
 records all that clients send and get back while nodes fail under load, and judges the record with a checker that uses no code of the project. The clients are the Java library, Kafka's Java client and `tally`.
 This page records its runs on the fixes. Whoever ran it wrote none of them.
 
-**In 23 finished runs, with 3,948,484 acknowledged messages, 16,956,627 deliveries, 24,705,480 messages read back from single members and 246 killed nodes, no acknowledged message was lost, doubled, altered or reordered.
+**In 25 finished runs, with 4,402,060 acknowledged messages, 18,178,741 deliveries, 27,814,773 messages read back from single members and 269 killed nodes, no acknowledged message was lost, doubled, altered or reordered.
 `dates` failed, so P8 and C1 are still broken after a clock was far ahead.**
 
 ## What was changed in the harness
@@ -51,6 +51,8 @@ Names in the faults' column are the lying node's faults, with the times that the
 | 8c4ceb25 | `network` | 38238 | 184,381 | 1,296,668 | 12 s | freezes 1, network cuts 9, wrong clocks 3, gateways killed 7 | Held |
 | ce7be557 | `overload` | 38270 | 1,102,809 | 2,207,224 | 48 s | freezes 2, overloads 1 | Held |
 | ce7be557 | `recovery` | 11449 | 112,934 | 819,128 | 11 s | nodes killed 24, empty disks 2, old disks 4, recoveries 2, gateways killed 6 | Held |
+| ce7be557 | `forgetful` | 15505 | 61,154 | 437,270 | 11 s | nodes killed 16, empty disks 3, old disks 2, recoveries 1, key changes 2, gateways killed 3 | Held |
+| ce7be557 | `outages` | 37252 | 392,422 | 784,844 | 56 s | nodes killed 7, freezes 2 | Held |
 
 ## What failed
 
@@ -65,9 +67,10 @@ The node abstained in about 20 partitions for 95 s, and no topic could be create
 
 ## What passed, and is worth a look
 
-**`outages` was twice as slow as before the fixes.** It has 6,000 partitions, 4,000 publishers and 2,000 messages a second, with all seven nodes on four cores. After all were killed, the backlog had not cleared in 100 s, where it used to take 70.
+**The first `outages` was twice as slow as before the fixes.** It has 6,000 partitions, 4,000 publishers and 2,000 messages a second, with all seven nodes on four cores. After all were killed, the backlog had not cleared in 100 s, where it used to take 70.
 It cleared 27 s after the load stopped. The longest wait was 139 s, where it was 68, and the harness allows 180. The nodes used all four cores, and shared some with another run. So this run cannot tell a cost of the fixes from a want of processors.
 The clients were still connecting when the first freeze came, so it does not judge B7 either.
+A second run, on cores of its own, points to the processors: the backlog cleared in 66 s, and the longest wait was 56 s. With two members frozen for 20 s, the backlog was clear at the first look, 3 s after they returned.
 
 **In `renumber`** the record that used to be doubled is logged once, but its producer is given an error that names its offset, as [CHK-7](bug-chk-7.md) says.
 
@@ -77,7 +80,7 @@ The clients were still connecting when the first freeze came, so it does not jud
 
 ## The 116 promises
 
-*Held* means only that these runs did not break it. Most races are met by chance, and each scenario had one seed. The README's [known issues](../README.md#known-issues) break some promises in ways that no scenario provokes.
+*Held* means only that these runs did not break it. Most races are met by chance, and each scenario had one or two seeds. The README's [known issues](../README.md#known-issues) break some promises in ways that no scenario provokes.
 P1 to P10 are those of the [threat model](../docs/threat-model.md). The other letters number the rest of the list.
 
 | Promises | Held | Held in the part that is checked | Broken | Not checked |
