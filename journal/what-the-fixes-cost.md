@@ -16,7 +16,7 @@ That is 20,000 messages a second to 6,000 partitions. Every run acknowledged and
 The brokers' median is 3% higher. The p99 scatters too widely for three runs to show a change, but its median is worse, so one is not ruled out. Nothing was measured on separate machines.
 
 Under faults, the story `cut` has a p99 that is [about 15 ms higher](bug-new-progress-11.md). In the [promise check](the-promise-check-after-the-fixes.md), a backlog on starved cores took twice as long to clear as before,
-in one run that shared its cores. That is unexplained.
+in one run that shared its cores. With cores of its own the longest wait was 56 s, against 68 before.
 
 ## Availability
 
