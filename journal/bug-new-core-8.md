@@ -11,3 +11,5 @@ from before the recovery at those heights. The base's own certificate covers the
 **Test.** `RivalLockInAReportTest#whereItIsKeptTheLostRivalIsCertifiedNowhere`, which fails if the plan doubts nothing.
 
 **Cost.** Each base has 2 bytes more, in a plan, a survey and a `KeptHead`. If the lock is true after all, a node that did not report and whose head lies at a doubted height must be rebuilt.
+
+**Second reading.** A test showed that a further recovery dropped the doubt: see [NEW-CORE-13](bug-new-core-13.md). Another showed that readers lacked the replica's rule of rank: see [NEW-CORE-14](bug-new-core-14.md).

@@ -10,3 +10,5 @@ It verified, though some of those keys had been retired by epoch 3. With a quoru
 **Test.** The vector `epoch-falls`, in `VectorsTest` and `SecondVerifierTest`. The Java verifier accepted it before the fix.
 
 **Cost.** One more rule in the format of receipts and exports.
+
+**Second reading.** By reading only, of the Java verifier. A new batch's epoch is that of a governance height that never falls, and a later roster can only raise it, so no true chain is refused. Where the epoch falls from one certificate to the next, each is still judged by its own epoch's keys. Nothing was found.

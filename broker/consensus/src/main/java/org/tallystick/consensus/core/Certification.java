@@ -110,6 +110,10 @@ final class Certification {
         groupCommit.record(new JournalRecord.Adopted(certificate.bare()));
         noteLiveBatches(partition, path);
         certify(partition, path, certificate.leaf(), () -> certificate);
+        // A certificate from after the last change of keys stands alone, so its anchor may be made up.
+        if (certificate.anchor() != null && path.getLast().header().epoch() < epochs.lastRekeying()) {
+            partition.abstainUpTo(certificate.leaf().view(), certificate.anchorLeaf());
+        }
     }
 
     /**
@@ -119,9 +123,7 @@ final class Certification {
      */
     private boolean isBarredByRecovery(Partition partition, QuorumProof proof) {
         RecoveryBases recovery = eligibility.recovery().enacted();
-        return recovery.endsBefore(proof.leaf().view())
-                || partition.holdsLostBatches()
-                || recovery.givesUp(proof.leaf());
+        return recovery.endsBefore(proof) || partition.holdsLostBatches() || recovery.givesUp(proof);
     }
 
     /** Liars can keep a certificate from this replica, but not an honest leader's proposal. So what it prepared counts as live. */

@@ -53,6 +53,7 @@ import org.tallystick.ledger.roster.Seat;
  * attest                                          raises the last committed leaf; votes ATTEST
  * raiseLock        may enter, and may start       takes a quorum's proof as the lock
  * certify, skipTo  as raiseLock                   move the certified head
+ * abstainUpTo                                     raises the last prepared leaf to a certificate's anchor, without a vote
  * releaseUnproven  may go to STARTED or ENTERED   lets go of batches that are neither locked nor committed
  * forget, rejoin   forget stops proposing         begin and end the silence of amnesia; rejoin counts all up to that limit as asked for
  * followRecovery   may go to RESUMED or STARTED   enters a recovery's first view, silent until it holds the base; drops a lock that it gave up
@@ -332,6 +333,19 @@ public final class Partition {
         chain.certify(path);
         hasFinishedSlots = true;
         raiseLock(certificate);
+    }
+
+    /**
+     * Thieves of retired keys can name a late view for an early batch, and the replica has then started that view below its base. Its vote
+     * for a rival there could complete a lock that outranks what is committed (P1). The base does not lie above the anchor.
+     */
+    void abstainUpTo(long namedView, Leaf anchor) {
+        var last = new Leaf(id, view, anchor.height(), anchor.batchHash());
+        if (namedView == view && isStarted() && last.outranks(preparedView, preparedHeight)) {
+            preparedView = view;
+            preparedHeight = last.height();
+            record(new JournalRecord.Prepared(last));
+        }
     }
 
     /** The caller certifies the range that follows in the same step, so that the lock never lies below the certified head. */

@@ -16,6 +16,7 @@ import org.tallystick.ledger.crypto.Sha256;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.proof.KeptHead;
 import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.roster.LeaderSchedule;
 
 /**
@@ -147,6 +148,11 @@ public record RecoveryBases(
                                 || base.leavesOut(leaf.height(), leaf.batchHash()));
     }
 
+    /** Thieves of retired keys can name any view up to its anchor's for a lost batch, so the anchor must be kept too (P2). */
+    public boolean givesUp(QuorumProof proof) {
+        return givesUp(proof.leaf()) || givesUp(proof.anchorLeaf());
+    }
+
     /**
      * The bases that a batch of that view must lead to: the last recovery's, then that of the recovery in whose views this base
      * lies, and so on back to the view. A recovery that is passed over does not count, since a later one has undone it here.
@@ -177,6 +183,11 @@ public record RecoveryBases(
     /** True if the view belongs to a later recovery than this. */
     public boolean endsBefore(long view) {
         return LeaderSchedule.recoveryOf(view) > number;
+    }
+
+    /** True if the proof, or its anchor, belongs to a later recovery than this. */
+    public boolean endsBefore(QuorumProof proof) {
+        return endsBefore(Math.max(proof.leaf().view(), proof.anchorLeaf().view()));
     }
 
     public Digest digest() {

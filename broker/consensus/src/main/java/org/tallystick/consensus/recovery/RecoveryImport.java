@@ -58,7 +58,9 @@ public final class RecoveryImport {
         CertifiedRange range = next.range();
         ChainHead head = headOf(range.partition());
         List<Batch> fresh = next.after(head);
-        if (fresh.isEmpty() || bases.givesUp(range.certificate().leaf()) || !next.isProven(verifier, seat.groupId())) {
+        if (fresh.isEmpty()
+                || !next.isProven(verifier, seat.groupId())
+                || bases.givesUp(verifier.withoutNeedlessAnchor(range))) {
             return;
         }
         LogStart start = next.jumpFrom(head);

@@ -31,6 +31,7 @@ import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.ProofCache;
+import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.Verifier;
 import org.tallystick.ledger.roster.Amendment;
 import org.tallystick.ledger.roster.GroupTree;
@@ -71,11 +72,9 @@ public final class RecoveryPlanner {
         @Nullable
         CertifiedHeader reached;
 
-        /** The highest of the certificates on the way there, whose views may be made up. */
-        @Nullable
-        Leaf peak;
+        final Way way = new Way();
 
-        /** The last of them that can be a base. */
+        /** The last of the certificates on the way there that can be a base. */
         @Nullable
         CertifiedHeader supplied;
 
@@ -99,18 +98,24 @@ public final class RecoveryPlanner {
 
         /**
          * Thieves of retired keys can name any view up to its anchor's for a true batch, so only a certificate that stands alone has a
-         * rank (P1). And no node stores one that outranks the base, so none can be a base that lies behind a higher one (P8).
+         * rank (P1).
+         *
+         * @param certificate with an anchor only if it does not stand alone
          */
-        void onSupplied(CertifiedRange range, boolean standsAlone) {
-            Leaf leaf = range.certificate().leaf();
+        void onSupplied(CertifiedRange range, QuorumProof certificate, Map<Long, RecoveryBases> earlier) {
+            Leaf leaf = certificate.leaf();
             reached = CertifiedHeader.of(range, range.batches().size() - 1);
-            peak = peak == null ? leaf : higher(peak, leaf);
-            boolean mayBeBase = standsAlone && !peak.outranks(leaf);
+            way.add(leaf, earlier);
+            way.add(certificate.anchorLeaf(), earlier);
+            boolean mayBeBase = certificate.anchor() == null && way.leadsTo(leaf, earlier);
             supplied = mayBeBase ? reached : supplied;
             onShown(range.first().header());
             Leaf own = claim.head() == null ? null : claim.head().certificate().leaf();
-            isHeadSupplied |=
-                    own != null && own.batchHash().equals(leaf.batchHash()) && (mayBeBase || !peak.outranks(own));
+            isHeadSupplied |= own != null
+                    && own.batchHash().equals(leaf.batchHash())
+                    && (mayBeBase || way.leadsTo(own, earlier))
+                    && (claim.lock() == null
+                            || way.isKeptBefore(claim.lock().proof().leaf(), earlier));
         }
 
         void onShown(BatchHeader header) {
@@ -138,6 +143,7 @@ public final class RecoveryPlanner {
     private final Map<Integer, RecoveryBases> enacted = new TreeMap<>();
     private final Map<Integer, Leaf> receipts = new TreeMap<>();
     private final List<PlacementProof> placements = new ArrayList<>();
+    private @Nullable Map<Long, RecoveryBases> undisputed;
 
     public RecoveryPlanner(Roster roster, int group, int number) {
         this.roster = roster;
@@ -238,12 +244,24 @@ public final class RecoveryPlanner {
                         ? ChainHead.genesis(roster.exchange(), partition)
                         : ChainHead.at(reached.header());
                 if (!next.after(head).isEmpty()) {
-                    holding.onSupplied(
-                            next.range(),
-                            NodeReport.Claim.hasAnHonestVote(next.range().certificate(), verifier, group));
+                    holding.onSupplied(next.range(), verifier.withoutNeedlessAnchor(next.range()), undisputed());
                 }
             }
         }
+    }
+
+    /** The bases of each earlier recovery on which the reports agree. There is no plan that rests on any other. */
+    private Map<Long, RecoveryBases> undisputed() {
+        if (undisputed == null) {
+            undisputed = new TreeMap<>();
+            for (long recovery = 1; recovery < number; recovery++) {
+                RecoveryBases agreed = agreedAmong(versionsOf(recovery));
+                if (agreed != null) {
+                    undisputed.put(recovery, agreed);
+                }
+            }
+        }
+        return undisputed;
     }
 
     /** Takes the certificate of an app's receipt. It has no batches, so it can only show a loss. */
@@ -353,8 +371,8 @@ public final class RecoveryPlanner {
 
     /**
      * A lock with a retired key may be made up, though nothing here refutes it. The liars may then hold the certificate of a shorter
-     * rival, which its rank would not tell from an ancestor's (P2). Returns how many batches lie between it and the last that is known
-     * to be certified.
+     * rival, which its rank would not tell from an ancestor's (P2). That many reports hold it shows nothing, because an earlier recovery
+     * may have given it to all. Returns how many batches lie between it and the last that is known to be certified.
      */
     private int doubtedBelow(Leaf base, List<Holding> all) {
         List<Holding> holders = all.stream()
@@ -362,7 +380,6 @@ public final class RecoveryPlanner {
                         && holding.claim.lock().proof().leaf().equals(base))
                 .toList();
         if (holders.isEmpty()
-                || holders.size() > roster.group(group).maxFaulty()
                 || holders.stream().anyMatch(holding -> holding.claim.lockKeysThrough() >= roster.epoch())) {
             return 0;
         }
@@ -419,21 +436,31 @@ public final class RecoveryPlanner {
      * would make empty nodes refuse the true log, so a dispute takes f + 1 reports to settle.
      */
     private @Nullable RecoveryBases agreedBasesOf(long recovery) throws InvalidProofException {
+        Map<RecoveryBases, List<String>> versions = versionsOf(recovery);
+        RecoveryBases agreed = agreedAmong(versions);
+        check(
+                agreed != null || versions.isEmpty(),
+                "the reports disagree about what recovery " + recovery
+                        + " kept, so some of them are false. The sides are " + versions.values()
+                        + ". See docs/guides/recovery.md");
+        return agreed;
+    }
+
+    private Map<RecoveryBases, List<String>> versionsOf(long recovery) {
         var versions = new LinkedHashMap<RecoveryBases, List<String>>();
         enacted.forEach((member, known) -> known.only(recovery)
                 .ifPresent(version -> versions.computeIfAbsent(version, _ -> new ArrayList<>())
                         .add(roster.memberName(member))));
+        return versions;
+    }
+
+    private @Nullable RecoveryBases agreedAmong(Map<RecoveryBases, List<String>> versions) {
         for (Map.Entry<RecoveryBases, List<String>> version : versions.entrySet()) {
             if (versions.size() == 1
                     || version.getValue().size() > roster.group(group).maxFaulty()) {
                 return version.getKey();
             }
         }
-        check(
-                versions.isEmpty(),
-                "the reports disagree about what recovery " + recovery
-                        + " kept, so some of them are false. The sides are " + versions.values()
-                        + ". See docs/guides/recovery.md");
         return null;
     }
 

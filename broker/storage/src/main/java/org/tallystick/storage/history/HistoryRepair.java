@@ -17,7 +17,6 @@ import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.proof.CertifiedRange;
-import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.storage.archive.Block;
 import org.tallystick.storage.archive.BlockStart;
@@ -89,8 +88,7 @@ public final class HistoryRepair {
                     .equals(range.last().hash());
         }
         RecoveryBases recovery = storeState.enactedRecovery();
-        Leaf leaf = range.certificate().leaf();
-        if (recovery.endsBefore(leaf.view()) || recovery.givesUp(leaf)) {
+        if (recovery.endsBefore(range.certificate()) || recovery.givesUp(range.certificate())) {
             return true;
         }
         int partition = range.partition();

@@ -139,6 +139,10 @@ public final class CertifiedLog {
         onRecovery.run();
     }
 
+    public void changeView() {
+        view++;
+    }
+
     int recovery() {
         return recoveries.size();
     }

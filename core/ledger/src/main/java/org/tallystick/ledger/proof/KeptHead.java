@@ -3,6 +3,7 @@ package org.tallystick.ledger.proof;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
@@ -25,17 +26,19 @@ public record KeptHead(int recovery, List<Leaf> line, List<Integer> doubted) imp
 
     /** True for a batch, certified in the views of recovery {@code since}, that is surely no part of the kept log. */
     public boolean givesUp(long since, long height, Digest hash) {
-        return givesUp(since, height, hash, false);
+        return givesUp(since, height, hash, null);
     }
 
-    private boolean givesUp(long since, long height, Digest hash, boolean ifDoubted) {
+    /** @param proven if given, it is also true where that proof may be a lost rival's */
+    private boolean givesUp(long since, long height, Digest hash, @Nullable Leaf proven) {
         long number = recovery;
         for (int i = 0; i < line.size() && number > since; i++) {
             Leaf base = line.get(i);
             number = LeaderSchedule.recoveryOf(base.view());
             if (number < since
                     || height > base.height()
-                    || (ifDoubted && height < base.height() && height >= base.height() - doubted.get(i))
+                    || (proven != null && proven.outranks(base))
+                    || (proven != null && height < base.height() && height >= base.height() - doubted.get(i))
                     || (height == base.height() && !hash.equals(base.batchHash()))) {
                 return true;
             }
@@ -43,9 +46,16 @@ public record KeptHead(int recovery, List<Leaf> line, List<Integer> doubted) imp
         return false;
     }
 
-    /** True also for a certificate that may be a lost rival's. If its batch is kept, a later certificate covers that. */
+    /**
+     * True also for a certificate that may be a lost rival's: one at a doubted height, or of a later view than the base, which that view
+     * may have abandoned. If its batch is kept, a later certificate covers that.
+     */
+    public boolean givesUp(QuorumProof certificate) {
+        return givesUp(certificate.leaf()) || givesUp(certificate.anchorLeaf());
+    }
+
     public boolean givesUp(Leaf leaf) {
-        return givesUp(LeaderSchedule.recoveryOf(leaf.view()), leaf.height(), leaf.batchHash(), true);
+        return givesUp(LeaderSchedule.recoveryOf(leaf.view()), leaf.height(), leaf.batchHash(), leaf);
     }
 
     public static KeptHead read(ByteReader in) {

@@ -30,6 +30,14 @@ public record QuorumProof(
         return anchor == null && other == null ? this : new QuorumProof(phase, leaf, path, votes, other);
     }
 
+    /**
+     * What its anchor's certificate is for, or else its own leaf. An anchor does not prove the view of the certificate that rests on
+     * it, so whoever refuses a batch by its view must judge this leaf too.
+     */
+    public Leaf anchorLeaf() {
+        return anchor == null ? leaf : anchor.checkpoint().batch().certificate().leaf();
+    }
+
     /** As it is stored. An anchor is made afresh for each reader, since it too grows old. */
     public QuorumProof bare() {
         return with(null);

@@ -238,11 +238,7 @@ public final class Verifier {
         checkSubject(header, hash, proof);
         SignatureChecks.Age age = signatureChecks.verifyQuorum(header.group(), proof, header.epoch());
         check(age.through() >= header.epoch(), "a key that signed it was retired before the batch's epoch");
-        // Retired keys may be in any hands. Of more than f keys in use one is honest, and attests only what is
-        // committed.
-        boolean standsAlone = trustsRetiredKeys
-                || proof.votes().size() - age.retired()
-                        > signatureChecks.firstGroup(header.group()).maxFaulty();
+        boolean standsAlone = standsAlone(header, proof, age);
         Anchor anchor = proof.anchor();
         if (anchor != null) {
             (standsAlone ? trustingRetiredKeys() : this).verifyAnchor(anchor, header, proof.leaf());
@@ -250,6 +246,28 @@ public final class Verifier {
             throw InvalidProofException.outdated(
                     "too many of the certificate's keys are retired, and it has no anchor");
         }
+    }
+
+    /**
+     * The verified certificate, with its anchor only if it rests on that. Any other anchor may be made up, since retired keys are
+     * enough for it.
+     */
+    public QuorumProof withoutNeedlessAnchor(CertifiedRange verified) throws InvalidProofException {
+        QuorumProof proof = verified.certificate();
+        if (proof.anchor() == null) {
+            return proof;
+        }
+        BatchHeader header = verified.last().header();
+        SignatureChecks.Age age = signatureChecks.verifyQuorum(header.group(), proof, header.epoch());
+        return standsAlone(header, proof, age) ? proof.bare() : proof;
+    }
+
+    /** Retired keys may be in any hands. Of more than f keys in use one is honest, and attests only what is committed. */
+    private boolean standsAlone(BatchHeader header, QuorumProof proof, SignatureChecks.Age age)
+            throws InvalidProofException {
+        return trustsRetiredKeys
+                || proof.votes().size() - age.retired()
+                        > signatureChecks.firstGroup(header.group()).maxFaulty();
     }
 
     private void verifyAnchor(Anchor anchor, BatchHeader header, Leaf leaf) throws InvalidProofException {

@@ -215,7 +215,7 @@ final class StripedReader {
                     range.partition() == reading.cursor.partition
                             && range.first().height() == request.afterHeight + 1,
                     "the batches do not start where they were asked to");
-            reading.cursor.verifyIsKept(range.certificate().leaf());
+            reading.cursor.verifyIsKept(range.certificate());
             VerifiedRange verified = trusted.verify(range);
             int bytes = range.sizeBytes();
             stripe.fetched.add(new Fetched(verified, bytes, link.source()));

@@ -16,7 +16,7 @@ import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.KeptHead;
-import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.wire.ToNode;
 
@@ -179,6 +179,8 @@ public final class Cursor {
     public @Nullable MessageIterator onDelivered(CertifiedRange range, Message.Source source)
             throws InvalidProofException {
         require(range.partition() == partition);
+        // This comes first, because a batch of a recovery that a later one has undone contradicts the kept log too.
+        verifyIsKept(range.certificate());
         Batch first = range.first();
         long recovery = LeaderSchedule.recoveryOf(range.certificate().leaf().view());
         if (head != null
@@ -189,18 +191,17 @@ public final class Cursor {
             trusted.verifier().verify(range);
             throw diverged(Position.after(name, head));
         }
-        verifyIsKept(range.certificate().leaf());
         if (head == null) {
             verifyFirst(range);
         } else {
             trusted.verifier().verifyAfter(head, range);
         }
-        lastRecovery = Math.max(lastRecovery, recovery);
+        lastRecovery = Math.max(lastRecovery, trusted.recoveryOf(range));
         return advance(range.batches(), source);
     }
 
     /** Refuses a batch that a recovery is known to have given up. An honest member may hold one, so its server is only taken for stale. */
-    public void verifyIsKept(Leaf certified) throws InvalidProofException {
+    public void verifyIsKept(QuorumProof certified) throws InvalidProofException {
         KeptHead kept = known.keptOf(partition);
         if (kept != null && kept.givesUp(certified)) {
             throw InvalidProofException.outdated("it serves batches that recovery " + kept.recovery() + " gave up");
@@ -317,7 +318,7 @@ public final class Cursor {
         if (trim.height() <= height) {
             return Optional.empty();
         }
-        verifyIsKept(proof.batch().certificate().leaf());
+        verifyIsKept(proof.batch().certificate());
         long recovery = proof.batch().recovery();
         InvalidProofException.check(recovery >= lastRecovery, "its checkpoint is one that a recovery has given up");
         if (head != null && recovery > lastRecovery && contradicts(trim, head)) {

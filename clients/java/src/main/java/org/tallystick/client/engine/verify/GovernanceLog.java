@@ -5,14 +5,14 @@ import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.KeptHead;
-import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.QuorumProof;
 
 /** The governance log as far as it has been verified, replayed into a catalog. */
 public final class GovernanceLog {
     private final TrustedRoster trusted;
     private final Catalog catalog;
-    /** What the certificate of the last range is for. */
-    private @Nullable Leaf certified;
+    /** The certificate of the last range. */
+    private @Nullable QuorumProof certified;
     /** What f + 1 members of group 0 have said that its last recovery kept. */
     private @Nullable KeptHead kept;
 
@@ -62,11 +62,11 @@ public final class GovernanceLog {
 
     /** Applies a range, if it is certified, is the next one, and is not known to be lost. */
     public void append(CertifiedRange range) throws InvalidProofException {
-        if (kept != null && kept.givesUp(range.certificate().leaf())) {
+        if (kept != null && kept.givesUp(range.certificate())) {
             throw InvalidProofException.outdated("it serves batches that recovery " + kept.recovery() + " gave up");
         }
         trusted.verifier().verifyAfter(catalog.head(), range);
-        certified = range.certificate().leaf();
+        certified = range.certificate();
         range.batches().forEach(catalog::apply);
         trusted.learnGroups(catalog.roster());
         catalog.placements().learn(range);

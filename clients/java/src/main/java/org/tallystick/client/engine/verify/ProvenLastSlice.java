@@ -66,8 +66,7 @@ public final class ProvenLastSlice implements Inquiry {
     /** A lost slice keeps its proof, and its offset may since hold anybody's message. */
     public void setAsideWhatIsLost(ProvenHead asked) {
         KeptHead kept = asked.kept();
-        shown.removeIf(
-                one -> kept != null && kept.givesUp(one.batch.certificate().leaf()));
+        shown.removeIf(one -> kept != null && kept.givesUp(one.batch.certificate()));
     }
 
     @Override

@@ -38,6 +38,6 @@ final class RecoveryWitnesses {
     }
 
     boolean disown(CertifiedHeader proof) {
-        return agreed != null && agreed.givesUp(proof.certificate().leaf());
+        return agreed != null && agreed.givesUp(proof.certificate());
     }
 }

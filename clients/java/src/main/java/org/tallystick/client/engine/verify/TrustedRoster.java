@@ -15,6 +15,7 @@ import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.ProofCache;
 import org.tallystick.ledger.proof.Verifier;
+import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.roster.Roster;
 
 /** The keys that every proof is checked against. They change only by a proven change of a seat, or when a group is added. */
@@ -102,7 +103,13 @@ public final class TrustedRoster {
     /** Checks that a range is part of its partition's log, wherever it starts. */
     public VerifiedRange verify(CertifiedRange range) throws InvalidProofException {
         verifier.verify(range);
-        return new VerifiedRange(range);
+        return new VerifiedRange(range, recoveryOf(range));
+    }
+
+    /** The recovery in whose log a verified range is. A certificate that rests on an anchor does not prove its own view. */
+    long recoveryOf(CertifiedRange verified) throws InvalidProofException {
+        return LeaderSchedule.recoveryOf(
+                verifier.withoutNeedlessAnchor(verified).anchorLeaf().view());
     }
 
     /** What two sets of votes for one height prove against their signers, if anything. */

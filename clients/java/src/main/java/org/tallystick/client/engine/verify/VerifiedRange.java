@@ -8,23 +8,24 @@ import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.SliceProof;
-import org.tallystick.ledger.roster.LeaderSchedule;
 
 /** Linked batches whose certificate has been checked. */
 public final class VerifiedRange {
     private final CertifiedRange range;
+    private final long recovery;
 
-    VerifiedRange(CertifiedRange range) {
+    VerifiedRange(CertifiedRange range, long recovery) {
         this.range = range;
+        this.recovery = recovery;
     }
 
     public List<Batch> batches() {
         return range.batches();
     }
 
-    /** The number of the last recovery before its certificate was made, or 0. */
+    /** The number of the last recovery before its certificate, or the anchor on which that rests, was made, or 0. */
     long recovery() {
-        return LeaderSchedule.recoveryOf(range.certificate().leaf().view());
+        return recovery;
     }
 
     public boolean firstBatchHolds(long offset) {

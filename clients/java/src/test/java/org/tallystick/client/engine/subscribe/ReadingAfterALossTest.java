@@ -268,6 +268,44 @@ class ReadingAfterALossTest {
         assertThat(app.texts()).containsExactly("kept", "new", "newer");
     }
 
+    /** The base is a lock that a later view had abandoned. That view's batch is lower, and is no ancestor. */
+    @Test
+    void aLostBatchOfALaterViewIsRefusedThoughItLiesBelowTheBase() {
+        exchange.write(FIRST_ID, "locked");
+        exchange.write(FIRST_ID, "locked too");
+        List<CertifiedRange> abandoned = takeAllButTheFirst();
+        exchange.log.changeView();
+        exchange.write(FIRST_ID, "lost");
+        CertifiedRange lost = takeAllButTheFirst().get(0);
+        exchange.log.recoverWith(FIRST_ID, abandoned);
+        denyTheRecovery(lost, 0, 1);
+
+        app.subscriber().seek(FIRST, Start.beginning());
+        exchange.runFor(5000);
+
+        assertThat(app.texts()).containsExactly("kept", "locked", "locked too");
+    }
+
+    @Test
+    void aBatchOfARecoveryThatWasUndoneDoesNotStopASubscriber() {
+        exchange.write(FIRST_ID, "found again");
+        CertifiedRange found = last();
+        exchange.log.recover(FIRST_ID, 1);
+        exchange.write(FIRST_ID, "lost");
+        exchange.write(FIRST_ID, "lost too");
+        CertifiedRange lost = takeAllButTheFirst().get(1);
+        exchange.log.recoverWith(FIRST_ID, List.of(found));
+        app.subscriber().seek(FIRST, Start.beginning());
+        exchange.runFor(1000);
+
+        homeDelivers(lost);
+        exchange.write(FIRST_ID, "new");
+        exchange.runFor(5000);
+
+        assertThat(app.errors).isEmpty();
+        assertThat(app.texts()).containsExactly("kept", "found again", "new");
+    }
+
     @Test
     void aPartitionThatIsResumedStillRefusesTheLostBranch() {
         CertifiedRange lost = loseOneBatch();
@@ -352,6 +390,13 @@ class ReadingAfterALossTest {
         exchange.log.recover(FIRST_ID, 1);
         exchange.write(FIRST_ID, "new");
         return lost;
+    }
+
+    private List<CertifiedRange> takeAllButTheFirst() {
+        List<CertifiedRange> log = exchange.log.of(FIRST_ID);
+        List<CertifiedRange> taken = List.copyOf(log.subList(1, log.size()));
+        log.subList(1, log.size()).clear();
+        return taken;
     }
 
     /** These members know of no recovery, and their log ends in the lost batch. */

@@ -1,0 +1,193 @@
+package org.tallystick.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tallystick.consensus.LeakedKeys.GROUP;
+import static org.tallystick.consensus.LeakedKeys.HOME;
+import static org.tallystick.consensus.LeakedKeys.LASTING;
+import static org.tallystick.consensus.LeakedKeys.LYING_LEADER;
+import static org.tallystick.consensus.LeakedKeys.PARTITION;
+import static org.tallystick.consensus.MemoryExchange.MEMBERS;
+import static org.tallystick.consensus.MemoryExchange.SECOND;
+
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallystick.consensus.durable.History;
+import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.consensus.durable.RecoveredState;
+import org.tallystick.consensus.message.Heartbeat;
+import org.tallystick.consensus.message.Proposal;
+import org.tallystick.consensus.message.RecoveryBases;
+import org.tallystick.consensus.recovery.NodeReport;
+import org.tallystick.consensus.recovery.RecoveryImport;
+import org.tallystick.consensus.recovery.RecoveryPlanner;
+import org.tallystick.consensus.recovery.StoppedReplica;
+import org.tallystick.consensus.recovery.SuppliedRange;
+import org.tallystick.ledger.governance.ApprovedRecovery;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.proof.CertifiedHeader;
+import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.roster.Seat;
+
+/** An anchor proves a batch, and not its certificate's view. Thieves of three retired keys can name any view up to the anchor's. */
+class ForgedViewsTest {
+    private static final RecoveryBases KEPT_NOTHING = new RecoveryBases(1, List.of());
+    private static final int VICTIM = 5;
+
+    private final LeakedKeys rig = new LeakedKeys();
+    private final MemoryExchange exchange = rig.exchange;
+
+    /** In view 0 the first batch is one that recovery 1 gave up, so enacting passes over it, and over all that follows (P8). */
+    @Test
+    void noBaseLiesBehindACertificateThatAnEarlierRecoveryGaveUp() throws InvalidProofException {
+        writeALogAfterRecovery1();
+        RecoveryPlanner planner = plannerWithTheHeadOf(LYING_LEADER);
+        planner.addSupplied(LYING_LEADER, new SuppliedRange(null, rig.firstBatchIn(0)));
+        supplyTheLog(planner, LYING_LEADER);
+
+        RecoveryPlanner.Outcome outcome = planner.plan();
+        assertThat(outcome.bases().of(PARTITION).height()).isZero();
+        assertThat(outcome.unsupplied()).containsExactly(LYING_LEADER);
+    }
+
+    @Test
+    void butTheTrueCertificatesLeadToOneThatIsThenEnacted() throws InvalidProofException {
+        writeALogAfterRecovery1();
+        RecoveryPlanner planner = plannerWithTheHeadOf(HOME);
+        supplyTheLog(planner, HOME);
+
+        RecoveryPlanner.Outcome outcome = planner.plan();
+        assertThat(outcome.bases().of(PARTITION).leaf())
+                .isEqualTo(rig.log().getLast().certificate().leaf());
+        assertThat(enactedOnAnEmptyDisk(
+                        outcome, rig.log().stream().map(rig::anchored).toList()))
+                .hasSameSizeAs(rig.log());
+    }
+
+    /** Recovery 2 finds an old backup, which recovery 1 had to do without, and nothing of what was written since (P2). */
+    @Test
+    void aLostBatchDoesNotPassForAnAncestorOfTheBase() throws InvalidProofException {
+        List<Batch> found = rig.rivals(2);
+        var backup = new CertifiedRange(found, rig.proof(Phase.ATTEST, Leaf.of(0, found.getLast()), LASTING));
+        writeALogAfterRecovery1();
+        CertifiedRange lost = rig.firstBatchIn(0);
+        RecoveryPlanner planner = rig.planner(
+                2, KEPT_NOTHING, Map.of(HOME, new NodeReport.Claim(PARTITION, CertifiedHeader.of(backup, 1), null)));
+        planner.addSupplied(HOME, new SuppliedRange(null, backup));
+        RecoveryPlanner.Outcome outcome = planner.plan();
+
+        rig.restartEmptyAfter(outcome.bases());
+        rig.show(VICTIM, lost);
+
+        assertThat(rig.node(VICTIM).log(PARTITION)).as("what a node certifies").isEmpty();
+        assertThat(enactedOnAnEmptyDisk(outcome, List.of(lost, backup)))
+                .as("what enacting stores")
+                .containsExactly(backup.certificate().leaf());
+        assertThat(Objects.requireNonNull(outcome.bases().keptOf(PARTITION)).givesUp(lost.certificate()))
+                .as("a reader refuses it")
+                .isTrue();
+    }
+
+    /** It would otherwise take its head for a lost one when it hears of the recovery, and never vote there again (P8). */
+    @Test
+    void aWipedNodeTakesNothingThatIsAnchoredInARecoveryWhichItDoesNotKnow() {
+        writeALogAfterRecovery1();
+        exchange.network = (from, to, sent) -> from.seat.groupId() != GROUP || to != VICTIM;
+        exchange.start(GROUP, VICTIM, List.of());
+        exchange.runFor(2 * SECOND);
+
+        rig.show(VICTIM, rig.firstBatchIn(0));
+
+        assertThat(rig.node(VICTIM).log(PARTITION)).isEmpty();
+    }
+
+    /**
+     * A member that has been cut off is shown the first batch in the present view. A vote for a rival of the second would be the honest
+     * one in a lock that outranks the true second batch, which is of an earlier view (P1).
+     */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMemberThatIsBehindPreparesNothingBelowTheAnchor(boolean restarts) {
+        exchange.network = (from, to, sent) -> from.seat.groupId() != GROUP || to != VICTIM;
+        exchange.hearsParent = node -> node.member != VICTIM;
+        rig.publish(0);
+        rig.publish(1);
+        exchange.start(GROUP, LYING_LEADER, rig.node(LYING_LEADER).journal());
+        exchange.runFor(2 * SECOND);
+        rig.retireThreeKeys();
+        long view = rig.log().getLast().certificate().leaf().view();
+        assertThat(view).isGreaterThan(rig.log().get(1).certificate().leaf().view());
+
+        rig.show(VICTIM, rig.firstBatchIn(view));
+        assertThat(rig.node(VICTIM).height(PARTITION)).isEqualTo(1);
+        if (restarts) {
+            exchange.runFor(SECOND);
+            exchange.network =
+                    (from, to, sent) -> from.seat.groupId() != GROUP || to != VICTIM || sent instanceof Heartbeat;
+            exchange.start(GROUP, VICTIM, rig.node(VICTIM).journal());
+            exchange.runFor(2 * SECOND);
+        }
+        Batch rival = rig.rivalAfter(rig.log().getFirst().first().head(), 0);
+        rig.node(LYING_LEADER)
+                .deliver(
+                        VICTIM,
+                        new Proposal(List.of(new Proposal.Entry(
+                                view, rival, List.of(rig.message("rival", 0).authenticator())))));
+        exchange.runFor(SECOND / 10);
+
+        assertThat(rig.node(VICTIM).journal()).doesNotContain(new JournalRecord.Prepared(Leaf.of(view, rival)));
+    }
+
+    private void writeALogAfterRecovery1() {
+        rig.restartEmptyAfter(KEPT_NOTHING);
+        rig.publish(0);
+        rig.retireThreeKeys();
+    }
+
+    private RecoveryPlanner plannerWithTheHeadOf(int member) throws InvalidProofException {
+        var claim = new NodeReport.Claim(PARTITION, CertifiedHeader.of(rig.log().getLast(), 0), null);
+        return rig.planner(2, KEPT_NOTHING, Map.of(member, claim));
+    }
+
+    private void supplyTheLog(RecoveryPlanner planner, int member) throws InvalidProofException {
+        for (CertifiedRange range : rig.log()) {
+            planner.addSupplied(member, new SuppliedRange(null, rig.anchored(range)));
+        }
+    }
+
+    /** Returns what the stored certificates are for. */
+    private List<Leaf> enactedOnAnEmptyDisk(RecoveryPlanner.Outcome outcome, List<CertifiedRange> supplied)
+            throws InvalidProofException {
+        var approvals = IntStream.range(0, MEMBERS)
+                .mapToObj(member -> ApprovedRecovery.Approval.sign(
+                        exchange.roster.exchange(), exchange.authorityOf(member), member, outcome.plan()))
+                .toList();
+        var journal = new ArrayList<JournalRecord>();
+        RecoveredState empty = new ReplayedJournal(exchange.roster.exchange(), List.of()).state();
+        // An empty disk's history is never read.
+        var history = (History) Proxy.newProxyInstance(
+                History.class.getClassLoader(), new Class<?>[] {History.class}, (_, method, _) -> {
+                    throw new AssertionError(method);
+                });
+        RecoveryImport into = new StoppedReplica(
+                        new Seat(exchange.roster, GROUP, VICTIM), empty, journal::addAll, history)
+                .enact(new ApprovedRecovery(outcome.plan(), approvals), outcome.bases());
+        for (CertifiedRange range : supplied) {
+            into.addSupplied(new SuppliedRange(null, range));
+        }
+        into.finish();
+        return journal.stream()
+                .filter(JournalRecord.Adopted.class::isInstance)
+                .map(record -> ((JournalRecord.Adopted) record).proof().leaf())
+                .toList();
+    }
+}
