@@ -56,11 +56,16 @@ class LiarsTest {
                 publisher.publishToEach(partitions);
             }
 
+            // A liar may withhold the governance log from a newcomer. That proves nothing, so the newcomer may leave
+            // without accusing it. Only a subscriber that gets as far as the messages is sure to be shown a forgery.
+            var informed = recordedExchange.subscriber(4, ClientOptions.DEFAULT).knowingTheTopics();
+
             recordedExchange.during(recordedExchange.begin(Fault.TAMPER, LIARS), () -> {
                 try (var captive = recordedExchange
                                 .subscriber(1, ClientOptions.DEFAULT.withOnlyMember(1))
                                 .fromStart(partitions);
-                        var free = recordedExchange
+                        var free = informed.fromStart(partitions);
+                        var newcomer = recordedExchange
                                 .subscriber(4, ClientOptions.DEFAULT)
                                 .fromStart(partitions)) {
                     Wait.until("the captive subscriber had noticed", () -> {
@@ -76,6 +81,15 @@ class LiarsTest {
                             .filteredOn(change -> change.reason() == MemberChange.Reason.LYING)
                             .extracting(MemberChange::member)
                             .isNotEmpty()
+                            .isSubsetOf(LIARS);
+
+                    newcomer.awaitOffsets(recordedExchange.acknowledgedEnds());
+                    assertThat(newcomer.memberChanges)
+                            .extracting(MemberChange::member)
+                            .contains(4);
+                    assertThat(newcomer.memberChanges)
+                            .filteredOn(change -> change.reason() == MemberChange.Reason.LYING)
+                            .extracting(MemberChange::member)
                             .isSubsetOf(LIARS);
                 }
             });

@@ -61,6 +61,12 @@ final class RecordedSubscriber implements MessageHandler, AutoCloseable {
                 ClientOptions.DEFAULT.withOnlyMember(member));
     }
 
+    /** Reads the governance log now, so that it need not when it subscribes. */
+    RecordedSubscriber knowingTheTopics() {
+        Wait.on(client.listTopics());
+        return this;
+    }
+
     RecordedSubscriber fromStart(List<TopicPartition> partitions) {
         partitions.forEach(partition -> seek(partition, Start.beginning(), 0));
         return this;
