@@ -169,6 +169,7 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-chk-7](bug-chk-7.md) | CHK-7: Kafka's Java producer doubled a record after it had given up on another |
 | [bug-ci-1](bug-ci-1.md) | CI-1: `kcat -L` now and then had no metadata within 5 s |
 | [bug-ci-2](bug-ci-2.md) | CI-2: killing several nodes at once deadlocked the benchmark, and keepers then killed strangers |
+| [bug-ci-3](bug-ci-3.md) | CI-3: one time in ten, a subscriber left a tampering member without naming it |
 | [bug-con-1](bug-con-1.md) | CON-1: a wiped member voted again in a partition that it had forgotten |
 | [bug-con-2](bug-con-2.md) | CON-2: one liar stalled the group with messages that each held the replica's thread for seconds |
 | [bug-con-3](bug-con-3.md) | CON-3: after a recovery, no node could catch up across a trim point |
