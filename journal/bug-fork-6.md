@@ -15,6 +15,6 @@ lacks that very batch, those credentials may begin no row in that partition. It 
 **Tests.** `LostRevocationTest` for a revocation and a retirement, though not a deletion, `EndedRowsTest` for a second decision after the loss, and `SequencerTest#norIfARecoveryHasLostThatRevocation`.
 
 **Cost.** The format of a checkpoint changed: 4 bytes more, and 57 for each such member. After such a loss, the bar falls on a whole credential, and by chance on one in 64 of that member's others for each one in the set.
-The refusal is `FORBIDDEN`, which the library believes only once the decision has been repeated, so until then its messages time out. A new credential mends it. Without a loss nothing is barred.
+The refusal is `FORBIDDEN`, which the library believes only once the decision has been repeated, so until then its messages time out. A new credential mends it. Without a loss nothing is barred. The other credentials are a known issue: see [NEW-CORE-17](bug-new-core-17.md).
 
 **Second reading.** By reading only, also for group 0 once its log has grown back: the bar goes by the chain hash, so a regrown height does not lift it. It outlasts a jump, because the batch after a trim point is the checkpoint that carries it. Nothing was found.

@@ -8,6 +8,7 @@
 recover under the roster of the backups. The guide has the steps.
 
 **Test.** `OldBackupsInARecoveryTest#noPlanLosesAChangeOfTheRoster`. `RecoveryFromBeforeARosterChangeTest`, the reproducer on real processes, passed once on the fix and is left out.
+`BackToTheEpochOfTheBackupsTest` follows the guide's way back on real processes, from the refusal to the repeated change.
 
 **Cost.** Such a recovery is refused, where it used to seem to work.
 

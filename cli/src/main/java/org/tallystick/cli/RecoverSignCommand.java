@@ -187,7 +187,7 @@ final class RecoverSignCommand implements Callable<Integer> {
                 || doesWithoutOtherGroups) {
             return;
         }
-        if (roster.groups().size() > 1 || (charters != null && Files.exists(CharterFile.pathIn(charters, 1)))) {
+        if (review.hasOtherGroups() || (charters != null && Files.exists(CharterFile.pathIn(charters, 1)))) {
             throw new CommandException(
                     "Nothing was signed, because the plan may lose decisions that other groups have acted on,"
                             + " and those could then take no more. Each member stops one of its nodes in another group, runs `tally recover supply`"

@@ -6,37 +6,27 @@ import static org.tallystick.consensus.LeakedKeys.HOME;
 import static org.tallystick.consensus.LeakedKeys.LASTING;
 import static org.tallystick.consensus.LeakedKeys.LYING_LEADER;
 import static org.tallystick.consensus.LeakedKeys.PARTITION;
-import static org.tallystick.consensus.MemoryExchange.MEMBERS;
 import static org.tallystick.consensus.MemoryExchange.SECOND;
 
-import java.lang.reflect.Proxy;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.tallystick.consensus.durable.History;
 import org.tallystick.consensus.durable.JournalRecord;
-import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.RecoveryBases;
 import org.tallystick.consensus.recovery.NodeReport;
-import org.tallystick.consensus.recovery.RecoveryImport;
 import org.tallystick.consensus.recovery.RecoveryPlanner;
-import org.tallystick.consensus.recovery.StoppedReplica;
 import org.tallystick.consensus.recovery.SuppliedRange;
-import org.tallystick.ledger.governance.ApprovedRecovery;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.Phase;
-import org.tallystick.ledger.roster.Seat;
 
 /** An anchor proves a batch, and not its certificate's view. Thieves of three retired keys can name any view up to the anchor's. */
 class ForgedViewsTest {
@@ -167,24 +157,11 @@ class ForgedViewsTest {
     /** Returns what the stored certificates are for. */
     private List<Leaf> enactedOnAnEmptyDisk(RecoveryPlanner.Outcome outcome, List<CertifiedRange> supplied)
             throws InvalidProofException {
-        var approvals = IntStream.range(0, MEMBERS)
-                .mapToObj(member -> ApprovedRecovery.Approval.sign(
-                        exchange.roster.exchange(), exchange.authorityOf(member), member, outcome.plan()))
-                .toList();
-        var journal = new ArrayList<JournalRecord>();
-        RecoveredState empty = new ReplayedJournal(exchange.roster.exchange(), List.of()).state();
-        // An empty disk's history is never read.
-        var history = (History) Proxy.newProxyInstance(
-                History.class.getClassLoader(), new Class<?>[] {History.class}, (_, method, _) -> {
-                    throw new AssertionError(method);
-                });
-        RecoveryImport into = new StoppedReplica(
-                        new Seat(exchange.roster, GROUP, VICTIM), empty, journal::addAll, history)
-                .enact(new ApprovedRecovery(outcome.plan(), approvals), outcome.bases());
-        for (CertifiedRange range : supplied) {
-            into.addSupplied(new SuppliedRange(null, range));
-        }
-        into.finish();
+        List<JournalRecord> journal = rig.enact(
+                VICTIM,
+                List.of(),
+                outcome,
+                supplied.stream().map(range -> new SuppliedRange(null, range)).toList());
         return journal.stream()
                 .filter(JournalRecord.Adopted.class::isInstance)
                 .map(record -> ((JournalRecord.Adopted) record).proof().leaf())

@@ -3,11 +3,14 @@ package org.tallystick.consensus;
 import static org.tallystick.consensus.MemoryExchange.MEMBERS;
 import static org.tallystick.consensus.MemoryExchange.SECOND;
 
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.tallystick.consensus.MemoryExchange.Node;
+import org.tallystick.consensus.durable.History;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.HistoryQuery;
@@ -15,9 +18,13 @@ import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.RecoveryBases;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.recovery.NodeReport;
+import org.tallystick.consensus.recovery.RecoveryImport;
 import org.tallystick.consensus.recovery.RecoveryPlanner;
+import org.tallystick.consensus.recovery.StoppedReplica;
+import org.tallystick.consensus.recovery.SuppliedRange;
 import org.tallystick.ledger.crypto.InclusionProof;
 import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.governance.ApprovedRecovery;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
@@ -34,6 +41,7 @@ import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.SignedVote;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.roster.Seat;
 
 /** One partition of a following group, in which two liars come to hold the retired keys of three other members. */
 final class LeakedKeys {
@@ -58,7 +66,11 @@ final class LeakedKeys {
             .toList();
 
     LeakedKeys() {
-        exchange.govern(new CreateTopic("topic", 2, Retention.DEFAULT, false, 2));
+        this(Retention.DEFAULT);
+    }
+
+    LeakedKeys(Retention retention) {
+        exchange.govern(new CreateTopic("topic", 2, retention, false, 2));
     }
 
     Node node(int member) {
@@ -161,6 +173,34 @@ final class LeakedKeys {
                             new JournalRecord.Counter(counter)));
         }
         exchange.runFor(2 * SECOND);
+    }
+
+    /** Returns what that disk holds afterwards. Its member has reported from it, so it is excused. */
+    List<JournalRecord> enact(
+            int member, List<JournalRecord> disk, RecoveryPlanner.Outcome outcome, List<SuppliedRange> supplied)
+            throws InvalidProofException {
+        var approvals = IntStream.range(0, MEMBERS)
+                .mapToObj(signer -> ApprovedRecovery.Approval.sign(
+                        founding.exchange(), exchange.authorityOf(signer), signer, outcome.plan()))
+                .toList();
+        var journal = new ArrayList<>(disk);
+        var replayed = new ReplayedJournal(founding.exchange(), disk);
+        // Enacting reads only the head, from a history that is not trimmed.
+        var history = (History) Proxy.newProxyInstance(
+                History.class.getClassLoader(),
+                new Class<?>[] {History.class},
+                (_, _, arguments) ->
+                        Optional.ofNullable(replayed.logs().get(arguments[0])).map(List::getLast));
+        RecoveryImport into = new StoppedReplica(
+                        new Seat(exchange.roster, GROUP, member), replayed.state(), journal::addAll, history)
+                .enact(new ApprovedRecovery(outcome.plan(), approvals), outcome.bases());
+        for (SuppliedRange range : supplied) {
+            into.addSupplied(range);
+        }
+        into.finish();
+        journal.add(new JournalRecord.Counter(
+                Statement.Progress.counterAt(exchange.roster.keyEpoch(GROUP, member), exchange.wallMillis() + 1)));
+        return journal;
     }
 
     /** With a report from every member, of which those that are not listed claim nothing. */

@@ -40,8 +40,9 @@ import org.tallystick.ledger.roster.Roster;
  * @param number that of the recovery
  * @param counter above every counter that the node signed before, whether or not its disk remembers them
  * @param claims by rising partition, leaving out the empty ones
- * @param enacted the last recovery that the node knows. This alone is its bare word
+ * @param enacted the last recovery that the node knows. This is its bare word
  * @param lastPlaced in group 0, the last placement that its governance log states, or null if there is none
+ * @param knowsOtherGroups in group 0, whether its governance log has more groups than that. This too is its bare word
  */
 public record NodeReport(
         int group,
@@ -50,7 +51,8 @@ public record NodeReport(
         long counter,
         List<Claim> claims,
         RecoveryBases enacted,
-        @Nullable PlacementProof lastPlaced)
+        @Nullable PlacementProof lastPlaced,
+        boolean knowsOtherGroups)
         implements Encodable {
     /**
      * @param head the last certified batch, or null if there is none
@@ -178,7 +180,7 @@ public record NodeReport(
     }
 
     public NodeReport(int group, int member, int number, long counter, List<Claim> claims, RecoveryBases enacted) {
-        this(group, member, number, counter, claims, enacted, null);
+        this(group, member, number, counter, claims, enacted, null, false);
     }
 
     public WithSignature signedBy(SigningKey nodeKey, Digest exchange) {
@@ -198,7 +200,8 @@ public record NodeReport(
                 in.u64(),
                 in.list(Catalog.MAX_PARTITIONS_PER_GROUP + 1, Claim::read),
                 RecoveryBases.read(in),
-                in.optional(PlacementProof::read));
+                in.optional(PlacementProof::read),
+                in.bool());
     }
 
     @Override
@@ -209,6 +212,7 @@ public record NodeReport(
                 .i64(counter)
                 .list(claims)
                 .put(enacted)
-                .optional(lastPlaced);
+                .optional(lastPlaced)
+                .bool(knowsOtherGroups);
     }
 }

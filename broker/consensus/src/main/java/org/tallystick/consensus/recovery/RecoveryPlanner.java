@@ -144,6 +144,7 @@ public final class RecoveryPlanner {
     private final Map<Integer, Leaf> receipts = new TreeMap<>();
     private final List<PlacementProof> placements = new ArrayList<>();
     private @Nullable Map<Long, RecoveryBases> undisputed;
+    private boolean hasOtherGroups;
 
     public RecoveryPlanner(Roster roster, int group, int number) {
         this.roster = roster;
@@ -175,6 +176,7 @@ public final class RecoveryPlanner {
         addPlacement(report.lastPlaced());
         reporters.put(member, new RecoveryPlan.Reporter(member, report.counter(), digest));
         enacted.put(member, report.enacted());
+        hasOtherGroups |= report.knowsOtherGroups();
         verified.forEach(holding -> holdings.computeIfAbsent(holding.stated.partition(), _ -> new ArrayList<>())
                 .add(holding));
     }
@@ -194,6 +196,11 @@ public final class RecoveryPlanner {
 
     public int reporters() {
         return reporters.size();
+    }
+
+    /** One report's word is enough, since it only makes the authorities ask for those groups' copies of the governance log. */
+    public boolean hasOtherGroups() {
+        return hasOtherGroups;
     }
 
     public boolean hasReportOf(int member) {

@@ -98,8 +98,21 @@ public final class StoppedReplica {
         PlacementProof lastPlaced = seat.ordersGovernance() ? lastPlaced() : null;
         journal.appendAndSync(List.of(new JournalRecord.RecoveryStatus(number, reportCounter, status.enacted())));
         return new NodeReport(
-                        seat.groupId(), seat.member(), number, reportCounter, claims, status.enacted(), lastPlaced)
+                        seat.groupId(),
+                        seat.member(),
+                        number,
+                        reportCounter,
+                        claims,
+                        status.enacted(),
+                        lastPlaced,
+                        seat.ordersGovernance() && knowsOtherGroups())
                 .signedBy(nodeKey, seat.roster().exchange());
+    }
+
+    private boolean knowsOtherGroups() {
+        var catalog = new Catalog(seat.roster());
+        governance.forEach(catalog::apply);
+        return catalog.roster().groups().size() > 1;
     }
 
     private @Nullable PlacementProof lastPlaced() {

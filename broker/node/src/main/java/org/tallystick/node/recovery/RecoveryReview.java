@@ -30,6 +30,7 @@ public final class RecoveryReview {
     private final Map<Integer, String> shortcomings = new TreeMap<>();
     private final Map<Path, String> receiptsLeftOut = new TreeMap<>();
     private final List<Integer> governanceCopies = new ArrayList<>();
+    private final boolean hasOtherGroups;
 
     /**
      * @param rosterWith gives the roster with the groups up to the one named
@@ -52,6 +53,7 @@ public final class RecoveryReview {
         folder = new RecoveryFolder(path, roster);
         var planner = new RecoveryPlanner(roster, own.group(), own.number());
         Map<Integer, String> invalid = folder.addReportsTo(planner);
+        hasOtherGroups = roster.groups().size() > 1 || planner.hasOtherGroups();
         var badSupplies = new TreeMap<Integer, String>();
         for (int member : folder.membersWith(RecoveryFolder.Kind.BATCHES)) {
             folder.read(
@@ -133,6 +135,11 @@ public final class RecoveryReview {
     /** The members that have reported, and have also supplied a valid copy of the governance log from another group. */
     public List<Integer> governanceCopies() {
         return List.copyOf(governanceCopies);
+    }
+
+    /** True if the roster has more than one group, or any report says that one was added. */
+    public boolean hasOtherGroups() {
+        return hasOtherGroups;
     }
 
     /** By file, why a receipt shows nothing about this recovery. */

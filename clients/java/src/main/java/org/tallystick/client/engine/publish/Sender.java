@@ -284,6 +284,10 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
         }
         if (reason == Refusal.FORBIDDEN) {
             denials.check(sequencer.partition, Right.PUBLISH, publisher, sequencer, sequencer::onForbidden);
+            // A message times out on this only if the governance log does not bear it out.
+            results.blame(trusted.memberName(from.member)
+                    + " says that this app may not publish there. If a recovery has lost decisions, the partition may have"
+                    + " barred its credential: issue it a new one");
         } else if (reason == Refusal.ID_EXPIRED && ids.mayHaveExpired(publisher, sequencer.partition)) {
             resolverOf(sequencer).ask();
         } else if (reason == Refusal.ID_EXPIRED) {

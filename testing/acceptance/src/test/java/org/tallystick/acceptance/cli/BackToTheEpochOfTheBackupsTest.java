@@ -1,0 +1,80 @@
+package org.tallystick.acceptance.cli;
+
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Follows "A lost change of the roster" in docs/guides/recovery.md. Every backup is from before a change of one node's keys. */
+@Timeout(900)
+class BackToTheEpochOfTheBackupsTest {
+    private static final int ROTATED = 1;
+
+    @TempDir
+    private Path folder;
+
+    @Test
+    void theMembersRecoverThereAndRepeatTheChange() throws IOException {
+        try (var exchange = new SmallExchange(folder)) {
+            exchange.tally("topic create releases --partitions 1").succeeded();
+            exchange.start("publish releases").type("kept\n").finish().succeeded();
+            exchange.nodes.killAll();
+            for (int member = 0; member < SmallExchange.MEMBERS; member++) {
+                copy(exchange.files.dataFolder(member), folder.resolve("backup-" + member));
+            }
+            String configuration = Files.readString(exchange.files.configFile(ROTATED));
+            exchange.nodes.startAll();
+            exchange.rotateNodeKeys(ROTATED);
+            exchange.nodes.killAll();
+
+            Files.copy(folder.resolve("latest.json"), exchange.files.rosterFile(), REPLACE_EXISTING);
+            restoreAndReport(exchange, 1);
+            exchange.as(0, "recover sign recovery-1").failedSaying("A lost change of the roster");
+
+            Files.copy(folder.resolve("founding.json"), exchange.files.rosterFile(), REPLACE_EXISTING);
+            Files.copy(folder.resolve("founding.json"), folder.resolve("latest.json"), REPLACE_EXISTING);
+            Files.writeString(exchange.files.configFile(ROTATED), configuration);
+            Files.delete(folder.resolve("next.key"));
+            Files.delete(folder.resolve("next.pub"));
+            restoreAndReport(exchange, 2);
+            for (int member = 0; member < SmallExchange.MEMBERS; member++) {
+                exchange.as(member, "recover sign recovery-2").succeeded();
+            }
+            for (int member = 0; member < SmallExchange.MEMBERS; member++) {
+                exchange.tally("recover enact " + exchange.files.configFile(member) + " recovery-2")
+                        .succeeded();
+            }
+            exchange.nodes.startAll();
+
+            exchange.forgetProposals();
+            exchange.rotateNodeKeys(ROTATED);
+            exchange.start("publish releases").type("new\n").finish().succeeded();
+            assertThat(exchange.tally("subscribe releases --from-beginning --max 2")
+                            .out())
+                    .containsSubsequence("kept", "new");
+        }
+    }
+
+    private void restoreAndReport(SmallExchange exchange, int number) throws IOException {
+        for (int member = 0; member < SmallExchange.MEMBERS; member++) {
+            Files.move(exchange.files.dataFolder(member), folder.resolve("aside-" + number + "-" + member));
+            copy(folder.resolve("backup-" + member), exchange.files.dataFolder(member));
+            exchange.tally("recover report " + exchange.files.configFile(member) + " recovery-" + number + " --number "
+                            + number)
+                    .succeeded();
+        }
+    }
+
+    private void copy(Path from, Path to) {
+        TallyProcess.start(folder, Map.of(), List.of("cp", "-a", from.toString(), to.toString()))
+                .finish()
+                .succeeded();
+    }
+}
