@@ -255,7 +255,14 @@ public final class Replica {
         }
         badSignatures.raise(inspected);
         switch (inspected.message()) {
-            case Relay _ -> inspected.slices().forEach(slice -> requests.add(slice, sender));
+            case Relay relay -> {
+                inspected.slices().forEach(slice -> requests.add(slice, sender));
+                if (!relay.isLate()) {
+                    relay.submissions()
+                            .forEach(each ->
+                                    partitions.ifHosted(each.slice().header().partition(), pacemaker::onRelayed));
+                }
+            }
             case BadSignature _ -> {}
             case CheckpointsWanted wanted -> checkpointSchedule.onWanted(wanted);
             case Proposal proposal -> {

@@ -66,6 +66,11 @@ public final class ViewVotes {
         return count;
     }
 
+    public boolean complainsOf(int member, long view, long notBefore) {
+        Ask ask = asks[member];
+        return ask != null && ask.blames && ask.at >= notBefore && ask.view > view;
+    }
+
     /** The highest view that so many members support, or {@code least}. */
     long highestWith(int supporters, long least, long notBefore) {
         long highest = least;

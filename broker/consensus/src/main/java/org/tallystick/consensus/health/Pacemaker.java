@@ -247,6 +247,20 @@ public final class Pacemaker {
         }
     }
 
+    /** The sender may take this replica for the leader. Until the present view has a certificate, nothing else would tell it. */
+    public void onRelayed(Partition partition) {
+        if (!partition.isLeader()
+                && partition.view() > 0
+                && timeout.timesOf(partition).certifiedAt <= timeout.timesOf(partition).viewEnteredAt) {
+            remindOfView(partition);
+        }
+    }
+
+    /** True if the leader has lately said that the present view is over. This replica may have missed the next. */
+    public boolean hasLeaderLeft(Partition partition) {
+        return partition.viewVotes().complainsOf(partition.leader(), partition.view(), oldestLiveAsk(partition));
+    }
+
     /**
      * True if this replica keeps planning another view, to no avail. The asker may be in an earlier view than it. A complaint would
      * bring that member along, but a plan supports no view but its own, so in an idle partition the two would never meet.

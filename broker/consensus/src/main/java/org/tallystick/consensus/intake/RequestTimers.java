@@ -158,7 +158,8 @@ public final class RequestTimers {
                 queues.remove();
             } else {
                 queue.wasStuck = queue.wasStuck || isStuck(queue);
-                boolean isDoubtful = queue.wasStuck || lateness.ownsUpToStrain(leader);
+                boolean isDoubtful =
+                        queue.wasStuck || lateness.ownsUpToStrain(leader) || pacemaker.hasLeaderLeft(queue.partition);
                 if (!isDoubtful || (doubtful.add(queue.partition) && doubtful.size() >= STUCK_TO_COUNT)) {
                     oldest = Math.max(oldest, waited);
                 } else if (!queue.wasStuck
