@@ -26,7 +26,7 @@ final class StandingAudit {
 
     private static final long GAP_MICROS = 100 * World.MILLISECOND;
 
-    /** From the last look before a timeout until the heartbeat that tells of it. */
+    /** From the last heartbeat before a timeout until the heartbeat that tells of it. */
     private static final long ACCUSATION_DELAY_MICROS = 500 * World.MILLISECOND;
 
     private record Proposed(SimulatedMachine leader, int partition, long view, long height, long atMicros) {
@@ -77,11 +77,14 @@ final class StandingAudit {
         }
     }
 
-    private void look() {
+    private void noteLeftovers() {
         uncertified.removeIf(Proposed::isOver);
         uncertified.stream()
                 .filter(batch -> batch.atMicros() <= changedAtMicros)
                 .forEach(batch -> leftoverSeenAtMicros.put(batch.leader(), world.nowMicros()));
+    }
+
+    private void look() {
         for (SimulatedMachine machine : group.honest()) {
             Invariant.LIARS_CANNOT_HARM_A_STANDING.require(
                     !machine.is(Standing.CUT_OFF) || !isSettled(), () -> machine + " is cut off");
@@ -105,6 +108,8 @@ final class StandingAudit {
                 || !(message instanceof Heartbeat heartbeat)) {
             return;
         }
+        // Not in look(), whose gaps are random, and now and then longer than an accusation takes.
+        noteLeftovers();
         long accused = heartbeat.opinion().accused();
         Long before = accusedBy.put(from, accused);
         long newlyAccused = before == null ? 0 : accused & ~before;

@@ -40,7 +40,7 @@ public enum Invariant {
     /** No member can make an honest node hold more than its share, and an honest one's share is freed in the end. */
     P9_MEMORY_IS_BOUNDED,
 
-    /** Across restarts, an honest member's attestations lie on one chain, and so do its votes in each view until a certificate contradicts them. */
+    /** Across restarts, an honest member's attestations lie on one chain, and so do its votes in each view until a quorum's proof contradicts them. */
     NO_CONFLICTING_VOTES,
     /** Across restarts, an honest leader proposes one batch for each view and height, so none is taken for an equivocator. */
     NO_RIVAL_PROPOSALS,

@@ -173,6 +173,7 @@ public final class InvariantChecker {
     }
 
     public void onRecovered(int member, RecoveredState recovered, boolean isDamaged) {
+        votes.values().forEach(audit -> audit.onRestart(member));
         if (!honestMembers.isHonest(member)) {
             return;
         }

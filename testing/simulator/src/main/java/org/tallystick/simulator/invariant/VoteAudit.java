@@ -2,6 +2,7 @@ package org.tallystick.simulator.invariant;
 
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,9 @@ final class VoteAudit {
         final Map<Long, Leaf> committed = new HashMap<>();
         final Map<Place, Leaf> proposed = new HashMap<>();
         final Map<Place, Leaf> vouchedFor = new HashMap<>();
+
+        /** The views in which it has prepared nothing since its last restart, and something before. */
+        final Set<Long> resumed = new HashSet<>();
 
         @Nullable
         Leaf attested;
@@ -97,7 +101,10 @@ final class VoteAudit {
 
     private void onPrepare(int member, Voter voter, Leaf leaf, long certifiedHeight) {
         Leaf earlier = voter.prepared.get(leaf.view());
-        boolean mayTurn = earlier != null && turnsToTheCertifiedChain(earlier, leaf, certifiedHeight);
+        boolean isResumed = voter.resumed.remove(leaf.view());
+        boolean mayTurn = earlier != null
+                && (turnsToTheCertifiedChain(earlier, leaf, certifiedHeight)
+                        || (isResumed && turnsToAPreparedChain(earlier, leaf)));
         voter.prepared.put(leaf.view(), higher(member, Phase.PREPARE, mayTurn ? null : earlier, leaf));
         preparers.computeIfAbsent(leaf, _ -> new BitSet()).set(member);
         Set<Leaf> inView = everPrepared.computeIfAbsent(leaf.view(), _ -> new LinkedHashSet<>());
@@ -110,7 +117,7 @@ final class VoteAudit {
     }
 
     /**
-     * The one case in which a member changes chain within a view (protocol.md, Lemma 1): a certificate on its own disk
+     * The first case in which a member changes chain within a view (protocol.md, Lemma 1): a certificate on its own disk
      * contradicts what it backed, and it goes on above both.
      */
     private boolean turnsToTheCertifiedChain(Leaf earlier, Leaf leaf, long certifiedHeight) {
@@ -122,6 +129,23 @@ final class VoteAudit {
         }
         Leaf certified = Leaf.of(leaf.view(), log.get((int) height - 1));
         return messageRecord.covers(leaf, certified) && !messageRecord.areOnOneChain(earlier, certified);
+    }
+
+    /** The second case of Lemma 1: it resumes from a lock of this view that is at least as high as what it backed, and contradicts that. */
+    private boolean turnsToAPreparedChain(Leaf earlier, Leaf leaf) {
+        return leaf.height() > earlier.height()
+                && everPrepared.getOrDefault(leaf.view(), Set.of()).stream()
+                        .anyMatch(lock -> lock.height() >= earlier.height()
+                                && honestMembers.isQuorumWithLiars(preparers
+                                        .getOrDefault(lock, new BitSet())
+                                        .cardinality())
+                                && messageRecord.covers(leaf, lock)
+                                && !messageRecord.areOnOneChain(earlier, lock));
+    }
+
+    void onRestart(int member) {
+        Voter voter = voters.get(member);
+        voter.resumed.addAll(voter.prepared.keySet());
     }
 
     private void onCommit(int member, Voter voter, Leaf leaf) {

@@ -1,0 +1,12 @@
+# Two of the simulator's checks objected to what the protocol allows
+
+Fresh seeds on 9eaaaac1 found both. Neither was a bug in the product, and no limit changed.
+
+**Seed 3100433** with `--rosters --politics --amnesia --clocks-apart` broke `LIARS_CANNOT_HARM_A_STANDING`. That check excuses an accusation for half a second after the leader last had an uncertified
+proposal from the time of the accidents. The leader still had one, which filled its window of 329 bytes. But the check looked for such proposals at random gaps, and had not looked for 504 ms.
+It now looks at every heartbeat.
+
+**Seed 3300261** with `--politics` broke `NO_CONFLICTING_VOTES`. A member prepared one twin's batch at height 1, let go of it after a restart, restarted again, and was shown a quorum's lock on the other twin's chain
+at height 2. It resumed from that lock, and voted for it. Lemma 1 of the [protocol](../docs/reference/protocol.md#why-it-is-safe) has always allowed for a replica that has let go of its batch, but the check knew only the turn to a certified chain.
+The two votes are at different heights, so they are no evidence against the member. The check now allows the turn only in a member's first vote in that view after a restart, above its last vote, and to a leaf that a quorum has prepared.
+The lemma had said that the replica goes on *above* that leaf, where it may also vote for the leaf itself. Its proof now goes by the times at which leaves were prepared, which covers both.
