@@ -19,6 +19,7 @@ public final class Amnesia {
     private final Seat seat;
     private final long boot;
     private final long counterAtStart;
+    private final long excusedStart;
     private final JournalRecord.Starts earlierStarts;
     private final Partitions partitions;
     private final Epochs epochs;
@@ -47,10 +48,11 @@ public final class Amnesia {
         this.boot = boot;
         this.counterAtStart = recovered.counter();
         // What was signed before a recovery that this disk has enacted is in views to which it will never go back.
-        this.earlierStarts = recovered
-                .starts()
-                .atLeast(Statement.Progress.startsAbove(
-                        counterAtStart, recovered.recovery().enacted().number()));
+        int recovery = recovered.recovery().enacted().number();
+        long lastBefore = Statement.Progress.startsAbove(counterAtStart, recovery);
+        this.earlierStarts = recovered.starts().atLeast(lastBefore);
+        // A report's counter follows the clock, so it may be below one that the recovery excuses (P8).
+        this.excusedStart = recovery > 0 && recovered.recovery().reportedFor() == recovery ? lastBefore : -1;
         this.partitions = partitions;
         this.epochs = epochs;
         this.eligibility = shared.eligibility();
@@ -102,14 +104,14 @@ public final class Amnesia {
         Statement.Progress seen =
                 survey.lastSeen() == null ? null : survey.lastSeen().statement();
         if (seen != null && seen.boot() != boot && (seen.counter() > counterAtStart || earlierStarts.lacks(seen))) {
-            if (!wasFound) {
+            if (!wasFound && seen.start() > excusedStart) {
                 effects.note("This node's disk is empty or older than its last vote, as "
                         + epochs.roster().memberName(member)
                         + " has shown. It will catch up, then rejoin each partition before it votes there.");
                 begin();
             }
             groupCommit.raiseCounter(seen.counter());
-            if (seen.start() > settledStart) {
+            if (wasFound && seen.start() > settledStart) {
                 settleStartsUpTo(seen.start());
             }
         }
