@@ -41,6 +41,7 @@ final class RandomFaults {
     private final SimulatedNetwork network;
     private final Map<SimulatedMachine, List<SimulatedStorage.Backup>> backups = new HashMap<>();
     private boolean isRaging = true;
+    private boolean losesDisks = true;
 
     RandomFaults(SimulatedExchange exchange, RandomTraffic traffic) {
         this.exchange = exchange;
@@ -144,6 +145,20 @@ final class RandomFaults {
                         && sent.bundle(vote.bundle()).isPresent()
                 ? sent.leavesOf(vote).stream()
                 : Stream.empty();
+    }
+
+    /** No disk may be lost during a recovery, since a node that has reported must never run from another. */
+    void setLosingDisks(boolean losesDisks) {
+        this.losesDisks = losesDisks;
+    }
+
+    boolean mayLoseDisks() {
+        return losesDisks;
+    }
+
+    /** No new accident happens, and none is mended. */
+    void cease() {
+        isRaging = false;
     }
 
     void end() {
@@ -373,7 +388,8 @@ final class RandomFaults {
                 .filter(other -> !other.equals(machine))
                 .map(SimulatedMachine::storage)
                 .toList();
-        return others.stream().filter(SimulatedStorage::isImpaired).count()
+        return losesDisks
+                && others.stream().filter(SimulatedStorage::isImpaired).count()
                         < exchange.context().founders().maxFaulty()
                 && others.stream().noneMatch(SimulatedStorage::mayNeedAWitness);
     }

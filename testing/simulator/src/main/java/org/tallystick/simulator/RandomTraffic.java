@@ -12,6 +12,7 @@ import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
+import org.tallystick.simulator.app.ExpiringIdApp;
 import org.tallystick.simulator.app.Publication;
 import org.tallystick.simulator.app.PublisherApp;
 import org.tallystick.simulator.lie.SimulatedRogueApps;
@@ -24,6 +25,7 @@ final class RandomTraffic {
     private final Dice dice;
     private final List<Topic> topics = new ArrayList<>();
     private final List<PublisherApp> publishers = new ArrayList<>();
+    private final List<ExpiringIdApp> expiring = new ArrayList<>();
     private final int members;
     private final int largestBurst;
     private final int largestPaddingBytes;
@@ -32,6 +34,7 @@ final class RandomTraffic {
     private @Nullable Topic bulkTopic;
     private int messages;
     private boolean isAddingGroups;
+    private boolean hasBulk;
 
     RandomTraffic(SimulatedExchange exchange) {
         this.exchange = exchange;
@@ -44,6 +47,22 @@ final class RandomTraffic {
         for (int i = dice.nextInt(1, 5); i > 0; i--) {
             publishers.add(exchange.publisherAt(dice.nextInt(members), dice.chance(0.7)));
         }
+    }
+
+    void addExpiringIds() {
+        expiring.add(exchange.expiringIdsAt(dice.nextInt(members), ExpiringIdApp.Kind.PATIENT));
+        for (int i = dice.nextInt(1, 4); i > 0; i--) {
+            expiring.add(
+                    exchange.expiringIdsAt(dice.nextInt(members), dice.oneOf(List.of(ExpiringIdApp.Kind.values()))));
+        }
+    }
+
+    void addRegisters() {
+        publishers.forEach(exchange::readBackFrom);
+    }
+
+    boolean hasLargeMessages() {
+        return hasBulk || hugeChance > 0;
     }
 
     void addTopic() {
@@ -72,6 +91,7 @@ final class RandomTraffic {
 
     /** A topic in which every member leads a few partitions, with publishers enough to fill all of their pipelines. */
     void addBulk() {
+        hasBulk = true;
         var command = new CreateTopic("topic-" + topicsAskedFor++, 2 * members, Retention.DEFAULT, false, 1);
         exchange.createTopic(command, dice.nextInt(members), topic -> {
             topics.add(topic);
@@ -184,8 +204,7 @@ final class RandomTraffic {
             long delayMicros = i * gapMicros;
             (dice.chance(0.7) ? favourite : anyPartition())
                     .ifPresent(partition -> world.after(
-                            delayMicros,
-                            () -> publish(dice.oneOf(publishers), topicOf(partition), partition.partition())));
+                            delayMicros, () -> publishAsAnybody(topicOf(partition), partition.partition())));
         }
     }
 
@@ -199,8 +218,16 @@ final class RandomTraffic {
     void publishEverywhere() {
         for (Topic topic : topics) {
             for (int index = 0; index < topic.partitionCount(); index++) {
-                publish(dice.oneOf(publishers), topic, index);
+                publishAsAnybody(topic, index);
             }
+        }
+    }
+
+    private void publishAsAnybody(Topic topic, int index) {
+        if (!expiring.isEmpty() && dice.chance(0.7)) {
+            dice.oneOf(expiring).publish(topic, index, "m" + messages++, (int) dice.anyScale(1, largestPaddingBytes));
+        } else {
+            publish(dice.oneOf(publishers), topic, index);
         }
     }
 

@@ -1,11 +1,14 @@
 package org.tallystick.simulator;
 
 import java.util.Collections;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -46,6 +49,21 @@ public final class SimulateCommand implements Callable<Integer> {
             names = "--clocks-apart",
             description = "Leave the members' clocks up to 28 s apart after the faults, and not 2 s.")
     private boolean leavesClocksApart;
+
+    @Option(names = "--expiring-ids", description = "Add publishers whose IDs expire, and outages that outlast those.")
+    private boolean hasExpiringIds;
+
+    @Option(names = "--registers", description = "Have other processes read back what has just been acknowledged.")
+    private boolean readsRegisters;
+
+    @Option(names = "--links", description = "Give each member a distance of its own, and each link a width.")
+    private boolean variesLinks;
+
+    @Option(names = "--recoveries", description = "Lose more disks than a group can bear, and recover without a loss.")
+    private boolean recovers;
+
+    @Option(names = "--losses", description = "Lose any number of disks, and recover what is left.")
+    private boolean losesBatches;
 
     @Option(
             names = "--costs",
@@ -105,16 +123,27 @@ public final class SimulateCommand implements Callable<Integer> {
         return seedResults.hasFailures() ? 1 : 0;
     }
 
+    private Set<Variant> variants() {
+        return Stream.of(Variant.values()).filter(this::isChosen).collect(Collectors.toSet());
+    }
+
+    private boolean isChosen(Variant variant) {
+        return switch (variant) {
+            case POLITICS -> hasPolitics;
+            case ROSTERS -> changesRoster;
+            case AMNESIA -> losesManyDisks;
+            case CLOCKS_APART -> leavesClocksApart;
+            case EXPIRING_IDS -> hasExpiringIds;
+            case REGISTERS -> readsRegisters;
+            case LINKS -> variesLinks;
+            case RECOVERIES -> recovers;
+            case LOSSES -> losesBatches;
+        };
+    }
+
     private Simulation.Outcome run(long seed) {
         try {
-            return Simulation.run(
-                    seed,
-                    groups,
-                    hasPolitics,
-                    changesRoster,
-                    losesManyDisks,
-                    leavesClocksApart,
-                    traces ? System.out::println : null);
+            return Simulation.run(seed, groups, variants(), traces ? System.out::println : null);
         } catch (RuntimeException e) {
             throw new IllegalStateException("The simulator itself failed on seed " + seed, e);
         }

@@ -22,6 +22,7 @@ import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.roster.Charter;
 import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.simulator.app.AppProcess;
+import org.tallystick.simulator.app.ExpiringIdApp;
 import org.tallystick.simulator.app.GovernanceApp;
 import org.tallystick.simulator.app.GuestApp;
 import org.tallystick.simulator.app.PublisherApp;
@@ -53,6 +54,7 @@ public final class SimulatedExchange {
     private final List<SimulatedExchange> groups;
     private final List<SimulatedApp> apps;
     private int names;
+    private boolean awaitsPlacements;
 
     /** Its machines are not started yet. */
     public SimulatedExchange(World world, int members, Tuning tuning) {
@@ -158,9 +160,24 @@ public final class SimulatedExchange {
                 client.createTopic(command),
                 creation -> {
                     admin.kill();
-                    whenCreated.accept(creation.topic());
+                    if (group(0).awaitsPlacements) {
+                        whenPlaced(command.name(), whenCreated);
+                    } else {
+                        whenCreated.accept(creation.topic());
+                    }
                 },
                 admin::onUnexpected));
+    }
+
+    /** From now on a topic exists only once it is placed. Until then a recovery may change its partition IDs. */
+    void awaitPlacements() {
+        awaitsPlacements = true;
+    }
+
+    private void whenPlaced(String name, Consumer<Topic> action) {
+        context.checker()
+                .placedTopic(name)
+                .ifPresentOrElse(action, () -> world.after(LOOKING_GAP_MICROS, () -> whenPlaced(name, action)));
     }
 
     /** Submits the group's charter, and calls back once it is in the exchange. */
@@ -178,6 +195,14 @@ public final class SimulatedExchange {
 
     public PublisherApp publisherAt(int home, boolean keepsAnOutbox) {
         return enrolled(new PublisherApp(context, newApp(home, "pub"), ClientOptions.DEFAULT, keepsAnOutbox));
+    }
+
+    ExpiringIdApp expiringIdsAt(int home, ExpiringIdApp.Kind kind) {
+        return enrolled(new ExpiringIdApp(context, () -> newApp(home, "run"), kind));
+    }
+
+    void readBackFrom(PublisherApp writer) {
+        enrolled(writer.addReader());
     }
 
     public GuestApp guestAt(int home) {

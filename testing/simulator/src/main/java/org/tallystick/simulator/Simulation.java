@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -42,9 +43,13 @@ public final class Simulation {
     /** How much later data may go while clocks are apart. See "Retention" in docs/reference/protocol.md. */
     private static final long LATER_TRIM_MICROS = 110 * World.SECOND;
 
+    /** How much longer a message takes whose ID has expired: a publisher seeks a trimmed proof for two minutes. */
+    private static final long EXPIRY_MICROS = 120 * World.SECOND;
+
     // The costly kinds of run, as shares of all seeds.
     private static final double LONG_STORMS = 0.1;
     private static final double BULK = 0.015;
+    private static final double LONG_OUTAGES = 0.2;
     private static final double FLOODS = 0.02;
 
     /** A liar that tells one of these has nothing left to tell many other lies with, so few seeds draw them. */
@@ -57,22 +62,15 @@ public final class Simulation {
     private final SimulatedMembers founders;
     private final RandomTraffic traffic;
     private final boolean isStormLong;
-    private final boolean losesManyDisks;
-    private final boolean leavesClocksApart;
+    private final Set<Variant> variants;
     private final @Nullable RandomGovernance governance;
 
     /** Null in the runs in which the roster stays as it is. */
     private final @Nullable RandomRosterChanges rosterChanges;
 
-    private Simulation(
-            World world,
-            int groupCount,
-            boolean hasPolitics,
-            boolean changesRoster,
-            boolean losesManyDisks,
-            boolean leavesClocksApart) {
-        this.losesManyDisks = losesManyDisks;
-        this.leavesClocksApart = leavesClocksApart;
+    private Simulation(World world, int groupCount, Set<Variant> variants) {
+        this.variants = variants;
+        boolean hasPolitics = has(Variant.POLITICS);
         this.world = world;
         dice = world.dice();
         isStormLong = dice.chance(LONG_STORMS);
@@ -84,9 +82,16 @@ public final class Simulation {
                 drawTuning(dice, dice.chance(isStormLong ? 0.8 : 0.2)));
         groups = exchange.groups();
         founders = exchange.context().founders();
+        if (recovers()) {
+            exchange.awaitPlacements();
+        }
         traffic = new RandomTraffic(exchange);
         governance = hasPolitics ? new RandomGovernance(exchange) : null;
-        rosterChanges = changesRoster ? new RandomRosterChanges(exchange, !hasPolitics) : null;
+        rosterChanges = has(Variant.ROSTERS) ? new RandomRosterChanges(exchange, !hasPolitics) : null;
+    }
+
+    private boolean has(Variant variant) {
+        return variants.contains(variant);
     }
 
     public static Outcome run(long seed, @Nullable Consumer<String> trace) {
@@ -95,42 +100,12 @@ public final class Simulation {
 
     /** Each group has a storm of its own, and the same members lie in all. Some groups may be added meanwhile. */
     public static Outcome run(long seed, int groups, @Nullable Consumer<String> trace) {
-        return run(seed, groups, false, trace);
+        return run(seed, groups, Set.of(), trace);
     }
 
-    /** With {@link RandomGovernance}, rights and retention change during the storm. */
-    public static Outcome run(long seed, int groups, boolean hasPolitics, @Nullable Consumer<String> trace) {
-        return run(seed, groups, hasPolitics, false, trace);
-    }
-
-    /** With {@link RandomRosterChanges}, keys and machines change too, and the liars get the retired keys. */
-    public static Outcome run(
-            long seed, int groups, boolean hasPolitics, boolean changesRoster, @Nullable Consumer<String> trace) {
-        return run(seed, groups, hasPolitics, changesRoster, false, trace);
-    }
-
-    /** With {@link RandomFaults#beginAmnesia}, every storm loses disks, and does so while topics are being placed. */
-    public static Outcome run(
-            long seed,
-            int groups,
-            boolean hasPolitics,
-            boolean changesRoster,
-            boolean losesManyDisks,
-            @Nullable Consumer<String> trace) {
-        return run(seed, groups, hasPolitics, changesRoster, losesManyDisks, false, trace);
-    }
-
-    /** The storm may leave the members' clocks nearly as far apart as P8 allows, for good. */
-    public static Outcome run(
-            long seed,
-            int groups,
-            boolean hasPolitics,
-            boolean changesRoster,
-            boolean losesManyDisks,
-            boolean leavesClocksApart,
-            @Nullable Consumer<String> trace) {
+    public static Outcome run(long seed, int groups, Set<Variant> variants, @Nullable Consumer<String> trace) {
         var world = new World(seed, trace);
-        var simulation = new Simulation(world, groups, hasPolitics, changesRoster, losesManyDisks, leavesClocksApart);
+        var simulation = new Simulation(world, groups, variants);
         InvariantViolation violation = null;
         try {
             simulation.run();
@@ -160,12 +135,21 @@ public final class Simulation {
     private void run() {
         groups.forEach(group ->
                 group.network().setLatency(dice.anyScale(100, (dice.chance(0.2) ? 150 : 20) * World.MILLISECOND)));
+        if (has(Variant.EXPIRING_IDS)) {
+            traffic.addExpiringIds();
+        }
+        if (has(Variant.REGISTERS)) {
+            traffic.addRegisters();
+        }
         recruitLiars();
         List<MemoryAudit> memory = groups.stream().map(MemoryAudit::new).toList();
         groups.forEach(SimulatedExchange::startAll);
         groups.forEach(_ -> traffic.addTopic());
         if (!isStormLong && dice.chance(BULK)) {
             traffic.addBulk();
+        }
+        if (has(Variant.LINKS)) {
+            groups.forEach(this::layLinks);
         }
         withPolitics(RandomGovernance::addTopic);
         if (dice.chance(0.85)) {
@@ -174,7 +158,10 @@ public final class Simulation {
                 retireManyKeys(rosterChanges);
             }
         }
-        weatherTheStorm();
+        if (!weatherTheStorm()) {
+            world.record(Milestone.DECISIONS_LOST, "storm");
+            return;
+        }
         if (!awaitAQuorumOfHonestVoters()) {
             world.record(Milestone.PROGRESS_NOT_OWED, "calm");
             return;
@@ -182,6 +169,7 @@ public final class Simulation {
         if (dice.nextBoolean()) {
             groups.forEach(this::leaveABareQuorum);
         }
+        allowForExpiry();
         exchange.await(Invariant.PROGRESS, this::firstPending);
         if (rosterChanges != null) {
             exchange.runUntil(rosterChanges::isComplete);
@@ -191,6 +179,7 @@ public final class Simulation {
         }
         traffic.publishEverywhere();
         withPolitics(RandomGovernance::publish);
+        allowForExpiry();
         exchange.runUntilAppsAreDone();
         groups.forEach(SimulatedExchange::startAll);
         groups.forEach(group -> group.runUntilCaughtUp(group.honest()));
@@ -203,7 +192,8 @@ public final class Simulation {
 
             traffic.topics().stream()
                     .filter(topic -> topic.retention().millis() < 10_000)
-                    .forEach(topic -> exchange.runUntilExpired(topic, leavesClocksApart ? LATER_TRIM_MICROS : 0));
+                    .forEach(topic ->
+                            exchange.runUntilExpired(topic, has(Variant.CLOCKS_APART) ? LATER_TRIM_MICROS : 0));
             groups.forEach(SimulatedExchange::runUntilSpaceIsFreed);
         }
         List<SimulatedMachine> rotten =
@@ -214,6 +204,28 @@ public final class Simulation {
                 rotten.stream().filter(hosts.machines()::contains).toList();
         if (!mended.isEmpty() || dice.chance(0.3)) {
             readFromOneMemberAlone(dice.oneOf(mended.isEmpty() ? hosts.honest() : mended));
+        }
+    }
+
+    private void allowForExpiry() {
+        if (has(Variant.EXPIRING_IDS)) {
+            exchange.reaches(() -> firstPending().isEmpty(), EXPIRY_MICROS);
+        }
+    }
+
+    /** A link takes the distances of both its ends. The narrowest still carries all of a run's messages within the patience. */
+    private void layLinks(SimulatedExchange group) {
+        long farthestMicros = dice.oneOf(List.of(10L, 60L, 200L)) * World.MILLISECOND;
+        long narrowestBytesPerSecond = traffic.hasLargeMessages() ? 5_000_000 : dice.oneOf(List.of(125_000, 1_250_000));
+        List<Long> distances = founders.members().stream()
+                .map(_ -> dice.anyScale(farthestMicros / 100, farthestMicros))
+                .toList();
+        for (SimulatedMachine from : group.machines()) {
+            for (SimulatedMachine to : group.machines()) {
+                long micros = distances.get(from.member()) + distances.get(to.member());
+                long bytesPerSecond = dice.anyScale(narrowestBytesPerSecond, 100 * narrowestBytesPerSecond);
+                group.network().shapeLink(from, to, micros, bytesPerSecond);
+            }
         }
     }
 
@@ -302,7 +314,8 @@ public final class Simulation {
         groups.forEach(group -> group.conspiracy().setLying(isLying));
     }
 
-    private void weatherTheStorm() {
+    /** Returns false if a recovery has lost decisions. */
+    private boolean weatherTheStorm() {
         long durationMicros = isStormLong
                 ? dice.anyScale(60 * World.SECOND, 240 * World.SECOND)
                 : dice.anyScale(3 * World.SECOND, 20 * World.SECOND);
@@ -318,10 +331,14 @@ public final class Simulation {
         var stormy = new ArrayList<StandingAudit>();
         for (int group = 0; group < groups.size(); group++) {
             var watch = new StandingAudit(groups.get(group));
-            if (losesManyDisks) {
+            if (has(Variant.AMNESIA)) {
                 storms.get(group).beginAmnesia(durationMicros);
             }
-            if (storms.get(group).begin(isStormLong) || rosterChanges != null || losesManyDisks) {
+            if (storms.get(group).begin(isStormLong)
+                    || rosterChanges != null
+                    || has(Variant.AMNESIA)
+                    || recovers()
+                    || has(Variant.EXPIRING_IDS)) {
                 stormy.add(watch);
             } else {
                 watch.begin();
@@ -331,10 +348,51 @@ public final class Simulation {
             changeRosterDuring(storms, rosterChanges);
         }
         world.repeat(World.SECOND / 4, () -> true, this::noteRecoveries);
-        exchange.runFor(durationMicros);
-        storms.forEach(storm -> storm.end(leavesClocksApart ? 14_000 : 1_000));
+        if (!recovers()) {
+            exchange.runFor(durationMicros);
+        } else if (!recoverDuring(storms, durationMicros)) {
+            return false;
+        }
+        if (has(Variant.EXPIRING_IDS) && dice.chance(LONG_OUTAGES)) {
+            outlastTheIds(storms);
+        }
+        storms.forEach(storm -> storm.end(has(Variant.CLOCKS_APART) ? 14_000 : 1_000));
         stormy.forEach(StandingAudit::begin);
         separateTwins();
+        return true;
+    }
+
+    private boolean recovers() {
+        return has(Variant.RECOVERIES) || has(Variant.LOSSES);
+    }
+
+    /** The storm lasts longer by the time that the members take. */
+    private boolean recoverDuring(List<RandomFaults> storms, long durationMicros) {
+        List<RandomRecoveries> recoveries = IntStream.range(0, groups.size())
+                .mapToObj(group ->
+                        new RandomRecoveries(groups.get(group), traffic, storms.get(group), has(Variant.LOSSES)))
+                .toList();
+        int count = dice.oneOf(List.of(1, 1, 2, 3));
+        long endMicros = world.nowMicros() + durationMicros;
+        for (int left = count; left > 0; left--) {
+            exchange.runFor(dice.nextLong(durationMicros / count));
+            if (!recoveries
+                    .get(dice.nextInt(exchange.context().checker().groupsInLog()))
+                    .strike()) {
+                return false;
+            }
+        }
+        exchange.runFor(Math.max(endMicros - world.nowMicros(), dice.anyScale(1, 4 * World.SECOND)));
+        return true;
+    }
+
+    /** Every node is down for minutes, with messages under way. */
+    private void outlastTheIds(List<RandomFaults> storms) {
+        traffic.burst();
+        exchange.runFor(dice.around(6 * exchange.network().latencyMicros()));
+        storms.forEach(RandomFaults::cease);
+        groups.forEach(SimulatedExchange::cutPowerEverywhere);
+        exchange.runFor(dice.nextLong(120 * World.SECOND, 600 * World.SECOND));
     }
 
     private void separateTwins() {

@@ -102,6 +102,7 @@ final class StandingAudit {
     private void onSent(SimulatedMachine from, PeerMessage message) {
         if (!from.isHonest()
                 || group.network().latencyMicros() > STEADY_LATENCY_MICROS
+                || group.network().hasShapedLinks()
                 || !(message instanceof Heartbeat heartbeat)) {
             return;
         }

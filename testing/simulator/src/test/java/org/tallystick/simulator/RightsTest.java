@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallystick.client.model.ClientException;
@@ -171,7 +172,7 @@ class RightsTest extends SevenMemberStory {
 
     private static Coverage passing(int seed) {
         int groups = seed % 6 == 0 ? 2 : 1;
-        Simulation.Outcome outcome = Simulation.run(seed, groups, true, null);
+        Simulation.Outcome outcome = Simulation.run(seed, groups, Set.of(Variant.POLITICS), null);
         if (outcome.violation() != null) {
             throw new AssertionError(
                     "To see how: ./tally simulate " + seed + " --politics --groups " + groups + " --trace",

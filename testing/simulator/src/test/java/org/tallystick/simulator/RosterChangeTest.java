@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -196,7 +197,7 @@ class RosterChangeTest extends SevenMemberStory {
         var coverage = new Coverage();
         LongStream.rangeClosed(1, 30)
                 .parallel()
-                .mapToObj(seed -> Simulation.run(seed, seed % 5 == 0 ? 2 : 1, false, true, null))
+                .mapToObj(seed -> Simulation.run(seed, seed % 5 == 0 ? 2 : 1, Set.of(Variant.ROSTERS), null))
                 .toList()
                 .forEach(outcome -> {
                     assertThat(outcome.violation())

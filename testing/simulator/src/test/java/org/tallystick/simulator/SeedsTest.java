@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallystick.faults.lies.Lie;
@@ -36,7 +38,8 @@ class SeedsTest {
     void disksThatAreLostAmongNewTopicsKeysAndGroupsBreakNothing() {
         List<Simulation.Outcome> outcomes = IntStream.rangeClosed(1, 8)
                 .parallel()
-                .mapToObj(seed -> Simulation.run(seed, seed % 4 == 0 ? 2 : 1, false, seed % 3 == 0, true, null))
+                .mapToObj(seed ->
+                        Simulation.run(seed, seed % 4 == 0 ? 2 : 1, with(Variant.AMNESIA, false, seed % 3 == 0), null))
                 .toList();
 
         assertThat(outcomes)
@@ -48,7 +51,8 @@ class SeedsTest {
     void clocksThatStayFarApartBreakNothing() {
         List<Simulation.Outcome> outcomes = IntStream.rangeClosed(1, 8)
                 .parallel()
-                .mapToObj(seed -> Simulation.run(seed, 1, seed % 2 == 0, seed % 4 < 2, false, true, null))
+                .mapToObj(
+                        seed -> Simulation.run(seed, 1, with(Variant.CLOCKS_APART, seed % 2 == 0, seed % 4 < 2), null))
                 .toList();
 
         assertThat(outcomes)
@@ -68,6 +72,17 @@ class SeedsTest {
                     .isEqualTo(-1);
             assertThat(passing(seed).fingerprint()).isEqualTo(fingerprint);
         }
+    }
+
+    private static Set<Variant> with(Variant variant, boolean hasPolitics, boolean changesRoster) {
+        var variants = EnumSet.of(variant);
+        if (hasPolitics) {
+            variants.add(Variant.POLITICS);
+        }
+        if (changesRoster) {
+            variants.add(Variant.ROSTERS);
+        }
+        return variants;
     }
 
     private static Simulation.Outcome passing(long seed) {

@@ -21,6 +21,7 @@ public final class GuestApp implements SimulatedApp {
     private final AppProcess process;
     private final List<ClientException> failures = new ArrayList<>();
     private @Nullable PublisherEngine engine;
+    private boolean hasMetALoss;
     private int sent;
     private int acknowledged;
 
@@ -35,6 +36,9 @@ public final class GuestApp implements SimulatedApp {
     }
 
     public void publish(Topic topic, int partitionIndex) {
+        if (hasMetALoss) {
+            return;
+        }
         var publication = new Publication(id.name() + " " + sent++, topic, partitionIndex, 10);
         AppAudit audit = context.checker().apps();
         process.use(client -> {
@@ -81,9 +85,16 @@ public final class GuestApp implements SimulatedApp {
         process.disturb();
     }
 
+    /** The other publishers cover losses too. */
+    @Override
+    public void onLoss() {
+        hasMetALoss = true;
+        process.kill();
+    }
+
     @Override
     public Optional<String> unfinished() {
         return Optional.of(process + " has messages without an outcome")
-                .filter(_ -> acknowledged + failures.size() < sent);
+                .filter(_ -> !hasMetALoss && acknowledged + failures.size() < sent);
     }
 }

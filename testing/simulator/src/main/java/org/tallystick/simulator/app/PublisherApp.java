@@ -32,11 +32,12 @@ public final class PublisherApp implements SimulatedApp {
     private final GroupContext context;
     private final AppAudit audit;
     private final SimulatedMembers.App identity;
-    private final ClientOptions options;
     private final boolean keepsAnOutbox;
     private final Map<Integer, List<Publication>> byPartition = new TreeMap<>();
     private final Set<Publication> waiting = new LinkedHashSet<>();
+    private ClientOptions options;
     private AppProcess process;
+    private @Nullable RegisterApp reader;
     private @Nullable PublisherEngine engine;
     private boolean hasForgotten;
     private long latestDateMillis;
@@ -55,6 +56,12 @@ public final class PublisherApp implements SimulatedApp {
 
     public AppId id() {
         return identity.credential().app();
+    }
+
+    /** From now on another process of this app reads its acknowledged messages back. */
+    public RegisterApp addReader() {
+        reader = new RegisterApp(context, identity);
+        return reader;
     }
 
     public Publication publish(Topic topic, int partitionIndex, String text, int paddingBytes) {
@@ -131,9 +138,18 @@ public final class PublisherApp implements SimulatedApp {
 
     private void onReceipt(Publication publication, Receipt receipt) {
         context.world().trace(process, () -> "'" + publication.text + "' is at offset " + receipt.offset());
-        audit.onAcknowledged(publication.text, publication.partition(), receipt);
+        if (!audit.onAcknowledged(publication.text, publication.partition(), receipt)) {
+            // Its operator finds the receipt among the losses, and takes a home that has enacted the recovery.
+            options = options.withHome(context.dice()
+                    .oneOf(List.copyOf(context.checker().honestMembers().honest())));
+            onLoss();
+            return;
+        }
         publication.receipt = receipt;
         waiting.remove(publication);
+        if (reader != null) {
+            reader.readBack(publication);
+        }
     }
 
     /** A receipt may expire, and a message of its earlier run may take the number. Nothing else is a reason to fail. */
@@ -155,6 +171,23 @@ public final class PublisherApp implements SimulatedApp {
         }
         audit.onDisowned(publication.text);
         waiting.remove(publication);
+    }
+
+    /** With an outbox, it sends the lost messages again under their numbers. */
+    @Override
+    public void onLoss() {
+        for (Publication publication :
+                byPartition.values().stream().flatMap(List::stream).toList()) {
+            if (publication.isAcknowledged()
+                    && context.messageRecord().isLost(publication.receipt().chainHash())) {
+                publication.receipt = null;
+                waiting.add(publication);
+            } else if (publication.hasExpired) {
+                publication.hasExpired = false;
+                waiting.add(publication);
+            }
+        }
+        restart();
     }
 
     @Override

@@ -3,6 +3,7 @@ package org.tallystick.simulator.app;
 import java.util.List;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Gap;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.MessageHandler;
@@ -69,6 +70,12 @@ public final class SeekingApp implements MessageHandler {
 
     @Override
     public void onError(ClientException error) {
-        context.world().after(0, () -> process.onUnexpected(error));
+        context.world().after(0, () -> {
+            if (error.failure() == Failure.DIVERGED) {
+                audit.onDiverged(partition, error.position().orElseThrow());
+            } else {
+                process.onUnexpected(error);
+            }
+        });
     }
 }

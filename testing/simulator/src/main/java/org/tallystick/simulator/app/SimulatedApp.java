@@ -8,6 +8,9 @@ public interface SimulatedApp {
 
     void restart();
 
+    /** A recovery has given up batches. The app does what docs/guides/recovery.md asks of it. */
+    default void onLoss() {}
+
     /** Says what it is still waiting for, if anything. */
     Optional<String> unfinished();
 }

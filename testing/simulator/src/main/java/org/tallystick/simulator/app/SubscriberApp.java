@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Gap;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.MessageHandler;
@@ -15,6 +16,7 @@ import org.tallystick.client.model.Position;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.simulator.invariant.AppAudit;
 import org.tallystick.simulator.machine.GroupContext;
 import org.tallystick.simulator.world.Accident;
@@ -28,6 +30,7 @@ public final class SubscriberApp implements SimulatedApp {
     private final ClientOptions options;
     private final Topic topic;
     private final Map<Integer, Position> positions = new HashMap<>();
+    private final Map<Integer, ChainHead> pins = new HashMap<>();
     private final List<Message> received = new ArrayList<>();
     private AppProcess process;
 
@@ -43,12 +46,17 @@ public final class SubscriberApp implements SimulatedApp {
 
     private void subscribe() {
         AppProcess run = process;
+        long startedAtMicros = context.world().nowMicros();
         var handler = new MessageHandler() {
             @Override
             public void onMessage(Message message) {
                 int index = message.partition();
                 long expected = nextOffset(index);
-                context.world().after(0, () -> audit.onDelivered(topic.partitionId(index), expected, message));
+                ChainHead pinned = pins.put(index, message.positionAfter().batch());
+                context.world().after(0, () -> {
+                    audit.onDelivered(topic.partitionId(index), expected, message);
+                    audit.requireOneBranch(pinned, message, startedAtMicros);
+                });
                 positions.put(index, message.positionAfter());
                 received.add(message);
             }
@@ -59,27 +67,46 @@ public final class SubscriberApp implements SimulatedApp {
                 long expected = nextOffset(index);
                 context.world().after(0, () -> audit.onGap(topic.partitionId(index), expected, gap));
                 positions.put(index, gap.resumeAt());
+                pins.remove(index);
             }
 
             @Override
             public void onError(ClientException error) {
-                context.world().after(0, () -> run.onUnexpected(error));
+                context.world().after(0, () -> onFailure(run, error));
             }
         };
         run.use(client -> {
             var subscriber = client.newSubscriber(handler);
             for (int index = 0; index < topic.partitionCount(); index++) {
                 var partition = new TopicPartition(topic.name(), index);
-                run.whenDone(subscriber.seek(partition, startOf(index)), _ -> {}, run::onUnexpected);
+                run.whenDone(subscriber.seek(partition, startOf(index)), _ -> {}, error -> onFailure(run, error));
             }
         });
     }
 
+    /** After a divergence it reads that partition again from the start. */
+    private void onFailure(AppProcess run, ClientException error) {
+        if (error.failure() != Failure.DIVERGED) {
+            run.onUnexpected(error);
+            return;
+        }
+        Position position = error.position().orElseThrow();
+        int index = position.topicPartition().partition();
+        audit.onDiverged(topic.partitionId(index), position);
+        if (run.equals(process)) {
+            positions.remove(index);
+            restart();
+        }
+    }
+
     private Start startOf(int index) {
         Position saved = positions.get(index);
-        return saved == null || context.dice().nextBoolean()
-                ? Start.offset(nextOffset(index))
-                : Position.decode(saved.encode());
+        if (saved == null || context.dice().nextBoolean()) {
+            pins.remove(index);
+            return Start.offset(nextOffset(index));
+        }
+        pins.put(index, saved.batch());
+        return Position.decode(saved.encode());
     }
 
     public long nextOffset(int index) {
@@ -114,6 +141,10 @@ public final class SubscriberApp implements SimulatedApp {
     public Optional<String> unfinished() {
         for (int index = 0; index < topic.partitionCount(); index++) {
             int partition = topic.partitionId(index);
+            ChainHead pinned = pins.get(index);
+            if (pinned != null && context.messageRecord().isLost(pinned.hash())) {
+                return Optional.of(process + " is not told that it has read a lost batch of partition " + partition);
+            }
             if (nextOffset(index) < audit.endOffset(partition)) {
                 return Optional.of(process + " waits at offset " + nextOffset(index) + " of partition " + partition);
             }

@@ -9,17 +9,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Content;
 import org.tallystick.client.model.Gap;
 import org.tallystick.client.model.MemberChange;
 import org.tallystick.client.model.Message;
+import org.tallystick.client.model.Position;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.Start;
+import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.simulator.world.MessageRecord;
 import org.tallystick.simulator.world.Milestone;
@@ -49,6 +54,9 @@ public final class AppAudit {
     private final Set<String> disowned = new HashSet<>();
     private final Map<Lane, Long> lastNumber = new HashMap<>();
     private final Map<Integer, List<Logged>> logs = new HashMap<>();
+
+    /** Since when every honest reporter has known all recoveries, if none has lost its disk since. */
+    private long recoveryKnownSinceMicros = Long.MAX_VALUE;
 
     AppAudit(World world, HonestMembers honestMembers, MessageRecord messageRecord) {
         this.messageRecord = messageRecord;
@@ -80,6 +88,27 @@ public final class AppAudit {
         }
     }
 
+    /** A recovery has changed the partition's log. What it gave up may be logged again. */
+    void onRewound(int partition) {
+        recoveryKnownSinceMicros = Long.MAX_VALUE;
+        logs.getOrDefault(partition, List.of()).stream()
+                .filter(entry ->
+                        honestApps.contains(entry.publisher.app()) && partition != Catalog.GOVERNANCE_PARTITION)
+                .forEach(entry -> logged.remove(textOf(entry.record)));
+        logs.remove(partition);
+        lastNumber.keySet().removeIf(lane -> lane.partition == partition);
+        messageRecord.log(partition).forEach(this::onCertified);
+    }
+
+    public void onRecoveryEnacted() {
+        recoveryKnownSinceMicros = Math.min(recoveryKnownSinceMicros, world.nowMicros());
+    }
+
+    /** A member that has forgotten a recovery counts towards f. */
+    void onDiskLost() {
+        recoveryKnownSinceMicros = Long.MAX_VALUE;
+    }
+
     /** Sequence numbers are the client library's. This looks at the messages themselves, as the application knows them. */
     private void checkLogged(Lane lane, String text) {
         Sent original = sent.get(text);
@@ -93,15 +122,20 @@ public final class AppAudit {
                 before == null || before < original.number, () -> "'" + text + "' is logged after a later message");
     }
 
-    public void onAcknowledged(String text, int partition, Receipt receipt) {
-        Logged entry = at(partition, receipt.offset());
+    /** True if the log holds what the receipt says, or did before a recovery. */
+    public boolean isTrue(int partition, Receipt receipt) {
+        Logged entry = at(partition, receipt.offset(), receipt.chainHash());
+        return entry != null
+                && receipt.partitionId() == partition
+                && Arrays.equals(entry.record, receipt.record())
+                && entry.sequence == receipt.sequence()
+                && entry.batch.hash().equals(receipt.chainHash());
+    }
+
+    /** Returns false if a recovery has given the batch up, which its publisher cannot tell. */
+    public boolean onAcknowledged(String text, int partition, Receipt receipt) {
         Invariant.P1_RECEIPT_IS_TRUE.require(
-                entry != null
-                        && receipt.partitionId() == partition
-                        && textOf(entry.record).equals(text)
-                        && Arrays.equals(entry.record, receipt.record())
-                        && entry.sequence == receipt.sequence()
-                        && entry.batch.hash().equals(receipt.chainHash()),
+                isTrue(partition, receipt) && textOf(receipt.record()).equals(text),
                 () -> "'" + text + "' got a false " + receipt);
         long sentAt = Objects.requireNonNull(sent.get(text)).atMicros;
         Invariant.P5_NO_ACKNOWLEDGEMENT_WITHOUT_QUORUM.require(
@@ -110,6 +144,7 @@ public final class AppAudit {
                         .count()),
                 () -> "too few members have voted since '" + text + "' was sent");
         world.coverage().count(Milestone.MESSAGE_ACKNOWLEDGED);
+        return !messageRecord.isLost(receipt.chainHash());
     }
 
     /** The application was told that the message is not in the log and never will be. */
@@ -127,7 +162,7 @@ public final class AppAudit {
     }
 
     public void onDelivered(int partition, long expectedOffset, Message message) {
-        Logged entry = at(partition, expectedOffset);
+        Logged entry = at(partition, expectedOffset, message.chainHash());
         Invariant.P3_SUBSCRIBER_SEES_THE_LOG.require(
                 entry != null
                         && message.offset() == expectedOffset
@@ -139,8 +174,54 @@ public final class AppAudit {
         world.coverage().count(Milestone.MESSAGE_DELIVERED);
     }
 
+    /**
+     * A subscriber is never led across a fork. And one that began after a recovery is shown no lost message without the mark.
+     *
+     * @param pinned the batch of the last message that it read, unless it has started from a bare offset since
+     */
+    public void requireOneBranch(@Nullable ChainHead pinned, Message message, long startedAtMicros) {
+        ChainHead head = message.positionAfter().batch();
+        Invariant.LOST_BATCHES_STAY_LOST.require(
+                pinned == null || messageRecord.covers(leafOf(head), leafOf(pinned)),
+                () -> message + " does not continue " + pinned);
+        if (messageRecord.isLost(head.hash())) {
+            world.coverage().count(Milestone.LOST_BATCH_SHOWN);
+            Invariant.LOST_BATCHES_STAY_LOST.require(
+                    message.possiblyStale() || startedAtMicros <= recoveryKnownSinceMicros,
+                    () -> message + " was lost, and is delivered without the mark");
+        }
+    }
+
+    private static Leaf leafOf(ChainHead head) {
+        return new Leaf(head.partition(), 0, head.height(), head.hash());
+    }
+
+    /** Only a subscriber that has read up to a batch which was given up may be told that it has diverged. */
+    public void onDiverged(int partition, Position position) {
+        Invariant.P6_NO_FALSE_FAILURE.require(
+                messageRecord.wasEverLost(position.batch().hash()),
+                () -> "a subscriber of partition " + partition + " is said to have diverged at " + position);
+        world.coverage().count(Milestone.SUBSCRIBER_DIVERGED);
+    }
+
+    /** True if a checkpoint has trimmed that offset, on any branch. */
+    public boolean mayBeTrimmed(int partition, long offset) {
+        return offset < messageRecord.trimmedOffsets(partition)
+                || messageRecord.lostBatches(partition).stream()
+                        .flatMap(batch -> Stream.ofNullable(batch.checkpoint()))
+                        .anyMatch(
+                                checkpoint -> offset < checkpoint.start().head().nextOffset());
+    }
+
+    public boolean hasTrimmed(int partition) {
+        return messageRecord.trimmedHeights(partition) > 0;
+    }
+
     /** Whatever a member says, a start by time or at the earliest message skips none that is kept. */
     public void onStarted(int partition, Start start, long offset) {
+        if (!messageRecord.lostBatches(partition).isEmpty()) {
+            return;
+        }
         Logged first = at(partition, offset);
         Logged skipped = offset > messageRecord.trimmedOffsets(partition) ? at(partition, offset - 1) : null;
         Invariant.P3_SUBSCRIBER_SEES_THE_LOG.require(
@@ -159,7 +240,7 @@ public final class AppAudit {
                 from == expectedOffset && to > from,
                 () -> "a gap from " + from + " to " + to + " came at offset " + expectedOffset);
         Invariant.NOTHING_IS_DROPPED_EARLY.require(
-                to <= messageRecord.trimmedOffsets(partition),
+                mayBeTrimmed(partition, to - 1),
                 () -> "a subscriber skipped to offset " + to + " of partition " + partition);
         world.coverage().count(Milestone.GAP_REPORTED);
     }
@@ -193,6 +274,25 @@ public final class AppAudit {
 
     public long endOffset(int partition) {
         return logs.getOrDefault(partition, List.of()).size();
+    }
+
+    /** In that batch if it was lost, and otherwise in the log. */
+    private @Nullable Logged at(int partition, long offset, Digest batchHash) {
+        if (!messageRecord.isLost(batchHash)) {
+            return at(partition, offset);
+        }
+        Batch batch = messageRecord.batch(batchHash).orElseThrow();
+        long next = batch.header().firstOffset();
+        for (Slice slice : batch.slices()) {
+            long sequence = slice.header().firstSequence();
+            for (byte[] record : slice.records().toList()) {
+                if (next++ == offset) {
+                    return new Logged(record, slice.header().publisher(), sequence, batch);
+                }
+                sequence++;
+            }
+        }
+        return null;
     }
 
     private @Nullable Logged at(int partition, long offset) {

@@ -79,6 +79,10 @@ public enum Invariant {
     ONE_CHAIN_OF_ROSTERS,
     /** No honest member takes a retired key's word for a batch of a later epoch, or for a view in a partition that has the checkpoint of a later epoch. */
     RETIRED_KEYS_DECIDE_NOTHING,
+    /** Members that follow the recovery guide get a plan, can enact it, and are excused by it. */
+    HONEST_MEMBERS_CAN_RECOVER,
+    /** A node that knows a recovery takes no batch that it gave up, and a subscriber is not led from one branch to the other. */
+    LOST_BATCHES_STAY_LOST,
     /** Whatever others say, an honest member asks for views at a bounded rate. */
     NO_STORM_OF_ASKS,
     /** Nothing that an honest member or client sends is refused as too large, malformed or false, and no client calls one a liar. */

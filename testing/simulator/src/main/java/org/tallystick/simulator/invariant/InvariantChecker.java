@@ -7,9 +7,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.RecoveredState;
@@ -22,10 +24,12 @@ import org.tallystick.consensus.message.NewView;
 import org.tallystick.consensus.message.NewViews;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Proposal;
+import org.tallystick.consensus.message.RecoveryBases;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.evidence.Evidence;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.proof.CertifiedRange;
@@ -45,6 +49,8 @@ import org.tallystick.simulator.world.World;
 public final class InvariantChecker {
     private record Term(int partition, long view) {}
 
+    private record Era(int partition, int recovery) {}
+
     private final World world;
     private final MessageRecord messageRecord;
     private final HonestMembers honestMembers;
@@ -53,7 +59,12 @@ public final class InvariantChecker {
     private final RetentionAudit retention;
     private final AppAudit apps;
     private final RightsAudit rights;
-    private final Map<Integer, VoteAudit> votes = new HashMap<>();
+    private final Map<Era, VoteAudit> votes = new HashMap<>();
+
+    /** The plans that the checks were told of, by number. The views of each are audited apart, from its bases on. */
+    private final NavigableMap<Long, RecoveryBases> plans = new TreeMap<>(Map.of(0L, RecoveryBases.NONE));
+
+    private final InvariantChecker root;
     private final List<SyncedState> synced = new ArrayList<>();
     private final Map<Integer, Map<Integer, Long>> heightsOwed = new HashMap<>();
     private final Map<Digest, BitSet> attesters;
@@ -67,6 +78,7 @@ public final class InvariantChecker {
             World world, SimulatedMembers founders, MessageRecord messageRecord, @Nullable InvariantChecker root) {
         this.world = world;
         this.messageRecord = messageRecord;
+        this.root = root == null ? this : root;
         honestMembers = root == null ? new HonestMembers(founders) : root.honestMembers;
         attesters = root == null ? new HashMap<>() : root.attesters;
         log = root == null ? new LogAudit(world, honestMembers, messageRecord, founders.roster()) : root.log;
@@ -93,6 +105,10 @@ public final class InvariantChecker {
 
     public int groupsInLog() {
         return log.groups();
+    }
+
+    public Optional<Topic> placedTopic(String name) {
+        return log.placedTopic(name);
     }
 
     public int groupOf(int partition) {
@@ -145,11 +161,11 @@ public final class InvariantChecker {
         hasHadARecovery |= record instanceof JournalRecord.RecoveryStatus
                 || (record instanceof JournalRecord.View view && LeaderSchedule.recoveryOf(view.view()) > 0);
         if (record instanceof JournalRecord.Amnesia(boolean isPresent) && !hasHadARecovery) {
-            votes.forEach((partition, audit) -> {
+            votes.forEach((era, audit) -> {
                 if (isPresent) {
                     audit.onAmnesia(member);
                 } else {
-                    audit.onRejoined(member, partition, synced.get(member).partition(partition).view);
+                    audit.onRejoined(member, era.partition, synced.get(member).partition(era.partition).view);
                 }
             });
         }
@@ -168,6 +184,9 @@ public final class InvariantChecker {
         synced.set(member, new SyncedState(messageRecord, left));
         noteGovernance(member);
         votes.values().forEach(audit -> audit.onDamage(member));
+        if (honestMembers.isHonest(member)) {
+            apps.onDiskLost();
+        }
         // What others owe may have rested on this member's word.
         heightsOwed.clear();
     }
@@ -221,8 +240,63 @@ public final class InvariantChecker {
         world.record(Milestone.MALICE_PROVEN, honestMembers.nameOf(member));
     }
 
+    /** What a recovery must keep if this member reports. */
+    public List<Leaf> decidedOnDiskOf(int member) {
+        return synced.get(member).decided().stream()
+                .filter(leaf -> log.groupOf(leaf.partition()) == group)
+                .filter(leaf -> messageRecord.isCertified(leaf.partition(), leaf.height(), leaf.batchHash())
+                        || (!isGivenUp(leaf)
+                                && votesOf(leaf.partition(), leaf.view()).isDecided(leaf)))
+                .toList();
+    }
+
+    public boolean holdsLostBatches(int member) {
+        return synced.get(member).holdsLostBatches();
+    }
+
+    /**
+     * From now on the group's logs are those that lead to these bases. Returns the partitions whose logs that changes.
+     *
+     * @param held by honest reporter, what the plan must keep
+     */
+    public Set<Integer> onRecoveryPlanned(RecoveryBases bases, Map<Integer, List<Leaf>> held) {
+        held.forEach((member, leaves) -> leaves.forEach(leaf -> Invariant.P1_NOTHING_IS_LOST.require(
+                messageRecord.covers(bases.of(leaf.partition()).leaf(), leaf),
+                () -> "recovery " + bases.number() + " gives up " + TraceFormat.leaf(leaf) + ", which "
+                        + honestMembers.nameOf(member) + " holds")));
+        plans.put((long) bases.number(), bases);
+        var partitions = new TreeSet<>(messageRecord.partitions());
+        bases.bases().forEach(base -> partitions.add(base.partition()));
+        partitions.removeIf(partition -> log.groupOf(partition) != group
+                || !messageRecord.rewindTo(bases.of(partition).leaf()));
+        for (int partition : partitions) {
+            log.onRewound(partition);
+            apps.onRewound(partition);
+            heightsOwed.clear();
+        }
+        return partitions;
+    }
+
+    /** True for a leaf from before the last plan that does not lead to its base. */
+    private boolean isGivenUp(Leaf leaf) {
+        RecoveryBases last = (leaf.partition() == Catalog.GOVERNANCE_PARTITION ? root : this)
+                .plans
+                .lastEntry()
+                .getValue();
+        return LeaderSchedule.recoveryOf(leaf.view()) < last.number()
+                && !messageRecord.covers(last.of(leaf.partition()).leaf(), leaf);
+    }
+
     public void onCertified(int member, CertifiedRange range) {
         Batch last = range.last();
+        if (isGivenUp(range.certificate().leaf())) {
+            Invariant.LOST_BATCHES_STAY_LOST.require(
+                    !honestMembers.isHonest(member) || synced.get(member).recovery() < plans.lastKey(),
+                    () -> honestMembers.nameOf(member) + " certified " + TraceFormat.batch(last)
+                            + ", which was given up");
+            messageRecord.addLost(range);
+            return;
+        }
         int commits = attesters.getOrDefault(last.hash(), new BitSet()).cardinality();
         Invariant.P1_CERTIFIED_MEANS_DURABLE.require(
                 honestMembers.isQuorumWithLiars(commits),
@@ -242,7 +316,8 @@ public final class InvariantChecker {
                 if (honestMembers.isHonest(member)) {
                     proposal.entries().stream()
                             .map(entry -> Leaf.of(entry.view(), entry.batch()))
-                            .forEach(leaf -> votesOf(leaf.partition()).onProposal(member, leaf));
+                            .forEach(leaf ->
+                                    votesOf(leaf.partition(), leaf.view()).onProposal(member, leaf));
                 }
                 if (proposal.entries().size() > 1) {
                     world.coverage().count(Milestone.BUNDLE_OF_MANY_PARTITIONS);
@@ -296,13 +371,13 @@ public final class InvariantChecker {
             case Statement.Vote _ -> {}
             case Statement.ViewChange viewChange -> {
                 requireSynced(member, disk.partition(viewChange.partition()).view >= viewChange.view(), statement);
-                votesOf(viewChange.partition()).onReport(member, viewChange);
+                votesOf(viewChange.partition(), viewChange.view()).onReport(member, viewChange);
             }
             case Statement.Progress progress -> {
                 requireSynced(member, disk.counter() >= progress.counter(), statement);
                 highestCounterSent[member] = progress.counter();
             }
-            case Statement.AskView ask -> votesOf(ask.partition()).onAsk(member);
+            case Statement.AskView ask -> votesOf(ask.partition(), ask.view()).onAsk(member);
         }
     }
 
@@ -321,7 +396,7 @@ public final class InvariantChecker {
     private void onVote(int member, Statement.Vote vote, Leaf leaf) {
         requireSynced(member, synced.get(member).backs(vote.phase(), leaf), vote);
         requireOwnPartition(member, leaf);
-        votesOf(leaf.partition())
+        votesOf(leaf.partition(), leaf.view())
                 .onVote(member, vote.phase(), leaf, synced.get(member).partition(leaf.partition()).certifiedHeight);
         if (vote.phase() == Phase.ATTEST) {
             attesters.computeIfAbsent(leaf.batchHash(), _ -> new BitSet()).set(member);
@@ -364,7 +439,14 @@ public final class InvariantChecker {
         }
     }
 
-    private VoteAudit votesOf(int partition) {
-        return votes.computeIfAbsent(partition, _ -> new VoteAudit(world, honestMembers, messageRecord));
+    private VoteAudit votesOf(int partition, long view) {
+        RecoveryBases plan = plans.floorEntry(LeaderSchedule.recoveryOf(view)).getValue();
+        return votes.computeIfAbsent(new Era(partition, plan.number()), _ -> {
+            var audit = new VoteAudit(world, honestMembers, messageRecord);
+            if (plan.of(partition).height() > 0) {
+                audit.startFrom(plan.of(partition).leaf());
+            }
+            return audit;
+        });
     }
 }

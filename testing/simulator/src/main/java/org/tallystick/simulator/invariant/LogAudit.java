@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.RecoveredPartition;
 import org.tallystick.ledger.governance.Catalog;
@@ -47,6 +48,10 @@ final class LogAudit {
                 .orElse(0);
     }
 
+    Optional<Topic> placedTopic(String name) {
+        return catalog.topic(name).filter(_ -> placedAt.containsKey(name));
+    }
+
     int groups() {
         return catalog.roster().groups().size();
     }
@@ -84,6 +89,14 @@ final class LogAudit {
         }
         messageRecord.certify(range);
         return fresh;
+    }
+
+    /** A recovery has changed the partition's log. */
+    void onRewound(int partition) {
+        latest.keySet().removeIf(lane -> lane.partition == partition);
+        messageRecord.log(partition).stream()
+                .flatMap(batch -> batch.slices().stream())
+                .forEach(slice -> latest.put(new Lane(slice.header().publisher(), partition), slice.header()));
     }
 
     private static boolean follows(@Nullable Batch parent, BatchHeader next) {
@@ -134,7 +147,7 @@ final class LogAudit {
 
     void checkRecovered(int member, RecoveredPartition found) {
         ChainHead head = found.certified();
-        if (head == null) {
+        if (head == null || messageRecord.isLost(head.hash())) {
             return;
         }
         Invariant.P2_ONE_LOG.require(

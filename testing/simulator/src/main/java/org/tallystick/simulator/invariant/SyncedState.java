@@ -1,9 +1,11 @@
 package org.tallystick.simulator.invariant;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -14,11 +16,13 @@ import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.Quorum;
 import org.tallystick.consensus.durable.RecoveredPartition;
 import org.tallystick.consensus.durable.RecoveredState;
+import org.tallystick.consensus.message.RecoveryBases;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.QuorumProof;
+import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.simulator.world.MessageRecord;
 
 /** What one member's disk is known to hold, worked out from the records that it synced. */
@@ -28,6 +32,9 @@ final class SyncedState {
         long certifiedHeight;
 
         @Nullable
+        Digest certifiedHash;
+
+        @Nullable
         Leaf prepared;
 
         @Nullable
@@ -35,6 +42,12 @@ final class SyncedState {
 
         @Nullable
         Leaf lock;
+
+        @Override
+        public String toString() {
+            return "view " + view + ", height " + certifiedHeight + ", prepared " + prepared + ", committed "
+                    + committed + ", lock " + lock;
+        }
     }
 
     private final MessageRecord messageRecord;
@@ -45,16 +58,20 @@ final class SyncedState {
     private final Set<Digest> released = new LinkedHashSet<>();
 
     private long counter;
+    private RecoveryBases enacted;
 
     SyncedState(MessageRecord messageRecord, RecoveredState recovered) {
         this.messageRecord = messageRecord;
         counter = recovered.counter();
+        enacted = recovered.recovery().enacted();
         recovered.witnessed().forEach(progress -> apply(new JournalRecord.Witnessed(progress)));
         for (RecoveredPartition found : recovered.partitions()) {
             Partition partition = partition(found.partition());
             partition.view = found.view();
             partition.certifiedHeight =
                     found.certified() == null ? 0 : found.certified().height();
+            partition.certifiedHash =
+                    found.certified() == null ? null : found.certified().hash();
             partition.prepared = found.prepared();
             partition.committed = found.committed();
             partition.lock = found.lock() == null ? null : found.lock().leaf();
@@ -68,6 +85,33 @@ final class SyncedState {
 
     long counter() {
         return counter;
+    }
+
+    int recovery() {
+        return enacted.number();
+    }
+
+    boolean holdsLostBatches() {
+        return partitions.values().stream()
+                .anyMatch(
+                        partition -> partition.certifiedHash != null && messageRecord.isLost(partition.certifiedHash));
+    }
+
+    /** In each partition, its certified head, and its last commit if its lock proves that. Neither is of a lost branch. */
+    List<Leaf> decided() {
+        var decided = new ArrayList<Leaf>();
+        partitions.forEach((id, partition) -> {
+            if (partition.certifiedHash != null && !messageRecord.isLost(partition.certifiedHash)) {
+                decided.add(new Leaf(id, 0, partition.certifiedHeight, partition.certifiedHash));
+            }
+            if (partition.committed != null
+                    && partition.lock != null
+                    && LeaderSchedule.recoveryOf(partition.committed.view()) >= enacted.number()
+                    && messageRecord.covers(partition.lock, partition.committed)) {
+                decided.add(partition.committed);
+            }
+        });
+        return decided;
     }
 
     long counterSeenFrom(int member) {
@@ -91,7 +135,14 @@ final class SyncedState {
         Partition partition = partition(batch.partition());
         return batch.height() > partition.certifiedHeight
                 && Stream.of(partition.lock, partition.committed)
-                        .anyMatch(last -> last != null && messageRecord.covers(last, batch));
+                        .anyMatch(last -> stillCounts(last) && messageRecord.covers(last, batch));
+    }
+
+    /** A replica may let go of whatever a recovery has given up. */
+    private boolean stillCounts(@Nullable Leaf leaf) {
+        return leaf != null
+                && (LeaderSchedule.recoveryOf(leaf.view()) >= enacted.number()
+                        || messageRecord.covers(enacted.of(leaf.partition()).leaf(), leaf));
     }
 
     void apply(JournalRecord record) {
@@ -112,20 +163,19 @@ final class SyncedState {
             case JournalRecord.Witnessed(var progress) ->
                 witnessed.put(progress.signer(), progress.statement().counter());
             case JournalRecord.Released release -> released.add(release.batchHash());
-            case JournalRecord.Amnesia _,
-                    JournalRecord.RecoveryStatus _,
-                    JournalRecord.Starts _,
-                    JournalRecord.Skipped _ -> {}
+            case JournalRecord.RecoveryStatus status -> enacted = status.enacted();
+            case JournalRecord.Amnesia _, JournalRecord.Starts _, JournalRecord.Skipped _ -> {}
         }
     }
 
     private void prove(Phase phase, Leaf leaf) {
         Partition partition = partition(leaf.partition());
-        if (!reaches(partition.lock, leaf)) {
+        if (!reaches(partition.lock, leaf) || (!stillCounts(partition.lock) && stillCounts(leaf))) {
             partition.lock = leaf;
         }
-        if (phase == Phase.ATTEST) {
-            partition.certifiedHeight = Math.max(partition.certifiedHeight, leaf.height());
+        if (phase == Phase.ATTEST && leaf.height() > partition.certifiedHeight) {
+            partition.certifiedHeight = leaf.height();
+            partition.certifiedHash = leaf.batchHash();
         }
     }
 
@@ -153,7 +203,8 @@ final class SyncedState {
 
     private boolean hasCertified(Leaf leaf) {
         return leaf.height() <= partition(leaf.partition()).certifiedHeight
-                && messageRecord.isCertified(leaf.partition(), leaf.height(), leaf.batchHash());
+                && (messageRecord.isCertified(leaf.partition(), leaf.height(), leaf.batchHash())
+                        || messageRecord.isLost(leaf.batchHash()));
     }
 
     /** Names something that this state holds and a later one lacks. */
@@ -167,9 +218,13 @@ final class SyncedState {
             if (after.view < before.view
                     || after.certifiedHeight < before.certifiedHeight
                     || !reaches(after.prepared, before.prepared)
-                    || !reaches(after.lock, before.lock)
-                    || (before.committed != null && !later.hasCommitted(before.committed))) {
-                return Optional.of("a vote, lock, view or batch of partition " + entry.getKey());
+                    || (stillCounts(before.lock) && !reaches(after.lock, before.lock))
+                    || (before.committed != null
+                            && before.committed.height() > 0
+                            && stillCounts(before.committed)
+                            && !later.hasCommitted(before.committed))) {
+                return Optional.of("a vote, lock, view or batch of partition " + entry.getKey() + ": it had " + before
+                        + ", and has " + after);
             }
         }
         return Optional.empty();

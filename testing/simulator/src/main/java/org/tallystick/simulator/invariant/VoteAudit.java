@@ -66,6 +66,11 @@ final class VoteAudit {
                 .toList();
     }
 
+    /** Every vote in a recovery's views must cover its base. */
+    void startFrom(Leaf base) {
+        binding.put(base.view(), base);
+    }
+
     void onProposal(int member, Leaf leaf) {
         Leaf first = voters.get(member).proposed.putIfAbsent(new Place(leaf.view(), leaf.height()), leaf);
         Invariant.NO_RIVAL_PROPOSALS.require(
@@ -117,7 +122,7 @@ final class VoteAudit {
         List<Batch> log = messageRecord.log(leaf.partition());
         // By the time of the sync, the leaf itself may be certified too.
         long height = Math.min(certifiedHeight, leaf.height() - 1);
-        if (height == 0 || leaf.height() <= earlier.height()) {
+        if (height == 0 || height > log.size() || leaf.height() <= earlier.height()) {
             return false;
         }
         Leaf certified = Leaf.of(leaf.view(), log.get((int) height - 1));
@@ -162,7 +167,7 @@ final class VoteAudit {
         return count;
     }
 
-    private boolean isDecided(Leaf leaf) {
+    boolean isDecided(Leaf leaf) {
         return decided.contains(leaf) || decided.stream().anyMatch(other -> messageRecord.covers(other, leaf));
     }
 

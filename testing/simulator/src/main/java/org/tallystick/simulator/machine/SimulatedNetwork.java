@@ -39,6 +39,10 @@ public final class SimulatedNetwork {
 
     private record Link(SimulatedMachine from, SimulatedMachine to, Lane lane) {}
 
+    private record Route(SimulatedMachine from, SimulatedMachine to) {}
+
+    private record Shape(long micros, long bytesPerSecond) {}
+
     private final World world;
     private final Dice dice;
     private final MessageRecord messageRecord;
@@ -49,6 +53,8 @@ public final class SimulatedNetwork {
     private final Map<Link, Long> lastArrivalMicros = new HashMap<>();
     private final Map<SimulatedMachine, Long> busyUntilMicros = new HashMap<>();
     private final List<BiConsumer<SimulatedMachine, PeerMessage>> taps = new ArrayList<>();
+    private final Map<Route, Shape> shapes = new HashMap<>();
+    private final Map<Link, Long> sendingUntilMicros = new HashMap<>();
     private Conditions conditions = Conditions.FAIR;
     private long latencyMicros = 500;
     private ToLongFunction<PeerMessage> microsToTakeIn = _ -> 0;
@@ -99,6 +105,15 @@ public final class SimulatedNetwork {
         return () -> delays.remove(delay);
     }
 
+    /** Makes one direction of a link so much longer, and so narrow. Each lane is a connection of its own, and has that width. */
+    public void shapeLink(SimulatedMachine from, SimulatedMachine to, long micros, long bytesPerSecond) {
+        shapes.put(new Route(from, to), new Shape(micros, bytesPerSecond));
+    }
+
+    public boolean hasShapedLinks() {
+        return !shapes.isEmpty();
+    }
+
     /** From now on each machine takes in one message at a time, and needs so long for it. The others wait their turn. */
     public void slowDownReceivers(ToLongFunction<PeerMessage> micros) {
         microsToTakeIn = micros;
@@ -145,11 +160,11 @@ public final class SimulatedNetwork {
                 from.costs().onSent(to, bytes.length);
                 PresentedIdentity identity = from.identity();
                 Runnable arrival = () -> takeIn(to, message, () -> to.receive(from, identity, message));
-                carry(from, to, message, arrivesAt, arrival);
+                carry(from, to, message, bytes.length, arrivesAt, arrival);
                 if (befalls(conditions.duplication, Accident.MESSAGE_DUPLICATED)) {
                     world.after(
                             dice.anyScale(1, 2 * World.SECOND),
-                            () -> carry(from, to, message, OptionalLong.empty(), arrival));
+                            () -> carry(from, to, message, 0, OptionalLong.empty(), arrival));
                 }
             }
         }
@@ -172,7 +187,7 @@ public final class SimulatedNetwork {
         world.witness(bytes);
         from.costs().onSent(to, bytes.length);
         if (decode(from, bytes) != null) {
-            carry(from, to, message, OptionalLong.empty(), onArrival);
+            carry(from, to, message, bytes.length, OptionalLong.empty(), onArrival);
         }
     }
 
@@ -191,6 +206,7 @@ public final class SimulatedNetwork {
             SimulatedMachine from,
             SimulatedMachine to,
             PeerMessage message,
+            int bytes,
             OptionalLong arrivesAt,
             Runnable onArrival) {
         if (isBlocked(from, to, message) || befalls(conditions.loss, Accident.MESSAGE_LOST)) {
@@ -199,11 +215,19 @@ public final class SimulatedNetwork {
             }
             return;
         }
-        world.after(arrivesAt.orElseGet(() -> drawArrival(from, to, message)) - world.nowMicros(), onArrival);
+        world.after(arrivesAt.orElseGet(() -> drawArrival(from, to, message, bytes)) - world.nowMicros(), onArrival);
     }
 
-    private long drawArrival(SimulatedMachine from, SimulatedMachine to, PeerMessage message) {
+    private long drawArrival(SimulatedMachine from, SimulatedMachine to, PeerMessage message, int bytes) {
         long arrival = world.nowMicros() + drawLatencyMicros();
+        Shape shape = shapes.isEmpty() ? null : shapes.get(new Route(from, to));
+        if (shape != null) {
+            var link = new Link(from, to, message.lane());
+            long sentAt = Math.max(world.nowMicros(), sendingUntilMicros.getOrDefault(link, 0L))
+                    + bytes * World.SECOND / shape.bytesPerSecond;
+            sendingUntilMicros.put(link, sentAt);
+            arrival += sentAt - world.nowMicros() + shape.micros;
+        }
         for (Delay delay : delays) {
             arrival += delay.which.blocks(from, to, message) ? delay.micros : 0;
         }

@@ -248,10 +248,27 @@ public final class SimulatedStorage {
 
     /** For a stopped machine. Like the other kinds of damage, it returns false if the fault model forbids it now. */
     public boolean wipe() {
-        return replaceWith(
-                new Backup(
-                        new SimulatedDisk(power, this::freeBytes), new SimulatedIndex(power), seat.roster(), List.of()),
-                Accident.WIPED_DISK);
+        return replaceWith(empty(), Accident.WIPED_DISK);
+    }
+
+    private Backup empty() {
+        return new Backup(
+                new SimulatedDisk(power, this::freeBytes), new SimulatedIndex(power), seat.roster(), List.of());
+    }
+
+    /** Like {@link #wipe}, but with or without a witness. Without one the node hears too few surveys to vote before a recovery. */
+    public void loseAll() {
+        force(empty(), Accident.WIPED_DISK);
+    }
+
+    public void loseAllSince(Backup backup) {
+        force(backup, Accident.ROLLED_BACK_DISK);
+    }
+
+    private void force(Backup backup, Accident accident) {
+        onDamaged(recoverCopyOf(backup));
+        world.record(accident, name);
+        install(backup);
     }
 
     /** For a stopped machine. */
@@ -263,11 +280,15 @@ public final class SimulatedStorage {
         if (!admitDamage(backup, accident, true)) {
             return false;
         }
+        install(backup);
+        return true;
+    }
+
+    private void install(Backup backup) {
         disk = backup.disk.copy();
         index = backup.index.copy();
         roster = backup.roster;
         evidence = new ArrayList<>(backup.evidence);
-        return true;
     }
 
     public boolean rot(boolean isRunning) {
@@ -301,9 +322,9 @@ public final class SimulatedStorage {
     }
 
     /** Tries recovery on a copy, to learn what the node would be left with. */
-    private boolean admitDamage(Backup damaged, Accident accident, boolean isStopped) {
+    private RecoveredState recoverCopyOf(Backup damaged) {
         cancelFailure();
-        RecoveredState left = Store.open(
+        return Store.open(
                         damaged.disk.copy(),
                         damaged.index.copy(),
                         seat,
@@ -312,13 +333,21 @@ public final class SimulatedStorage {
                         context.dice(),
                         _ -> {})
                 .recovered();
+    }
+
+    private void onDamaged(RecoveredState left) {
+        isDamaged = true;
+        knowsOfAmnesia = false;
+        context.checker().onDamaged(seat.member(), left);
+    }
+
+    private boolean admitDamage(Backup damaged, Accident accident, boolean isStopped) {
+        RecoveredState left = recoverCopyOf(damaged);
         if (isSilentLoss(left) && !(isStopped && isWitnessedAbove(left.counter()))) {
             return false;
         }
         if (isStopped) {
-            isDamaged = true;
-            knowsOfAmnesia = false;
-            context.checker().onDamaged(seat.member(), left);
+            onDamaged(left);
         }
         world.record(accident, name);
         return true;
@@ -346,6 +375,11 @@ public final class SimulatedStorage {
     /** Whether damage has cost it a vote, as of its last start, and it has not been seen to vote everywhere since. */
     public boolean hasLostVotes() {
         return isDamaged && hasLostVotes;
+    }
+
+    /** A recovery has excused what it forgot. It stays damaged until it votes, since it may not hold the bases yet. */
+    public void markExcused() {
+        hasLostVotes = false;
     }
 
     public void markRecovered() {

@@ -41,6 +41,11 @@ public final class MessageRecord {
     private final Map<Integer, List<CertifiedRange>> certified = new TreeMap<>();
     private final Map<Integer, List<Batch>> logs = new HashMap<>();
 
+    /** Of every branch, in the order in which they were certified. */
+    private final List<CertifiedRange> everCertified = new ArrayList<>();
+
+    private final Set<Digest> lost = new HashSet<>();
+
     public MessageRecord(World world) {
         this.world = world;
     }
@@ -106,7 +111,75 @@ public final class MessageRecord {
                     .filter(batch -> batch.height() > log.size())
                     .forEachOrdered(log::add);
             certified.computeIfAbsent(range.partition(), _ -> new ArrayList<>()).add(range);
+            everCertified.add(range);
         }
+    }
+
+    /** Notes a range that ends in a batch which a recovery has given up. */
+    public void addLost(CertifiedRange range) {
+        range.batches().forEach(this::add);
+        range.batches().stream()
+                .filter(batch -> !isCertified(batch.partition(), batch.height(), batch.hash()))
+                .forEach(batch -> lost.add(batch.hash()));
+        everCertified.add(range);
+    }
+
+    /** True for a batch that was certified, and is not in the log now. */
+    public boolean isLost(Digest hash) {
+        return lost.contains(hash)
+                && batch(hash)
+                        .filter(batch -> !isCertified(batch.partition(), batch.height(), hash))
+                        .isPresent();
+    }
+
+    /** A later recovery may have taken it back. */
+    public boolean wasEverLost(Digest hash) {
+        return lost.contains(hash);
+    }
+
+    public List<Batch> lostBatches(int partition) {
+        return lost.stream()
+                .filter(this::isLost)
+                .flatMap(hash -> batch(hash).stream())
+                .filter(batch -> batch.partition() == partition)
+                .toList();
+    }
+
+    /**
+     * Makes the log all that was ever certified on the way to a recovery's base, which may take back what an earlier one gave up.
+     * Returns false if that changes nothing.
+     */
+    public boolean rewindTo(Leaf base) {
+        int partition = base.partition();
+        List<Batch> before = List.copyOf(log(partition));
+        List<CertifiedRange> kept = everCertified.stream()
+                .filter(range -> range.partition() == partition && covers(base, Leaf.of(0, range.last())))
+                .toList();
+        int height = (int)
+                kept.stream().mapToLong(range -> range.last().height()).max().orElse(0);
+        var log = new ArrayList<Batch>();
+        for (Batch batch = batches.get(base.batchHash());
+                batch != null;
+                batch = batches.get(batch.header().parent())) {
+            if (batch.height() <= height
+                    || isCertified(partition, batch.height(), batch.hash())
+                    || lost.contains(batch.hash())) {
+                log.addFirst(batch);
+            }
+        }
+        if (log.stream()
+                .map(Batch::hash)
+                .toList()
+                .equals(before.stream().map(Batch::hash).toList())) {
+            return false;
+        }
+        logs.put(partition, log);
+        before.stream()
+                .filter(batch -> !isCertified(partition, batch.height(), batch.hash()))
+                .forEach(batch -> lost.add(batch.hash()));
+        certified.put(partition, new ArrayList<>(kept));
+        certified.remove(partition, List.of());
+        return true;
     }
 
     public Optional<Batch> batch(Digest hash) {

@@ -1,0 +1,314 @@
+package org.tallystick.simulator;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.durable.DamagedHistoryException;
+import org.tallystick.consensus.message.RecoveryBases;
+import org.tallystick.consensus.recovery.NodeReport;
+import org.tallystick.consensus.recovery.RecoveryImport;
+import org.tallystick.consensus.recovery.RecoveryPlanner;
+import org.tallystick.consensus.recovery.RecoveryRefusedException;
+import org.tallystick.consensus.recovery.StoppedReplica;
+import org.tallystick.consensus.recovery.SuppliedRange;
+import org.tallystick.faults.lies.Dice;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.governance.ApprovedRecovery;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.simulator.app.SimulatedApp;
+import org.tallystick.simulator.invariant.Invariant;
+import org.tallystick.simulator.invariant.InvariantViolation;
+import org.tallystick.simulator.machine.GroupContext;
+import org.tallystick.simulator.machine.SimulatedMachine;
+import org.tallystick.simulator.world.Milestone;
+import org.tallystick.simulator.world.World;
+
+/** One numbered recovery of one group, as docs/guides/recovery.md has honest operators and authorities carry it out. */
+final class RecoveryAttempt {
+    private final SimulatedExchange group;
+    private final GroupContext context;
+    private final World world;
+    private final Dice dice;
+    private final int groupId;
+    private final int number;
+    private final Map<Integer, NodeReport> reports = new TreeMap<>();
+    private final Map<Integer, Integer> epochs = new TreeMap<>();
+    private final Map<Integer, List<SuppliedRange>> supplied = new TreeMap<>();
+    private final Map<Integer, List<SuppliedRange>> governanceCopies = new TreeMap<>();
+    private RecoveryPlanner.@Nullable Outcome outcome;
+    private @Nullable ApprovedRecovery approved;
+    private int signedInEpoch;
+
+    RecoveryAttempt(SimulatedExchange group, int number) {
+        this.group = group;
+        this.number = number;
+        context = group.context();
+        world = context.world();
+        dice = world.dice();
+        groupId = context.founders().group();
+    }
+
+    private Roster roster() {
+        return context.keyring().latest();
+    }
+
+    private SigningKey keyOf(int member) {
+        return context.keyring().nodeKeys(roster(), groupId, member).signing();
+    }
+
+    void report(SimulatedMachine machine) {
+        world.trace(machine, () -> "reports for recovery " + number);
+        machine.storage().keep(roster());
+        long nowMillis = machine.clock().dateMillis();
+        int member = machine.member();
+        reports.put(
+                member,
+                onStopped(machine, replica -> replica.report(number, keyOf(member), nowMillis))
+                        .report());
+        epochs.put(member, roster().epoch());
+    }
+
+    /** Every claim needs its proof, so all that a liar can do is leave some out. */
+    void reportFalsely(SimulatedMachine liar) {
+        report(liar);
+        NodeReport real = Objects.requireNonNull(reports.get(liar.member()));
+        List<NodeReport.Claim> claims = dice.someOf(real.claims(), dice.oneOf(List.of(0.0, 0.5, 1.0, 1.0))).stream()
+                .map(claim -> dice.chance(0.2) ? new NodeReport.Claim(claim.partition(), claim.head(), null) : claim)
+                .toList();
+        RecoveryBases enacted = dice.nextBoolean() ? real.enacted() : RecoveryBases.NONE;
+        reports.put(liar.member(), new NodeReport(groupId, liar.member(), number, real.counter(), claims, enacted));
+    }
+
+    private <T> T onStopped(SimulatedMachine machine, Function<StoppedReplica, T> step) {
+        try {
+            return machine.whileStopped(step);
+        } catch (RecoveryRefusedException | DamagedHistoryException e) {
+            throw new InvariantViolation(Invariant.HONEST_MEMBERS_CAN_RECOVER, machine + " was told: " + e, e);
+        }
+    }
+
+    private List<SimulatedMachine> honestReporters() {
+        return group.honest().stream()
+                .filter(machine -> reports.containsKey(machine.member()))
+                .toList();
+    }
+
+    /** Collects the batches, works out the plan, checks it and signs it. Returns false if it gives up decisions. */
+    boolean plan(boolean mayLose) {
+        for (SimulatedMachine machine : honestReporters()) {
+            if (!Objects.equals(epochs.get(machine.member()), roster().epoch())) {
+                report(machine);
+            }
+        }
+        Map<Integer, List<Leaf>> held = new TreeMap<>();
+        honestReporters()
+                .forEach(machine -> held.put(machine.member(), context.checker().decidedOnDiskOf(machine.member())));
+        if (groupId == 0) {
+            honestReporters().forEach(machine -> supplyGovernance(machine.member()));
+        }
+        reports.keySet().forEach(member -> supply(group.member(member)));
+        RecoveryPlanner.Outcome found;
+        try {
+            found = planWithoutStrays(held, mayLose);
+        } catch (InvalidProofException e) {
+            boolean isChangeLost = mayLose && String.valueOf(e.getMessage()).contains("A lost change of the roster");
+            Invariant.HONEST_MEMBERS_CAN_RECOVER.require(isChangeLost, () -> "no plan, because " + e.getMessage());
+            return false;
+        }
+        outcome = found;
+        world.trace("authorities", () -> "plan " + found);
+        Set<Integer> losing = context.checker().onRecoveryPlanned(found.bases(), held);
+        Invariant.P1_NOTHING_IS_LOST.require(
+                mayLose || (losing.isEmpty() && found.losses().isEmpty()),
+                () -> "recovery " + number + " loses batches of " + losing + ", and lists " + found.losses());
+        if (losing.contains(Catalog.GOVERNANCE_PARTITION)) {
+            return false;
+        }
+        if (!losing.isEmpty()) {
+            world.record(Milestone.RECOVERY_LOST_BATCHES, "authorities");
+            List.copyOf(group.apps()).forEach(SimulatedApp::onLoss);
+        }
+        sign(found);
+        group.machines().stream().filter(_ -> dice.nextBoolean()).forEach(SimulatedMachine::start);
+        return true;
+    }
+
+    /** A member whose folder is of a lost branch, or rests on retired keys, reports again from an empty one. */
+    private RecoveryPlanner.Outcome planWithoutStrays(Map<Integer, ?> held, boolean mayLose)
+            throws InvalidProofException {
+        while (true) {
+            RecoveryPlanner.Outcome found = planOnce();
+            var refused = new TreeSet<>(found.strayed());
+            refused.addAll(found.unproven());
+            refused.retainAll(context.checker().honestMembers().honest());
+            if (refused.isEmpty()) {
+                for (SimulatedMachine machine : honestReporters()) {
+                    Invariant.HONEST_MEMBERS_CAN_RECOVER.require(
+                            !found.unsupplied().contains(machine.member()),
+                            () -> machine + " has supplied all that it can, and the plan still lacks "
+                                    + found.losses());
+                }
+                return found;
+            }
+            Invariant.HONEST_MEMBERS_CAN_RECOVER.require(
+                    mayLose || found.strayed().stream().noneMatch(refused::contains),
+                    () -> found.strayed() + " are said to be on a lost branch");
+            for (int member : refused) {
+                world.record(Milestone.STRAYED_NODE_REBUILT, group.member(member));
+                held.remove(member);
+                group.member(member).storage().loseAll();
+                report(group.member(member));
+            }
+            honestReporters().stream()
+                    .filter(machine -> held.containsKey(machine.member()))
+                    .forEach(this::supply);
+        }
+    }
+
+    private RecoveryPlanner.Outcome planOnce() throws InvalidProofException {
+        RecoveryPlanner planner = plannerWithReports();
+        for (Map<Integer, List<SuppliedRange>> files : List.of(supplied, governanceCopies)) {
+            for (Map.Entry<Integer, List<SuppliedRange>> file : files.entrySet()) {
+                try {
+                    for (SuppliedRange range : file.getValue()) {
+                        planner.addSupplied(file.getKey(), range);
+                    }
+                } catch (InvalidProofException e) {
+                    onInvalid(file.getKey(), e);
+                }
+            }
+        }
+        return planner.plan();
+    }
+
+    private RecoveryPlanner plannerWithReports() {
+        var planner = new RecoveryPlanner(roster(), groupId, number);
+        reports.forEach((member, report) -> {
+            byte[] file = report.signedBy(keyOf(member), roster().exchange()).encode();
+            try {
+                planner.addReport(member, ByteReader.decode(file, NodeReport.WithSignature::read));
+            } catch (InvalidProofException e) {
+                onInvalid(member, e);
+            }
+        });
+        return planner;
+    }
+
+    private void onInvalid(int member, InvalidProofException e) {
+        Invariant.HONEST_MEMBERS_ARE_BELIEVED.require(
+                !group.member(member).isHonest(),
+                () -> "a file of " + group.member(member) + " is left out of recovery " + number + ": "
+                        + e.getMessage());
+    }
+
+    private void supply(SimulatedMachine machine) {
+        if (machine.isHonest() || dice.nextBoolean()) {
+            RecoveryPlanner planner = plannerWithReports();
+            var ranges = new ArrayList<SuppliedRange>();
+            machine.storage().keep(roster());
+            supplied.put(machine.member(), onStopped(machine, replica -> {
+                replica.supply(planner, ranges::add);
+                return ranges;
+            }));
+        }
+    }
+
+    /** From the member's node in another group that has the most of that log. */
+    private void supplyGovernance(int member) {
+        for (SimulatedExchange other : group.groups().subList(1, group.groups().size())) {
+            SimulatedMachine machine = other.member(member);
+            if (!machine.storage().isRotten()) {
+                boolean wasRunning = machine.isRunning();
+                var ranges = new ArrayList<SuppliedRange>();
+                machine.storage().keep(roster());
+                governanceCopies.merge(
+                        member,
+                        onStopped(machine, replica -> {
+                            replica.supplyGovernance(ranges::add);
+                            return ranges;
+                        }),
+                        (one, two) -> heightOf(two) > heightOf(one) ? two : one);
+                if (wasRunning) {
+                    machine.start();
+                }
+            }
+        }
+    }
+
+    private static long heightOf(List<SuppliedRange> copy) {
+        return copy.isEmpty() ? 0 : copy.getLast().range().last().height();
+    }
+
+    private void sign(RecoveryPlanner.Outcome found) {
+        signedInEpoch = roster().epoch();
+        approved = new ApprovedRecovery(
+                found.plan(),
+                honestReporters().stream()
+                        .map(SimulatedMachine::member)
+                        .map(member -> ApprovedRecovery.Approval.sign(
+                                roster().exchange(), context.keyring().authority(member), member, found.plan()))
+                        .toList());
+    }
+
+    void enact(SimulatedMachine machine) {
+        world.trace(machine, () -> "enacts recovery " + number);
+        if (roster().epoch() > signedInEpoch) {
+            // Those who went first have changed the roster since, perhaps an authority's key.
+            sign(Objects.requireNonNull(outcome));
+            machine.storage().keep(roster());
+        } else if (!machine.isHonest()) {
+            machine.storage().keep(roster());
+        }
+        if (!machine.isHonest()) {
+            try {
+                machine.whileStopped(this::enactOn);
+            } catch (RecoveryRefusedException e) {
+                world.trace(machine, () -> "is told: " + e.getMessage());
+            }
+            return;
+        }
+        boolean isExcused = onStopped(machine, this::enactOn);
+        Invariant.HONEST_MEMBERS_CAN_RECOVER.require(isExcused, () -> machine + " is not excused by its own report");
+        machine.storage().markExcused();
+    }
+
+    private boolean enactOn(StoppedReplica replica) {
+        RecoveryImport into = replica.enact(
+                Objects.requireNonNull(approved),
+                Objects.requireNonNull(outcome).bases());
+        Stream.of(supplied, governanceCopies)
+                .forEach(files -> files.forEach((member, ranges) -> {
+                    try {
+                        for (SuppliedRange range : ranges) {
+                            into.addSupplied(range);
+                        }
+                    } catch (InvalidProofException e) {
+                        onInvalid(member, e);
+                    }
+                }));
+        reports.forEach((member, report) -> {
+            try {
+                into.addLocks(report);
+            } catch (InvalidProofException e) {
+                onInvalid(member, e);
+            }
+        });
+        return into.finish();
+    }
+
+    void onEnactedEverywhere() {
+        world.record(Milestone.RECOVERY_ENACTED, "authorities");
+        context.checker().apps().onRecoveryEnacted();
+    }
+}
