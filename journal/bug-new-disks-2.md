@@ -8,8 +8,9 @@
 
 **Tests.** `PassingReadFailureTest#anArchivePassKeepsWhatItCouldNotReadAtFirst` and `#soDoesAMove`.
 
-**Not changed.** A rebuild of the index still sets a file aside if two reads of its directory fail. The file is renamed, not deleted, and its batches are fetched again.
+**Siblings.** A rebuild of the index: [NEW-DISKS-8](bug-new-disks-8.md). A read that brings wrong bytes once: [NEW-DISKS-9](bug-new-disks-9.md).
 
 **Cost.** A block that is really damaged is read once more. If the same happens to a pass twice in a row, the node stops and keeps its journal.
 
 **Second reading.** By reading only, a damaged copy never counts as the newer one, so the original stays until it has been copied whole. Nothing was found.
+Later tests of its two siblings failed, and they are fixed.

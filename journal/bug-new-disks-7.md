@@ -10,6 +10,7 @@ The store served the old batches in place of the new, and the scrub called them 
 **Test.** `RepairOfAnotherBranchTest#norDoesALostBranchComeBackFromTheNodesOwnFiles`, with and without a rebuild of the index. No recovery of a whole group was run with it.
 
 **Cost.** Such a start looks at the summary of every file. What it sets aside no longer expires, so the operator must delete it, as the node's note says. With every state file lost, that is all of the history.
-A file whose other blocks there is no room to copy stays in use.
+On a full disk it did not work at first: see [NEW-DISKS-10](bug-new-disks-10.md).
 
 **Second reading.** By reading only, a kept block survives also if both of its copies lie in files that are set aside. Nothing was found.
+A later test cut the power at every step of such a start, with another partition's block in the same file. That held, except on a full disk.

@@ -22,6 +22,7 @@ class PassingReadFailureTest {
     private long reads;
     private long failsFrom = Long.MAX_VALUE;
     private long failsFor;
+    private long rightReadsOfFirstBlock = Long.MAX_VALUE;
 
     /** P7: a last frame that is cut off as torn takes its votes along, and nothing says so. */
     @ParameterizedTest
@@ -78,21 +79,9 @@ class PassingReadFailureTest {
 
     @Test
     void soDoesAMove() throws IOException {
-        var batchSource = new BatchSource();
-        var script = new ArrayList<List<JournalRecord>>();
-        for (int i = 0; i < 100; i++) {
-            script.add(batchSource.certified(List.of(batchSource.batch(7 + i % 2, 0, new byte[4 * Limits.KIB]))));
-        }
+        List<List<JournalRecord>> script = longJournal();
         for (int first = 0; first < 40; first += 5) {
-            testStore = new TestStore(1);
-            testStore.options = new StoreOptions(512, 64 * Limits.KIB, 0, 64 * Limits.KIB);
-            Store store = start();
-            for (List<JournalRecord> records : script) {
-                store.appendAndSync(records);
-                testStore.runOnly("segments");
-            }
-            testStore.runBackground();
-            assertThat(testStore.files("history-")).anyMatch(file -> file.endsWith(".0"));
+            Store store = withKeptSegments(script);
 
             fail(first, 4);
             for (int second = 0; second < 10; second++) {
@@ -104,6 +93,82 @@ class PassingReadFailureTest {
             assertThat(TestStore.scrubAll(store)).isEmpty();
             ModelStore.of(script).assertHistory(store, testStore.random);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 4, Integer.MAX_VALUE})
+    void aRebuildOfTheIndexKeepsEveryFile(int failures) throws IOException {
+        List<List<JournalRecord>> script = longJournal();
+        for (int first = 0; first < 60; first++) {
+            withKeptSegments(script).close();
+            testStore.index.clear();
+
+            Store store = startedThrough(first, failures);
+
+            assertThat(TestStore.scrubAll(store))
+                    .as("damage, with failures from read %d", first)
+                    .isEmpty();
+            ModelStore.of(script).assertHistory(store, testStore.random);
+        }
+    }
+
+    /** They may be the last copy of their batches, and only the directory is damaged. */
+    @Test
+    void aFileThatIsSetAsideKeepsItsSegments() throws IOException {
+        withKeptSegments(longJournal()).close();
+        String segment = testStore.files("history-").stream()
+                .filter(file -> file.endsWith(".0"))
+                .findFirst()
+                .orElseThrow();
+        String file = segment.substring(0, segment.length() - 2);
+        testStore.disk.flipBit(file, testStore.disk.size(file) - 1);
+        testStore.index.clear();
+
+        start();
+
+        assertThat(testStore.files("set-aside-")).contains("set-aside-" + file, "set-aside-" + segment);
+    }
+
+    /** A bad cable or controller can also bring wrong bytes once, with no error. */
+    @Test
+    void aMoveDoesNotPutBytesThatWereMisreadInPlaceOfGoodOnes() throws IOException {
+        List<List<JournalRecord>> script = new BatchSource().messages(1, 10);
+        testStore.options = StoreOptions.TINY;
+        testStore.run(script).close();
+        String file = testStore.files("history-").getFirst();
+        testStore.disk.flipBit(file, testStore.disk.size(file) - 1);
+        Store store = start();
+
+        // The scrub reads the block first, and then moves it because of the directory.
+        rightReadsOfFirstBlock = 1;
+        TestStore.scrubAll(store);
+
+        assertThat(rightReadsOfFirstBlock).isNegative();
+        assertThat(TestStore.scrubAll(store)).isEmpty();
+        assertThat(testStore.files("history-")).doesNotContain(file);
+        ModelStore.of(script).assertHistory(store, testStore.random);
+    }
+
+    private static List<List<JournalRecord>> longJournal() {
+        var batchSource = new BatchSource();
+        var script = new ArrayList<List<JournalRecord>>();
+        for (int i = 0; i < 100; i++) {
+            script.add(batchSource.certified(List.of(batchSource.batch(7 + i % 2, 0, new byte[4 * Limits.KIB]))));
+        }
+        return script;
+    }
+
+    private Store withKeptSegments(List<List<JournalRecord>> script) {
+        testStore = new TestStore(1);
+        testStore.options = new StoreOptions(512, 64 * Limits.KIB, 0, 64 * Limits.KIB);
+        Store store = start();
+        for (List<JournalRecord> records : script) {
+            store.appendAndSync(records);
+            testStore.runOnly("segments");
+        }
+        testStore.runBackground();
+        assertThat(testStore.files("history-")).anyMatch(file -> file.endsWith(".0"));
+        return store;
     }
 
     /** It may refuse to start while the device fails, and is then started again. */
@@ -129,6 +194,13 @@ class PassingReadFailureTest {
                 Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, (self, method, arguments) -> {
                     if (method.getName().equals("read") && reads++ >= failsFrom && failsFor-- > 0) {
                         throw new IOException("Input/output error");
+                    }
+                    if (method.getName().equals("read")
+                            && arguments[0].toString().startsWith("history-")
+                            && arguments[1].equals(0L)
+                            && rightReadsOfFirstBlock-- == 0) {
+                        // The buffer keeps its zeros.
+                        return null;
                     }
                     if (method.getName().equals("syncFolder") && reads > failsFrom) {
                         failsFor = 0;

@@ -102,6 +102,44 @@ class RepairOfAnotherBranchTest {
         assertServesTheKeptLog(testStore.start());
     }
 
+    /** The file with the lost branch also has another partition's block, which the node still remembers. */
+    @ParameterizedTest
+    @ValueSource(longs = {Long.MAX_VALUE, 0})
+    void norFromAFileWithOtherBlocksWhateverRoomIsLeftOrWhenThePowerFails(long freeBytes) throws IOException {
+        List<List<JournalRecord>> neighbour = new BatchSource().messages(PARTITION + 1, 10);
+        boolean isCutShort = true;
+        for (int steps = 0; isCutShort; steps++) {
+            var machine = new TestStore(steps);
+            machine.options = testStore.options;
+            Store first = machine.run(neighbour);
+            logWithEnding("lost").subList(0, 10).forEach(first::appendAndSync);
+            BatchLocation firstLost = first.locate(PARTITION, 6).orElseThrow();
+            first.close();
+            machine.disk.flipBit(machine.files("state-").getLast(), 70);
+            machine.disk.flipBit(firstLost.file(), firstLost.position() + 20);
+            machine.disk.freeBytes = freeBytes;
+
+            machine.testPower.cutAfter(steps);
+            try {
+                machine.start();
+                isCutShort = false;
+            } catch (TestPower.Cut expected) {
+                // The next start goes on from there.
+            }
+            machine.testPower.restore();
+            machine.losePower();
+            Store store = machine.start();
+            assertThat(store.recovered().hasAmnesia()).isTrue();
+            assertThat(store.height(PARTITION)).isEqualTo(5);
+            kept.subList(5, kept.size()).forEach(store::appendAndSync);
+            store.close();
+
+            Store restarted = machine.start();
+            assertServesTheKeptLog(restarted);
+            assertThat(restarted.readBatch(PARTITION + 1, 10)).isPresent();
+        }
+    }
+
     private CertifiedRange firstEightOf(List<List<JournalRecord>> log, long view) {
         List<Batch> batches = wholeOf(log).batches().subList(0, 8);
         List<Leaf> leaves = List.of(Leaf.of(view, batches.getLast()));

@@ -16,6 +16,7 @@ import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.storage.device.Disk;
+import org.tallystick.storage.device.ImmutableFile;
 import org.tallystick.storage.device.KeyValueStore;
 import org.tallystick.storage.device.SpareFiles;
 import org.tallystick.storage.journal.AppNumbers;
@@ -81,7 +82,7 @@ public final class Archive {
             if (number >= indexedUpTo) {
                 archive.nextFile = number + 1;
                 try {
-                    archive.adopt(HistoryFile.read(disk, number));
+                    archive.adopt(directoryOf(disk, number));
                 } catch (MalformedException e) {
                     archive.giveUpOn(number, e, notes);
                 }
@@ -91,9 +92,19 @@ public final class Archive {
         return archive;
     }
 
+    /** A device that fails every read for a moment has lost nothing, so damage counts only once it has taken a write. */
+    private static HistoryFile directoryOf(Disk disk, long number) throws IOException {
+        try {
+            return HistoryFile.read(disk, number);
+        } catch (MalformedException perhapsPassing) {
+            ImmutableFile.tryAWrite(disk);
+            return HistoryFile.read(disk, number);
+        }
+    }
+
     private void giveUpOn(long number, MalformedException damage, Consumer<String> notes) throws IOException {
         String file = HistoryFile.NAMES.name(number);
-        disk.rename(file, JournalRepair.SET_ASIDE_PREFIX + file);
+        setAside(number);
         notes.accept("""
                 The directory of %s is damaged (%s), so the file was set aside, and may be deleted.
                 No vote is affected. The scrub will find which batches it held, and they will be fetched from other members.\

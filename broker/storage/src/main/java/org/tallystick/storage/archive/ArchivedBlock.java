@@ -94,7 +94,8 @@ record ArchivedBlock(Disk disk, AppNumbers numbers, BlockEntry entry) implements
             if (entry.isScattered()) {
                 encode(readAll(), out);
             } else {
-                out.raw(readBytes());
+                // Bytes that were misread must not take the place of good ones.
+                out.raw(checked(readBytes()));
             }
         } catch (MalformedException damaged) {
             // An empty block reads as damaged.
@@ -134,10 +135,14 @@ record ArchivedBlock(Disk disk, AppNumbers numbers, BlockEntry entry) implements
         return new RawRange(batches, ByteBuffer.wrap(bytes, in.position(), in.remaining()));
     }
 
-    private static ByteReader readerOf(byte[] bytes) {
+    private static byte[] checked(byte[] bytes) {
         MalformedException.require(bytes.length > 0, "it was damaged before it was moved here");
         MalformedException.require(Checksums.holds(bytes, 0, bytes.length), "the checksum is wrong");
-        return new ByteReader(ByteBuffer.wrap(bytes, 0, bytes.length - Checksums.BYTES));
+        return bytes;
+    }
+
+    private static ByteReader readerOf(byte[] bytes) {
+        return new ByteReader(ByteBuffer.wrap(checked(bytes), 0, bytes.length - Checksums.BYTES));
     }
 
     private int[] lengths(ByteReader in) {

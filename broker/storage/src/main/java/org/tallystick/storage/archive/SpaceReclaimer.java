@@ -235,10 +235,28 @@ final class SpaceReclaimer {
             List<FileSummary.Item> kept = file.items().stream()
                     .filter(block -> block.lastHeight() <= headHeights.applyAsLong(block.partition()))
                     .toList();
-            if (kept.size() < file.items().size()
-                    && (kept.isEmpty() || move(number, kept, Map.of(), file.lifetime(), () -> true))) {
+            if (kept.size() < file.items().size()) {
+                copyWhateverTheRoom(number, kept, file.lifetime());
                 archive.setAside(number);
                 index.remove(key.get(), file.items());
+            }
+        }
+    }
+
+    /** The file must not stay in use, so this may take the reserve. If it fails, so does the start, and the next one tries again. */
+    private void copyWhateverTheRoom(long from, List<FileSummary.Item> blocks, FileLifetime lifetime)
+            throws IOException {
+        var moves = new ArrayDeque<Move>();
+        for (FileSummary.Item item : blocks) {
+            // A block without an entry cannot be read now either. The scrub has it fetched again.
+            BlockEntry block = index.block(from, item).orElse(null);
+            if (block != null && !hasNewerCopy(block)) {
+                moves.add(new Move(block, null));
+            }
+        }
+        while (!moves.isEmpty() && exists(from)) {
+            if (!writeFile(moves, fileBytes, lifetime)) {
+                throw new IOException("reads of " + HistoryFile.NAMES.name(from) + " fail and succeed by turns");
             }
         }
     }

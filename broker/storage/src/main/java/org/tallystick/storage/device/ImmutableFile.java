@@ -62,6 +62,14 @@ public final class ImmutableFile {
         }
     }
 
+    /** Returns once the device has made a change durable. What a crash leaves of it is a draft. */
+    public static void tryAWrite(Disk disk) throws IOException {
+        String draft = DRAFT_PREFIX + "trial";
+        disk.create(draft);
+        disk.syncFolder();
+        disk.delete(draft);
+    }
+
     /** Throws {@link MalformedException} if the footer is not as it was written. */
     public static byte[] readFooter(Disk disk, String name) throws IOException {
         long trailerStart = disk.size(name) - TRAILER_BYTES;
