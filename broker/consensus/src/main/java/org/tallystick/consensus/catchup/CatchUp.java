@@ -46,7 +46,7 @@ public final class CatchUp {
         int mostPartitions = HistoryQuery.MAX_PARTITIONS;
 
         long busyUntil = Clock.NEVER;
-        /** When its heartbeat last led to a look at its claims. A liar can have 50,000, and send heartbeats without a pause. */
+        /** When its heartbeat last led to a look at its claims. A liar can have 100,000, and send heartbeats without a pause. */
         long promptedAt = Clock.NEVER;
 
         /** Those that were given up for lost, oldest first. On a narrow line their replies come after all. */

@@ -119,6 +119,7 @@ public final class RetainedBytes implements Encodable {
         }
         length -= gone;
         System.arraycopy(sums, gone, sums, 0, length);
+        sums = gone > 0 && length == 0 ? new long[0] : sums;
     }
 
     void addTo(long[] byMember, int sign) {

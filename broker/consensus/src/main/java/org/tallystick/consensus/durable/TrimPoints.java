@@ -96,6 +96,8 @@ final class TrimPoints implements Encodable {
         if (reached > 0) {
             count -= reached;
             System.arraycopy(bytes, placeOf(reached), bytes, placeOf(0), count * MARK_BYTES);
+            // A deleted topic's partitions are hosted for good, so they must end up small.
+            bytes = count == 0 ? Arrays.copyOf(bytes, placeOf(0)) : bytes;
         }
     }
 

@@ -37,7 +37,7 @@ public final class Lag {
 
     public void onHeights(Peer peer, List<Height> heights) {
         for (Height height : heights) {
-            if (!has(height) && peer.claims.size() <= Catalog.MAX_PARTITIONS_PER_GROUP) {
+            if (!has(height) && peer.claims.size() <= Catalog.MAX_HOSTED_PER_GROUP) {
                 Peer.Claim claim = peer.claims.computeIfAbsent(height.partition(), _ -> new Peer.Claim());
                 claim.latest = Math.max(claim.latest, height.height());
                 renew(claim, certified.get(height.partition()));

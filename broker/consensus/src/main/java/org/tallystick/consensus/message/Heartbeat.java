@@ -127,7 +127,7 @@ public record Heartbeat(
 
     public Heartbeat {
         requireU64(number);
-        requireAtMost(Catalog.MAX_PARTITIONS_PER_GROUP + 1, heights);
+        requireAtMost(Catalog.MAX_HOSTED_PER_GROUP + 1, heights);
     }
 
     static Heartbeat readBody(ByteReader in) {
@@ -138,7 +138,7 @@ public record Heartbeat(
                 in.bool(),
                 in.optional(Survey::read),
                 Opinion.read(in),
-                PackedHeights.read(in, Catalog.MAX_PARTITIONS_PER_GROUP + 1));
+                PackedHeights.read(in, Catalog.MAX_HOSTED_PER_GROUP + 1));
     }
 
     @Override

@@ -33,7 +33,7 @@ public record RecoveryBases(
         int number, List<Base> bases, List<RecoveryBases> earlier, long governanceHeight, int keyEpoch)
         implements Encodable {
     /** For the last recovery, and again for all earlier ones together, so that a survey fits a frame. */
-    public static final int MAX_BASES = Catalog.MAX_PARTITIONS_PER_GROUP + 1;
+    public static final int MAX_BASES = Catalog.MAX_HOSTED_PER_GROUP + 1;
 
     public static final RecoveryBases NONE = new RecoveryBases(0, List.of());
 

@@ -196,7 +196,7 @@ public record NodeReport(
                 in.u8(),
                 in.u32(),
                 in.u64(),
-                in.list(Catalog.MAX_PARTITIONS_PER_GROUP + 1, Claim::read),
+                in.list(Catalog.MAX_HOSTED_PER_GROUP + 1, Claim::read),
                 RecoveryBases.read(in),
                 in.optional(PlacementProof::read));
     }

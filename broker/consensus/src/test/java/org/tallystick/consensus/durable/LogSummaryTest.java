@@ -71,6 +71,25 @@ class LogSummaryTest {
         assertThat(summary.checkpointDueAtMillis(retention)).isEqualTo(Long.MAX_VALUE);
     }
 
+    /** A checkpoint cannot say that its topic is deleted, so a late one allows for clocks that are 30 s apart, as in any topic. */
+    @Test
+    void aDeletedTopicsRecordsGoInSecondsOrAfterALateCheckpointInAbout35() {
+        assertThat(secondsToTrimIfDeletedAfter(10)).isEqualTo(6);
+        assertThat(secondsToTrimIfDeletedAfter(30)).isEqualTo(34);
+    }
+
+    private int secondsToTrimIfDeletedAfter(int idleSeconds) {
+        retention = Retention.DEFAULT;
+        passSecond(true);
+        IntStream.range(0, idleSeconds).forEach(_ -> passSecond(false));
+        retention = Retention.SHORTEST;
+        int seconds = 0;
+        for (; summary.start().head().nextOffset() < head.nextOffset(); seconds++) {
+            passSecond(false);
+        }
+        return seconds;
+    }
+
     @Test
     void aSizeLimitKeepsAtLeastThatMuch() {
         retention = new Retention(Retention.UNLIMITED, 100_000);

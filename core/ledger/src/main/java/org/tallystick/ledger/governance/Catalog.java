@@ -34,8 +34,14 @@ public final class Catalog implements EndedRows.Decisions {
     /** The governance log is an ordinary partition, hosted by group 0. Its records are bare commands. */
     public static final int GOVERNANCE_PARTITION = BatchHeader.GOVERNANCE_PARTITION;
 
-    /** Bounds a node's memory, whatever apps ask for. */
+    /** Of topics that are not deleted. It bounds a node's memory, whatever apps ask for. */
     public static final int MAX_PARTITIONS_PER_GROUP = 50_000;
+
+    /**
+     * Deleted ones included, which keep their votes and one checkpoint, and so stay in surveys and recoveries. What is beyond the
+     * number above holds all that the founding limits allow, so a quorum can give back any room that liars have taken (P9).
+     */
+    public static final int MAX_HOSTED_PER_GROUP = 2 * MAX_PARTITIONS_PER_GROUP;
 
     /** On average, within one slice. */
     public static final int MAX_COMMAND_BYTES = 512;

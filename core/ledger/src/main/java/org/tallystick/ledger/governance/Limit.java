@@ -10,7 +10,7 @@ public enum Limit {
     TOPICS(5_000),
     /** How many of them may have a name outside its namespace. */
     COMMON_TOPICS(5_000),
-    /** How many partitions they may have, deleted ones included, for each group of the exchange. Two members at this limit leave half of all the room. */
+    /** How many partitions they may have, deleted ones included, for each of the exchange's first 40 groups. Two members at this limit leave half of all the room. */
     PARTITIONS(12_500),
     /** The longest retention that a member may choose alone, in milliseconds. */
     RETENTION(Retention.UNLIMITED),

@@ -118,7 +118,10 @@ public final class TopicCreationRules {
     private static @Nullable String excess(CreateTopic command, String owner, Catalog catalog) {
         boolean isCommon = !command.name().startsWith(owner + ".");
         TopicTable.Holdings after = catalog.topicTable().heldBy(owner).plus(isCommon, command.partitionCount());
-        int groups = catalog.roster().groups().size();
+        // All groups draw on the same partition IDs, so beyond this many the shares would add up to more than there are
+        // (P9).
+        int groups = Math.min(
+                catalog.roster().groups().size(), TopicTable.IDS_PER_RECOVERY / Catalog.MAX_PARTITIONS_PER_GROUP);
         for (Limit limit : Limit.values()) {
             long wanted = switch (limit) {
                 case TOPICS -> after.topics();

@@ -26,7 +26,7 @@ final class TopicTable {
             return new Holdings(topics + 1, commonTopics + (isCommon ? 1 : 0), partitions + partitionCount);
         }
 
-        /** The partitions go on counting, because they still take room in their groups. Its owner could otherwise take everybody's. */
+        /** The partitions go on counting, because their groups still host them. Its owner could otherwise use up all that a group can host. */
         Holdings afterDeleting(Topic topic) {
             return new Holdings(topics - 1, commonTopics - (topic.isCommon() ? 1 : 0), partitions);
         }
@@ -45,7 +45,10 @@ final class TopicTable {
 
     private final Map<String, Holdings> holdings = new HashMap<>();
     final Placements placements = new Placements();
+    /** Deleted ones included. */
     private int[] partitionsByGroup = {};
+
+    private int[] deletedByGroup = {};
     private int nextPartition = Catalog.GOVERNANCE_PARTITION + 1;
     private int recovery;
 
@@ -85,11 +88,12 @@ final class TopicTable {
 
     void setGroupCount(int groups) {
         partitionsByGroup = Arrays.copyOf(partitionsByGroup, groups);
+        deletedByGroup = Arrays.copyOf(deletedByGroup, groups);
     }
 
     /** The topic that the command would make now, or empty if there is no room for it in the groups or among the IDs. */
     Optional<Topic> place(CreateTopic command, String owner, long height) {
-        List<Integer> groups = emptiestGroups(Math.min(command.spread(), command.partitionCount()));
+        List<Integer> groups = emptiestGroups(command);
         var topic = new Topic(
                 command.name(),
                 nextPartition,
@@ -102,15 +106,14 @@ final class TopicTable {
                 command.accessFor(owner),
                 false);
         return nextPartition - 1 + command.partitionCount() > (recovery + 1) * IDS_PER_RECOVERY
-                        || groups.stream()
-                                .anyMatch(group -> partitionsWith(topic, group) > Catalog.MAX_PARTITIONS_PER_GROUP)
+                        || groups.stream().anyMatch(group -> partitionsIn(topic, group) > roomIn(group))
                 ? Optional.empty()
                 : Optional.of(topic);
     }
 
     void add(Topic topic) {
         enter(topic, topic.createdAtHeight());
-        topic.groups().forEach(group -> partitionsByGroup[group] = partitionsWith(topic, group));
+        topic.groups().forEach(group -> partitionsByGroup[group] += partitionsIn(topic, group));
         holdings.put(topic.owner(), heldBy(topic.owner()).plus(topic.isCommon(), topic.partitionCount()));
     }
 
@@ -131,6 +134,7 @@ final class TopicTable {
             Topic topic = history.latest();
             if (topic.isDeleted()) {
                 holdings.put(topic.owner(), heldBy(topic.owner()).afterDeleting(topic));
+                topic.groups().forEach(group -> deletedByGroup[group] += partitionsIn(topic, group));
             }
         }
     }
@@ -155,17 +159,27 @@ final class TopicTable {
         return byFirstPartition.values().stream().map(TopicHistory::latest);
     }
 
-    private int partitionsWith(Topic topic, int group) {
+    private static int partitionsIn(Topic topic, int group) {
         int turns = topic.groups().size();
-        return partitionsByGroup[group]
-                + (topic.partitionCount() - topic.groups().indexOf(group) + turns - 1) / turns;
+        return (topic.partitionCount() - topic.groups().indexOf(group) + turns - 1) / turns;
     }
 
-    /** The sort is stable, so of two that are equally full the lower comes first. */
-    private List<Integer> emptiestGroups(int count) {
+    private int roomIn(int group) {
+        return Math.min(Catalog.MAX_PARTITIONS_PER_GROUP + deletedByGroup[group], Catalog.MAX_HOSTED_PER_GROUP)
+                - partitionsByGroup[group];
+    }
+
+    /**
+     * Deleted partitions count here, or they would all gather in one group. So the emptiest may lack room that another has, and then
+     * comes last. The sort is stable, so of two that are equally full the lower comes first.
+     */
+    private List<Integer> emptiestGroups(CreateTopic command) {
+        int count = Math.min(Math.min(command.spread(), command.partitionCount()), partitionsByGroup.length);
         return IntStream.range(0, partitionsByGroup.length)
                 .boxed()
-                .sorted(Comparator.comparingInt(group -> partitionsByGroup[group]))
+                .sorted(Comparator.<Integer, Boolean>comparing(
+                                group -> roomIn(group) < (command.partitionCount() + count - 1) / count)
+                        .thenComparingInt(group -> partitionsByGroup[group]))
                 .limit(count)
                 .toList();
     }

@@ -57,7 +57,7 @@ public record NodeStatus(
                 in.list(Group.MAX_SIZE, ByteReader::bool),
                 in.list(Group.MAX_SIZE, ByteReader::u32),
                 readMap(in, MAX_COUNTERS, NodeStatus::readName),
-                readMap(in, Catalog.MAX_PARTITIONS_PER_GROUP + 1, ByteReader::u32));
+                readMap(in, Catalog.MAX_HOSTED_PER_GROUP + 1, ByteReader::u32));
     }
 
     /** A counter's name ends up on an operator's terminal, so it follows the rule for names. */

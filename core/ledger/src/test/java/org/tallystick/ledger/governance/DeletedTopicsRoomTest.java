@@ -35,16 +35,8 @@ class DeletedTopicsRoomTest {
     private final List<SigningKey> authorities =
             NAMES.stream().map(name -> SigningKey.generate(random)).toList();
     private final PrivateKeys appKeys = PrivateKeys.generate(random);
-    private final Roster roster = Roster.founding(
-            "test",
-            IntStream.range(0, NAMES.size())
-                    .mapToObj(i -> new Member(NAMES.get(i), authorities.get(i).verifyingKey()))
-                    .toList(),
-            List.of(new Group(NAMES.stream()
-                    .map(name -> new NodeEntry(
-                            PrivateKeys.generate(random).publicKeys(), new Address(name, 1), new Address(name, 2)))
-                    .toList())));
-    private final Catalog catalog = new Catalog(roster);
+    private Roster roster = rosterOf(1);
+    private Catalog catalog = new Catalog(roster);
 
     @Test
     void aQuorumCanGiveOneMemberAllTheRoom() {
@@ -52,9 +44,106 @@ class DeletedTopicsRoomTest {
     }
 
     @Test
-    @KnownBug("KN-9")
     void aQuorumCanGiveBackTheRoomThatLiarsTook() {
         fillTheGroup(true);
+    }
+
+    @Test
+    void alsoOnceTheOthersHaveDeletedAllThatTheFoundingLimitsAllow() {
+        createAndDelete(5 * SHARE);
+        fillTheGroup(true);
+    }
+
+    /** The others alone leave the whole room, so it is the liars' partitions that take it. */
+    @Test
+    @KnownBug("NEW-DISKS-12")
+    void andOnceAQuorumHasLetThemDeleteAWholeGroupsWorth() {
+        createAndDelete(Catalog.MAX_PARTITIONS_PER_GROUP);
+        fillTheGroup(true);
+    }
+
+    @Test
+    void aGroupHostsNoMoreThanItsSurveysAndRecoveriesCanList() {
+        createAndDelete(Catalog.MAX_HOSTED_PER_GROUP);
+
+        assertThat(log(CUSTOMS, new CreateTopic("customs.more", 1)))
+                .containsExactly("no group has room for 1 more partitions");
+    }
+
+    @Test
+    void deletingGivesNoMoreRoomThanAGroupHad() {
+        fillTheGroup(true);
+        enact(new SetLimit(Limit.PARTITIONS, "customs", Catalog.MAX_HOSTED_PER_GROUP));
+
+        assertThat(log(CUSTOMS, new CreateTopic("customs.more", NAMES.size())))
+                .containsExactly("no group has room for 7 more partitions");
+    }
+
+    @Test
+    void aTopicFindsRoomThatWasGivenBackInAGroupThatHostsMore() {
+        var table = new TopicTable();
+        table.setGroupCount(2);
+        for (int i = 0; i < 10; i++) {
+            table.add(
+                    table.place(new CreateTopic("full-" + i, 10_000), "port", 1).orElseThrow());
+        }
+        table.change("full-1", 2, Topic::deleted);
+        table.add(table.place(new CreateTopic("half", 5_000), "port", 3).orElseThrow());
+
+        assertThat(table.place(new CreateTopic("rest", 5_000), "port", 4)
+                        .orElseThrow()
+                        .groups())
+                .containsExactly(1);
+        assertThat(table.place(new CreateTopic("more", 5_001), "port", 4)).isEmpty();
+    }
+
+    /** A thousand machines are 142 groups. Partition IDs are never used again, and all groups draw on the same. */
+    @Test
+    void inManyGroupsLiarsCannotTakeTheOthersPartitionIds() {
+        roster = rosterOf(142);
+        catalog = new Catalog(roster);
+        enact(new SetLimit(Limit.PARTITIONS, "", SHARE));
+        var taken = new ArrayList<Integer>();
+
+        for (int member = NAMES.size() - 1; member >= 0; member--) {
+            int partitions = 0;
+            for (int size = CreateTopic.MAX_PARTITIONS; size > 0; size /= 10) {
+                while (log(member, new CreateTopic(NAMES.get(member) + ".t" + partitions, size))
+                        .isEmpty()) {
+                    partitions += size;
+                }
+            }
+            taken.add(partitions);
+        }
+
+        assertThat(taken).as("what each member got, the liars first").containsOnly(40 * SHARE);
+    }
+
+    private Roster rosterOf(int groups) {
+        return Roster.founding(
+                "test",
+                IntStream.range(0, NAMES.size())
+                        .mapToObj(
+                                i -> new Member(NAMES.get(i), authorities.get(i).verifyingKey()))
+                        .toList(),
+                IntStream.range(0, groups)
+                        .mapToObj(group -> new Group(NAMES.stream()
+                                .map(name -> new NodeEntry(
+                                        PrivateKeys.generate(random).publicKeys(),
+                                        new Address(name + group, 1),
+                                        new Address(name + group, 2)))
+                                .toList()))
+                        .toList());
+    }
+
+    private void createAndDelete(int partitions) {
+        enact(new SetLimit(Limit.PARTITIONS, "port", partitions + 1));
+        for (int left = partitions; left > 0; left -= CreateTopic.MAX_PARTITIONS) {
+            String name = "port.old-" + left;
+            assertThat(log(1, new CreateTopic(name, Math.min(left, CreateTopic.MAX_PARTITIONS))))
+                    .isEmpty();
+            enact(new DeleteTopic(name));
+        }
     }
 
     private void fillTheGroup(boolean doLiarsTakeIt) {
