@@ -13,6 +13,6 @@ Writing the table less often was the other way. It would make a block depend on 
 **Cost.** Honest publishers pay too, as they really take that room: a lone small message costs about 850 bytes more with 2,048 rows, and 7 KB more with 15,000. With under about 300 rows nothing changes.
 The state file has 8 more bytes for each partition.
 
-**Not mended.** Beyond 512 MiB of open blocks a tiny message still takes more than twice its charge. The threat model says when.
+**Mended later.** Beyond 512 MiB of open blocks a tiny message still took more than twice its charge.
 
-**Second reading.** By reading, the count of rows is the same on every replica, because the first batch after a trim point is a checkpoint, which sets it. What is not mended has a test: see [NEW-DISKS-5](bug-new-disks-5.md).
+**Second reading.** By reading, the count of rows is the same on every replica, because the first batch after a trim point is a checkpoint, which sets it. For the open blocks see [NEW-DISKS-5](bug-new-disks-5.md).

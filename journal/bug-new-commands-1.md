@@ -6,8 +6,8 @@ calculated, and not run.
 **Cause.** The founding limits do not depend on the members' memory, and nothing compared the two.
 
 **Fix.** A node refuses to start with a heap under 4 GB, and so does `tally node --check`. A group on one host is exempt, being one party's. `"heap":
-"any"` in `node.json` waives the rule, for members that vote lower limits, and `tally dev` sets it. The 12 GiB that a full group needs are still only
-warned of: partitions come while the node runs, and stopping it then would cause the outage that the rule is there to prevent.
+"any"` in `node.json` waives the rule, for members that vote lower limits, and `tally dev` sets it. [NEW-DISKS-14](bug-new-disks-14.md) has since
+raised the figure to what a full group needs.
 
 **Test.** `PreflightTest`, and `NameNotYetKnownTest#aNodeRefusesAHeapThatRivalsCouldFill`.
 

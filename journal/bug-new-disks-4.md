@@ -9,3 +9,5 @@
 **Test.** `ScrubOfTheJournalTest`, in the store's rig.
 
 **Cost.** The last step of a round reads the journal since the last archive pass at once, which is usually at most 256 MiB.
+
+**Second reading.** By reading only, the scrub's empty frame takes the appender's lock, and a pass that ends meanwhile raises no false alarm. Nothing was found.

@@ -9,3 +9,5 @@
 **Test.** `RepairOfAnotherBranchTest#theGovernanceLogIsRepairedInAGroupThatHasHadARecoveryOfItsOwn`, which also offers another branch.
 
 **Cost.** None.
+
+**Second reading.** By reading only, the hash of a range's last batch pins all that come before it, and a range beyond the node's head is refused first. Nothing was found.

@@ -10,3 +10,5 @@
 **Tests.** `ByteWriterGrowthTest` and `LargeStateTest`. They replace a reproducer that needs 5 GB of heap. That one, with 50,000 partitions, passed once on the fix.
 
 **Cost.** The folder's format is now 9.
+
+**Second reading.** By reading only, no item spans two pieces, the footer's checksum covers each piece's own, and a buffer that is used again writes none of its old pieces. Nothing was found.

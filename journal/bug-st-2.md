@@ -10,3 +10,5 @@ block, and it was aligned to 4 KiB.
 **Test.** `LargeFileSystemBlocksTest` has `statvfs` report 64 and 128 KiB to a store in a process of its own. A store also ran and restarted on real XFS with blocks of 64 KiB. Whole nodes were not run there, and ZFS was not tried.
 
 **Cost.** 252 KiB more memory for each file that is written at once.
+
+**Second reading.** By reading only: a buffer of twice the alignment always has an aligned half, and the journal does not use direct I/O. Nothing was found.

@@ -19,3 +19,5 @@ An idle node also looks at its files again when time has passed or space has bec
 `RoomForEveryoneTest` still passes on real processes.
 
 **Cost.** On a full disk, deleting a small topic can rewrite much history for little gain, until there is room. A disk that is short of time now copies kept segments that are under half full.
+
+**Second reading.** By reading, a file is freed only by durable trim points, whatever its dates say, and a move that gives way keeps the scrub off its file. A test found that a move trusted a single read: [NEW-DISKS-9](bug-new-disks-9.md).

@@ -9,3 +9,5 @@
 **Test.** `BlockOfManyPublishersTest`.
 
 **Cost.** Above 32,768 rows the table is a larger part of each block: a third as much again as the batches, at 45,000.
+
+**Second reading.** By reading only, the largest table that the budgets allow is under 15 MB, so a block's start fits the 32 MiB that its reader takes. Nothing was found.

@@ -18,8 +18,8 @@ import org.tallystick.node.clients.OpenFiles;
 public final class Preflight {
     private static final Logger LOG = LoggerFactory.getLogger(Preflight.class);
 
-    /** What docs/guides/sizing.md works out for two liars beside 6,000 honest partitions. */
-    static final long MIN_HEAP_BYTES = 4_000_000_000L;
+    /** What docs/guides/sizing.md works out for two liars in a full group. Partitions come while the node runs, so it cannot ask later. */
+    static final long MIN_HEAP_BYTES = 6_400_000_000L;
 
     private Preflight() {}
 
@@ -66,8 +66,8 @@ public final class Preflight {
         if (heapBytes < MIN_HEAP_BYTES && hosts > 1 && !config.acceptsSmallHeap()) {
             throw new ConfigException(
                     "This node has a heap of " + heapBytes / Limits.MIB + " MiB, and under the founding"
-                            + " limits lying members could make it run out of that. No data was changed. Give it a machine of 8 GiB,"
-                            + " or TALLY_JAVA_OPTS=-Xmx4g. If a quorum lowers the limits to fit, as docs/guides/sizing.md says,"
+                            + " limits lying members could make it run out of that. No data was changed. Give it a machine of 12 GiB,"
+                            + " or TALLY_JAVA_OPTS=-Xmx6g. If a quorum lowers the limits to fit, as docs/guides/sizing.md says,"
                             + " set \"heap\": \"any\" in its configuration.");
         }
     }

@@ -15,7 +15,8 @@ import org.tallystick.node.local.LaunchOptions;
 
 /** The figures are those of docs/guides/sizing.md. */
 class HeapLimitTest {
-    private static final long BYTES_PER_ABUSED_PARTITION = 75_000;
+    private static final long BYTES_PER_ABUSED_PARTITION = 75_000 + 27_000;
+    private static final long BYTES_PER_DELETED_PARTITION = 3_000;
     private static final long OTHER_BYTES = 1_100_000_000;
 
     @Test
@@ -23,14 +24,22 @@ class HeapLimitTest {
         var command = new ArrayList<String>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(LaunchOptions.defaultJvmOptions());
-        command.addAll(List.of("-XX:MaxRAM=8g", "-XX:+PrintFlagsFinal", "-version"));
+        command.addAll(List.of("-XX:MaxRAM=12g", "-XX:+PrintFlagsFinal", "-version"));
 
         Process java = new ProcessBuilder(command).redirectErrorStream(true).start();
         String flags = new String(java.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
         Matcher heap = Pattern.compile(" MaxHeapSize += (\\d+)").matcher(flags);
 
         assertThat(heap.find()).as(flags).isTrue();
-        assertThat(Long.parseLong(heap.group(1)))
-                .isGreaterThan(Catalog.MAX_PARTITIONS_PER_GROUP * BYTES_PER_ABUSED_PARTITION + OTHER_BYTES);
+        assertThat(Long.parseLong(heap.group(1))).isGreaterThan(Preflight.MIN_HEAP_BYTES);
+    }
+
+    @Test
+    void soDoesTheSmallestHeapThatANodeStartsWith() {
+        assertThat(Preflight.MIN_HEAP_BYTES)
+                .isGreaterThan(Catalog.MAX_PARTITIONS_PER_GROUP * BYTES_PER_ABUSED_PARTITION
+                        + (Catalog.MAX_HOSTED_PER_GROUP - Catalog.MAX_PARTITIONS_PER_GROUP)
+                                * BYTES_PER_DELETED_PARTITION
+                        + OTHER_BYTES);
     }
 }

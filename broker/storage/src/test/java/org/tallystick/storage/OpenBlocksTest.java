@@ -11,7 +11,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.RetainedBytes;
-import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
@@ -59,10 +58,9 @@ class OpenBlocksTest {
         assertThat(restarted.height(PARTITIONS)).isEqualTo(ROWS + 100);
     }
 
-    /** With passes of 1 KiB all open blocks may take 256 KiB, in place of 512 MiB, and these partitions need more. */
+    /** Here the open blocks are hundreds of times as large as the journal between two passes. */
     @Test
-    @KnownBug("NEW-DISKS-5")
-    void soDoTheyOnceTheOpenBlocksHaveFilledTheirRoom() throws IOException {
+    void soDoTheyHoweverMuchTheOpenBlocksTake() throws IOException {
         Store store = testStore.start();
         for (int publisher = 0; publisher < ROWS; publisher++) {
             sendToEach(store, publisher);
@@ -182,26 +180,52 @@ class OpenBlocksTest {
         assertThat(TestStore.scrubAll(testStore.start())).isEmpty();
     }
 
+    /** The sizing guide allows 5 KB for each, and 168 bytes for each row. */
     @Test
-    void allOpenBlocksTogetherAreBounded() {
+    void everyOpenBlockIsBoundedByItsRows() {
+        Store store = testStore.start();
+        int largestBytes = 0;
+        for (int round = 0; round < 4 * ROWS; round++) {
+            append(store, batchSource.certified(List.of(batchSource.batch(QUIET, round % ROWS, new byte[0]))));
+            archiveRound(store);
+            int openBytes = 0;
+            for (long height = round + 1;
+                    height > 0 && store.locate(QUIET, height).isEmpty();
+                    height--) {
+                openBytes +=
+                        store.readBatch(QUIET, height).orElseThrow().batch().sizeBytes();
+            }
+            int rows = Math.min(ROWS, round + 1);
+            // The block's start has the other 56.
+            assertThat(openBytes).isLessThan(3000 + 112 * rows);
+            largestBytes = Math.max(largestBytes, openBytes);
+        }
+        assertThat(largestBytes).isGreaterThan(100 * ROWS);
+    }
+
+    /** A pass hands readers the new open block before the state file has it. */
+    @Test
+    void aCrashAnywhereInAPassLosesNoOpenBlock() {
         testStore.options = new StoreOptions(512, 64 * Limits.KIB, 0, Limits.KIB);
         Store store = testStore.start();
-        for (int first = 1; first <= 600; first += 10) {
-            append(
-                    store,
-                    batchSource.certified(IntStream.range(first, first + 10)
-                            .mapToObj(partition -> batchSource.batch(partition, 0, new byte[0]))
-                            .toList()));
-        }
-
-        long openBytes = 0;
-        for (int partition = 1; partition <= 600; partition++) {
-            if (store.locate(partition, 1).isEmpty()) {
-                openBytes += store.read(partition, 0, 1).orElseThrow().encode().length;
+        for (int steps = 0; steps < 30; steps++) {
+            List<JournalRecord> records = batchSource.certified(IntStream.rangeClosed(1, 10)
+                    .mapToObj(partition -> batchSource.batch(partition, 0, new byte[0]))
+                    .toList());
+            script.add(records);
+            store.appendAndSync(records);
+            testStore.testPower.cutAfter(steps);
+            try {
+                testStore.runBackground();
+            } catch (TestPower.Cut expected) {
+                // Readers may still be at work.
             }
+            testStore.testPower.restore();
+            ModelStore.of(script).assertHistory(store, testStore.random);
+            testStore.losePower();
+            store = testStore.start();
+            ModelStore.of(script).assertHistory(store, testStore.random);
         }
-        assertThat(openBytes).isBetween(128L * Limits.KIB, 256L * Limits.KIB);
-        ModelStore.of(script).assertHistory(testStore.start(), testStore.random);
     }
 
     private void send(Store store, String value) {

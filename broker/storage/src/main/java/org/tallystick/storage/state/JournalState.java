@@ -1,5 +1,6 @@
 package org.tallystick.storage.state;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -213,7 +214,7 @@ final class JournalState {
     PendingImage takeImage(StatePieces.Buffer buffer) {
         List<PartitionState> all = inOrder();
         long[] heights = new long[all.size()];
-        var blocks = new ArrayList<UnarchivedBlocks>(all.size());
+        var blocks = new ArrayDeque<UnarchivedBlocks>(all.size());
         long keptFrom = Segments.position(Segments.segmentOf(lastFrame.position()), 0);
         buffer.clear();
         buffer.add(out -> out.u32(all.size()));

@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.storage.archive.IncomingBlock;
@@ -19,7 +21,7 @@ final class PendingImage {
     private final StatePieces.Buffer encodedPartitions;
     private final List<PartitionState> partitions;
     private final long[] heights;
-    private final List<UnarchivedBlocks> unarchived;
+    private final Queue<UnarchivedBlocks> unarchived;
     private final @Nullable OpenBlock[] leftOpen;
     private long openBytes;
 
@@ -31,7 +33,7 @@ final class PendingImage {
             StatePieces.Buffer encodedPartitions,
             List<PartitionState> partitions,
             long[] heights,
-            List<UnarchivedBlocks> unarchived) {
+            Queue<UnarchivedBlocks> unarchived) {
         this.header = header;
         this.apps = apps;
         this.governance = governance;
@@ -46,13 +48,28 @@ final class PendingImage {
         return header.lastFrame();
     }
 
-    /** Returns the blocks for the archive, and keeps the others for the state file. It reads the journal, so hold no lock. */
-    List<IncomingBlock> divideBlocks(JournalReader records, long maxOpenBytes) throws IOException {
+    /**
+     * Returns the blocks for the archive, and keeps the others for the state file. It reads the journal, so hold no lock.
+     *
+     * <p>Only the budgets of rows bound the open blocks. With a bound on their sum, the partitions beyond it would get a block at
+     * every pass, which no share pays for (P9).
+     */
+    List<IncomingBlock> divideBlocks(JournalReader records, boolean mayLeaveOpen, Lock stateLock) throws IOException {
         var incoming = new ArrayList<IncomingBlock>();
         for (int i = 0; i < leftOpen.length; i++) {
-            OpenBlock block = unarchived.get(i).divide(records, openBytes < maxOpenBytes, incoming);
+            int archivedBefore = incoming.size();
+            OpenBlock block = unarchived.remove().divide(records, mayLeaveOpen, incoming);
             leftOpen[i] = block;
             openBytes += block == null ? 0 : block.sizeBytes();
+            if (block != null && incoming.size() == archivedBefore) {
+                // It has all that it replaces, so readers get it at once, and the heap never holds every block twice.
+                stateLock.lock();
+                try {
+                    partitions.get(i).log.onSavedUpTo(heights[i], block);
+                } finally {
+                    stateLock.unlock();
+                }
+            }
         }
         return incoming;
     }

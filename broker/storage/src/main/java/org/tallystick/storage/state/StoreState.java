@@ -38,10 +38,6 @@ public final class StoreState implements TrimState {
     /** A block's certificate, and its entries in a directory and the index. */
     private static final int BLOCK_COST_BYTES = 2048;
 
-    /** All open blocks together may take as much as this many full ones. That bounds the heap and a state file. */
-    private static final int OPEN_BYTES_IN_BLOCKS = 4096;
-
-    private final long maxOpenBytes;
     private final JournalState state;
     private final JournalReader records;
     private final Queue<JournalFrame> queue = new ConcurrentLinkedQueue<>();
@@ -71,7 +67,6 @@ public final class StoreState implements TrimState {
         state = new JournalState(roster, blockBytes, image);
         records = new JournalReader(disk, state.apps);
         saved = image.lastFrame();
-        maxOpenBytes = (long) OPEN_BYTES_IN_BLOCKS * blockBytes;
     }
 
     /** The caller bounds the queue, by calling {@link #applyQueued}. */
@@ -150,12 +145,12 @@ public final class StoreState implements TrimState {
      * journal. Readers and the appender carry on meanwhile.
      */
     public void archivePass(Archive archive, StateFiles files) throws IOException {
-        archivePass(archive, files, maxOpenBytes, false);
+        archivePass(archive, files, true, false);
     }
 
     /** The same before a clean stop. It leaves no block open, so that a stopped node's history is in its history files. */
     public void lastArchivePass(Archive archive, StateFiles files) throws IOException {
-        archivePass(archive, files, 0, false);
+        archivePass(archive, files, false, false);
     }
 
     /**
@@ -166,14 +161,14 @@ public final class StoreState implements TrimState {
         synchronized (archiving) {
             Optional<String> damaged = files.newestIfDamaged();
             if (damaged.isPresent()) {
-                archivePass(archive, files, maxOpenBytes, true);
+                archivePass(archive, files, true, true);
                 notes.accept("The scrub found " + damaged.get()
                         + " damaged, and has saved the state anew. Nothing is lost. Check the disk.");
             }
         }
     }
 
-    private void archivePass(Archive archive, StateFiles files, long roomForOpenBytes, boolean evenIfSaved)
+    private void archivePass(Archive archive, StateFiles files, boolean mayLeaveOpen, boolean evenIfSaved)
             throws IOException {
         synchronized (archiving) {
             if (isSaveUnfinished) {
@@ -198,7 +193,7 @@ public final class StoreState implements TrimState {
                 lock.unlock();
             }
             isSaveUnfinished = true;
-            List<IncomingBlock> incoming = image.divideBlocks(records, roomForOpenBytes);
+            List<IncomingBlock> incoming = image.divideBlocks(records, mayLeaveOpen, lock);
             archive.add(incoming, span);
             // A crash here leaves blocks that the next archive pass archives again. The copies agree, and both expire.
             files.save(image);

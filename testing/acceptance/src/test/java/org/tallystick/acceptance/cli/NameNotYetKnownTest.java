@@ -58,6 +58,6 @@ class NameNotYetKnownTest {
 
         TallyProcess.tally(folder, Map.of("TALLY_JAVA_OPTS", "-Xmx2g"), NODE)
                 .finish()
-                .failedSaying("-Xmx4g");
+                .failedSaying("-Xmx6g");
     }
 }
