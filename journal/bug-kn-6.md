@@ -1,6 +1,6 @@
 # KN-6: a publisher whose clock was ahead at its start never resumed
 
-Also found as CHK-5.
+Also found as [CHK-5](bug-chk-5.md). The fix for [NEW-CLIENT-4](bug-new-client-4.md) has since replaced the part that gave slices up.
 
 **How it showed.** An app started before its machine had set its clock. With the clock right and all members well, nothing was acknowledged and no error came.
 
@@ -15,6 +15,6 @@ show the ID to be far ahead, they end with `OUTCOME_UNKNOWN` and the rest go on.
 
 **Cost.** None.
 
-**Second reading.** By reading, no message is doubled or called absent, and no partition comes back to an ID that it has left. But a slice that is given up can be logged after later messages, which a test shows: [NEW-CLIENT-4](bug-new-client-4.md), open.
+**Second reading.** By reading, no message is doubled or called absent, and no partition comes back to an ID that it has left. But a slice that is given up can be logged after later messages, which a test shows: [NEW-CLIENT-4](bug-new-client-4.md), since fixed.
 No fix is possible for an ID that the app has dated before the partition's certified time. A checkpoint of that partition already proves that nothing more is logged under it, and apps may have sent its messages again on that proof, so taking it would double them.
 Nor can the library give it another date, since the date is part of the ID by which a restarted job recognises its own messages. Nothing is lost or left unanswered, and `ClocksSetBackTest#anIdThatTheApplicationDatedFromTheTrueTimeIsProvenToHaveExpired` shows the proven failure.

@@ -12,6 +12,9 @@ public interface ServingHost {
     /** A clock that never goes back, and starts at 0 or above. */
     long nowMicros();
 
+    /** The date by which the replica judges publisher IDs. */
+    long dateMillis();
+
     /**
      * Queues a slice for {@link Replica#onSubmission}. False if the queue is full.
      *

@@ -75,6 +75,8 @@ public final class Session {
             case ToNode.StatusQuery query -> queryHandler.answer(query);
             case ToNode.Accuse accusation -> queryHandler.answer(accusation);
             case ToNode.Ping ping -> send(new ToClient.Pong(ping.id()));
+            case ToNode.ClockQuery query ->
+                send(new ToClient.ClockReading(query.id(), Math.max(0, shard.host.dateMillis())));
         }
         shard.settle();
     }

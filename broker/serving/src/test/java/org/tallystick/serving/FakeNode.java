@@ -424,4 +424,9 @@ final class FakeNode implements ServingHost, ShardThread {
     public long nowMicros() {
         return nowMicros;
     }
+
+    @Override
+    public long dateMillis() {
+        return nowMicros / 1_000;
+    }
 }

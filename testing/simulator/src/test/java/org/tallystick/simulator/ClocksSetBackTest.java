@@ -90,6 +90,28 @@ class ClocksSetBackTest extends SevenMemberStory {
         assertThat(readAt(CUSTOMS)).containsExactly("ahead");
     }
 
+    /** The proof tells an app that the message may go under another ID. If the old ID were ever taken again, that would double it. */
+    @Test
+    void aJobThatIsRunAgainAfterItsMessageWasSentOnThatProofDoesNotDoubleIt() {
+        long expiryMillis = exchange.context().world().trueDateMillis()
+                + Duration.ofMinutes(30).toMillis();
+        PublisherOptions dated = PublisherOptions.DEFAULT.withId(7, expiryMillis);
+        dateABatchAhead(DAY, 0);
+        // By its own clock the ID is over, so no library could withhold this answer from it.
+        var late = new TestPublisher(exchange, teller, dated);
+        late.process.clock().setDateError(DAY.toMillis());
+        assertThat(late.send(releases, 0, "job", 0L).await().failures.values())
+                .singleElement()
+                .matches(error -> error.failure() == Failure.ID_EXPIRED);
+        new TestPublisher(exchange, teller, PublisherOptions.DEFAULT)
+                .send(releases, 0, "job, under a new ID")
+                .await();
+
+        new TestPublisher(exchange, teller, dated).send(releases, 0, "job", 0L).await();
+
+        assertThat(readAt(CUSTOMS)).containsExactly("ahead", "job, under a new ID");
+    }
+
     /** P8 asks this, and the test above shows why P4 forbids it. */
     @Test
     @KnownBug("CHK-5")

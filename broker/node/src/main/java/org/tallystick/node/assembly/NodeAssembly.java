@@ -316,6 +316,11 @@ public final class NodeAssembly {
         }
 
         @Override
+        public long dateMillis() {
+            return platform.dateMillis();
+        }
+
+        @Override
         public boolean submit(AuthenticSlice slice, long waitedMicros) {
             return submissions.offer(slice, tracer.onAdmitted(slice.submission().header(), waitedMicros));
         }

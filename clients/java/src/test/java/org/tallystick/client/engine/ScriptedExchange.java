@@ -95,6 +95,7 @@ public final class ScriptedExchange {
         public final List<ProvenOffence> cases = new ArrayList<>();
         public int member = -1;
         public long wakeAtMicros;
+        public long clockErrorMillis;
 
         private App(Identity identity, ClientOptions options) {
             this.identity = identity;
@@ -289,7 +290,7 @@ public final class ScriptedExchange {
     public void starveClientsFor(long millis) {
         nowMicros += millis * Scheduler.MILLIS;
         for (App app : apps) {
-            app.engine.setTime(nowMicros, wallMillis());
+            app.engine.setTime(nowMicros, wallMillis() + app.clockErrorMillis);
             app.engine.finishTurn();
         }
         while (!events.isEmpty() && events.element().atMicros <= nowMicros) {
@@ -327,7 +328,7 @@ public final class ScriptedExchange {
                 return;
             }
             nowMicros = events.isEmpty() ? nextMicros : Math.min(nextMicros, events.element().atMicros);
-            apps.forEach(app -> app.engine.setTime(nowMicros, wallMillis()));
+            apps.forEach(app -> app.engine.setTime(nowMicros, wallMillis() + app.clockErrorMillis));
             while (!events.isEmpty() && events.element().atMicros == nowMicros) {
                 events.remove().task.run();
             }

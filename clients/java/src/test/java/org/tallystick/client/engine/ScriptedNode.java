@@ -180,6 +180,8 @@ public final class ScriptedNode {
                 creditBytes += credit.bytes();
             } else if (request instanceof ToNode.Ping ping) {
                 say(new ToClient.Pong(ping.id()));
+            } else if (request instanceof ToNode.ClockQuery query) {
+                say(new ToClient.ClockReading(query.id(), exchange.wallMillis()));
             } else if (request instanceof ToNode.HeadQuery query) {
                 say(new ToClient.Heads(
                         query.id(),

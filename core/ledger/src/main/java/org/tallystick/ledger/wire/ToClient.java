@@ -203,6 +203,14 @@ public sealed interface ToClient extends Encodable {
         }
     }
 
+    /** The date on the node's own clock. */
+    record ClockReading(long id, long dateMillis) implements Answer {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(21).i64(id).i64(dateMillis);
+        }
+    }
+
     record Status(long id, NodeStatus status) implements Answer {
         @Override
         public void write(ByteWriter out) {
@@ -327,6 +335,7 @@ public sealed interface ToClient extends Encodable {
             case 17 -> new Leaving();
             case 19 -> new FinalSequence(in.i64(), in.u32(), in.optional(FinalSequenceProof::read), in.bool());
             case 20 -> new EvidenceAccepted(in.i64());
+            case 21 -> new ClockReading(in.i64(), in.u64());
             default -> throw new MalformedException("unknown kind of answer");
         };
     }

@@ -107,6 +107,14 @@ public sealed interface ToNode extends Encodable {
         }
     }
 
+    /** Answered at once by {@link ToClient.ClockReading}, whatever the node's standing. */
+    record ClockQuery(long id) implements ToNode {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(21).i64(id);
+        }
+    }
+
     /** Answered by {@link ToClient.Status}, whatever the node's standing. */
     record StatusQuery(long id, boolean withViews) implements ToNode {
         @Override
@@ -173,6 +181,7 @@ public sealed interface ToNode extends Encodable {
             case 13 -> new Fetch(in.i64(), in.u32(), in.u64(), in.u64(), in.u32());
             case 14 -> new FinalSequenceQuery(in.i64(), PublisherId.read(in), in.u32());
             case 20 -> new Accuse(in.i64(), Evidence.read(in));
+            case 21 -> new ClockQuery(in.i64());
             default -> throw new MalformedException("unknown kind of client request");
         };
     }

@@ -80,14 +80,6 @@ final class ExpiryResolver {
     private void onTime(long certifiedMillis) {
         isAsking = false;
         ids.onCertifiedTime(sequencer.partition, certifiedMillis);
-        if (isCurrent()
-                && ids.isFarAhead(publisher, sequencer.partition)
-                && ids.isFarAheadOf(publisher, certifiedMillis)) {
-            // No proof of absence can come before the expiry, and whoever has kept a slice could log it shortly before
-            // then.
-            sequencer.giveUp(ClientException.outcomeUnknown("It was signed while this machine's clock was far ahead, "
-                    + "and the members refuse it for now. If it is logged, it may come after later messages"));
-        }
     }
 
     private void onAnswers(ProvenAbsence absence, int answers) {
@@ -117,7 +109,7 @@ final class ExpiryResolver {
         isAsking = false;
         if (isCurrent() && scheduler.now() - answeredSinceMicros >= PublisherIds.MARGIN_MILLIS * Scheduler.MILLIS) {
             answeredSinceMicros = Scheduler.NEVER;
-            sequencer.giveUp(
+            sequencer.giveUpAsExpired(
                     ClientException.outcomeUnknown(
                             "The publisher ID expired before the acknowledgement came, and no member can prove any more what became of it"));
         }

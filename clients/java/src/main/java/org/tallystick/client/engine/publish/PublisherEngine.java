@@ -68,7 +68,7 @@ public final class PublisherEngine {
         this.trusted = trusted;
         this.routes = routes;
         this.topics = topics;
-        this.ids = new PublisherIds(scheduler, signer.app(), options.ids());
+        this.ids = new PublisherIds(scheduler, routes.clocks, signer.app(), options.ids());
         this.compression = options.compression();
         this.signer = signer;
         this.results = new SendResults(scheduler, topics, options.deliveryTimeout(), onReleased);

@@ -3,6 +3,8 @@ package org.tallystick.client.engine.publish;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.client.engine.route.MemberClocks;
+import org.tallystick.client.engine.route.Route;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.Sequencer;
 import org.tallystick.client.model.PublisherOptions;
@@ -20,6 +22,7 @@ final class PublisherIds implements Sequencer.Ids {
     private static final int SESSIONS_PER_MILLI = 1 << 16;
 
     private final Scheduler scheduler;
+    private final MemberClocks clocks;
     private final AppId app;
 
     /** 0 if the application has chosen the ID. */
@@ -35,8 +38,12 @@ final class PublisherIds implements Sequencer.Ids {
     /** By partition. Only those whose time has expired an ID before this client's clock did. */
     private final Map<Integer, Ahead> ahead = new HashMap<>();
 
-    PublisherIds(Scheduler scheduler, AppId app, PublisherOptions.Ids choice) {
+    /** By partition, the latest certified time that this publisher has had to ask for. */
+    private final Map<Integer, Long> certifiedMillis = new HashMap<>();
+
+    PublisherIds(Scheduler scheduler, MemberClocks clocks, AppId app, PublisherOptions.Ids choice) {
         this.scheduler = scheduler;
+        this.clocks = clocks;
         this.app = app;
         lifeMillis = choice instanceof PublisherOptions.RenewedIds renewed
                 ? renewed.life().toMillis()
@@ -82,6 +89,7 @@ final class PublisherIds implements Sequencer.Ids {
      * time. It must be a certified time, which liars cannot put more than the clock tolerance past an honest clock.
      */
     void onCertifiedTime(int partition, long timeMillis) {
+        certifiedMillis.merge(partition, timeMillis, Math::max);
         if (timeMillis > timeIn(partition, scheduler.wallMillis())
                 && current(partition).isExpiredAt(timeMillis)) {
             ahead.put(partition, new Ahead(timeMillis, areRenewed() ? newIdAt(timeMillis) : current()));
@@ -108,21 +116,34 @@ final class PublisherIds implements Sequencer.Ids {
         return publisher.isExpiredAt(timeIn(partition, scheduler.wallMillis() + MARGIN_MILLIS));
     }
 
-    /** By this client's clock, allowing for others that run behind it. */
+    /** By this client's clock and the members', allowing for others that run behind. Its own alone may have stepped ahead. */
     @Override
     public boolean hasSurelyExpired(PublisherId publisher, int partition) {
-        return publisher.isExpiredAt(timeIn(partition, scheduler.wallMillis() - MARGIN_MILLIS));
+        long clockMillis = Math.min(scheduler.wallMillis(), clocks.dateMillis());
+        return publisher.isExpiredAt(timeIn(partition, clockMillis - MARGIN_MILLIS));
     }
 
-    @Override
-    public boolean isFarAhead(PublisherId publisher, int partition) {
-        return isFarAheadOf(publisher, timeIn(partition, scheduler.wallMillis()));
+    /**
+     * P8: a slice under an ID that is not yet valid can be neither logged nor cancelled, and later messages must wait behind it (P2).
+     * So nothing is signed under an ID of its own drawing until the members' clocks, or the partition's time, show it to be valid.
+     */
+    boolean maySignUnder(PublisherId publisher, int partition) {
+        return !areRenewed()
+                || clocks.dateMillis() >= validFromMillis(publisher)
+                || certifiedMillis.getOrDefault(partition, 0L) >= validFromMillis(publisher);
+    }
+
+    void askClocksAbout(PublisherId publisher, Route route, Runnable whenDone) {
+        clocks.ask(route, validFromMillis(publisher), whenDone);
+    }
+
+    private static long validFromMillis(PublisherId publisher) {
+        return publisher.expiresAtMillis() - Limits.MAX_PUBLISHER_ID_LIFE_MILLIS;
     }
 
     /** True for one of its own drawing that is not yet valid at that time, even allowing for clocks that differ. */
-    boolean isFarAheadOf(PublisherId publisher, long timeMillis) {
-        return areRenewed()
-                && publisher.expiresAtMillis() - timeMillis > Limits.MAX_PUBLISHER_ID_LIFE_MILLIS + MARGIN_MILLIS;
+    private boolean isFarAheadOf(PublisherId publisher, long timeMillis) {
+        return areRenewed() && validFromMillis(publisher) > timeMillis + MARGIN_MILLIS;
     }
 
     @Override

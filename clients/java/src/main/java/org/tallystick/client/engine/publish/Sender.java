@@ -7,11 +7,14 @@ import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.metadata.DenialChecker;
@@ -56,6 +59,9 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
     private final Map<Integer, ExpiryResolver> resolvers = new TreeMap<>();
 
     private final PartitionPicker picker = new PartitionPicker();
+
+    /** Partitions whose next ID is not known to be valid yet. While there are any, the members are being asked, or soon will be again. */
+    private final Set<Sequencer<PendingMessage>> awaitingClocks = new LinkedHashSet<>(2);
 
     /** Oldest first, which is also each partition's order. */
     private final Map<InFlightSlice<PendingMessage>, Transmission> unanswered = new LinkedHashMap<>(2);
@@ -184,7 +190,9 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
                 break;
             }
             picker.remove(sequencer);
-            if (neededBytes > 0) {
+            if (neededBytes > 0 && !maySign(sequencer)) {
+                awaitClocks(sequencer);
+            } else if (neededBytes > 0) {
                 boolean isThin = PartitionPicker.isThin(sequencer);
                 var sent = new Transmission(
                         sequencer.cut(roomBytes, PartitionPicker.SLICE_BYTES), scheduler.now(), isThin);
@@ -199,6 +207,37 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
             }
         }
         return fresh;
+    }
+
+    private boolean maySign(Sequencer<PendingMessage> sequencer) {
+        return ids.maySignUnder(sequencer.nextPublisher(), sequencer.partition);
+    }
+
+    private void awaitClocks(Sequencer<PendingMessage> sequencer) {
+        if (awaitingClocks.isEmpty()) {
+            ids.askClocksAbout(sequencer.nextPublisher(), route, this::onClocks);
+        }
+        awaitingClocks.add(sequencer);
+    }
+
+    private void onClocks() {
+        release(sequencer -> sequencer.queuedCount() == 0 || maySign(sequencer));
+        if (!awaitingClocks.isEmpty()) {
+            results.blame("the members do not confirm that it is "
+                    + Instant.ofEpochMilli(scheduler.wallMillis())
+                    + ": check this machine's clock");
+            // It may be their clocks that are behind, and a partition's time never falls.
+            awaitingClocks.forEach(sequencer -> resolverOf(sequencer).askForTime());
+            scheduler.alarm(() -> release(any -> true)).setIn(scheduler.jittered(SLOW_RETRY_MICROS));
+        }
+    }
+
+    private void release(Predicate<Sequencer<PendingMessage>> isFree) {
+        List<Sequencer<PendingMessage>> free =
+                awaitingClocks.stream().filter(isFree).toList();
+        free.forEach(awaitingClocks::remove);
+        free.forEach(picker::add);
+        pump.request();
     }
 
     private @Nullable Sequencer<PendingMessage> nextToCut(boolean wasWindowTight) {

@@ -12,6 +12,8 @@ import org.tallystick.client.model.MemberListener;
 
 /** The client's routes. Each group has a main one, and a further one for each subscriber after the first. */
 public final class Routes {
+    public final MemberClocks clocks;
+
     final Scheduler scheduler;
     final TrustedRoster trusted;
     final Network network;
@@ -26,6 +28,7 @@ public final class Routes {
 
     public Routes(Scheduler scheduler, TrustedRoster trusted, Network network, ClientOptions options) {
         this.scheduler = scheduler;
+        this.clocks = new MemberClocks(scheduler);
         this.trusted = trusted;
         this.network = network;
         this.listener = options.listener();

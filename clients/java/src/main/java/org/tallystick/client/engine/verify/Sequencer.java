@@ -62,11 +62,6 @@ public final class Sequencer<M extends OutgoingRecord> {
 
         boolean hasSurelyExpired(PublisherId publisher, int partition);
 
-        /** True if a wrong clock dated the ID, so that its slices cannot be logged for a long time. Nothing waits for those. */
-        default boolean isFarAhead(PublisherId publisher, int partition) {
-            return false;
-        }
-
         long firstSession();
 
         /** Whether the application has chosen the session, which then must not overtake another. */
@@ -212,9 +207,12 @@ public final class Sequencer<M extends OutgoingRecord> {
 
     private boolean shouldRenew() {
         return !publisher.equals(ids.current(partition))
-                && (!hasLooseSlices
-                        || ids.hasSurelyExpired(publisher, partition)
-                        || ids.isFarAhead(publisher, partition));
+                && (!hasLooseSlices || ids.hasSurelyExpired(publisher, partition));
+    }
+
+    /** The ID that a slice would go under if it were cut now. */
+    public PublisherId nextPublisher() {
+        return pipeline.isEmpty() && shouldRenew() ? ids.current(partition) : publisher;
     }
 
     /**
@@ -522,6 +520,12 @@ public final class Sequencer<M extends OutgoingRecord> {
         resends.clear();
         session++;
         ownsNumbers = false;
+    }
+
+    /** Like {@link #giveUp}, once a quorum has a checkpoint after the ID's expiry. The slices may be in the log, but cannot get in any more. */
+    public void giveUpAsExpired(ClientException error) {
+        giveUp(error);
+        hasLooseSlices = false;
     }
 
     /** @param rivalFromSequence from this number on, the log is known to belong to the rival's session or a later one */

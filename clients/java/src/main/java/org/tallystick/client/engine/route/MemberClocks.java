@@ -1,0 +1,152 @@
+package org.tallystick.client.engine.route;
+
+import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.client.engine.time.Scheduler;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
+
+/**
+ * How late it is at least, by the members' clocks. A publisher checks its own clock against that before it signs, because a slice
+ * that is dated far ahead can be neither logged nor cancelled until its time comes.
+ *
+ * <p>What has been learnt runs on with the monotonic clock. So the members are asked once, and again only if the app's clock steps ahead.
+ */
+public final class MemberClocks {
+    private static final long UNKNOWN = Long.MIN_VALUE / 2;
+
+    private final Scheduler scheduler;
+
+    /** The date when the monotonic clock read 0. */
+    private long originMillis = UNKNOWN;
+
+    MemberClocks(Scheduler scheduler) {
+        this.scheduler = scheduler;
+    }
+
+    /** Far in the past until they have been asked. */
+    public long dateMillis() {
+        return originMillis + monotonicMillis();
+    }
+
+    private boolean hasReached(long origin, long dateMillis) {
+        return origin + monotonicMillis() >= dateMillis;
+    }
+
+    private long monotonicMillis() {
+        return scheduler.now() / Scheduler.MILLIS;
+    }
+
+    /** Asks whether they have reached that date. Calls back at the end of a turn, whatever the answers were. */
+    public void ask(Route route, long dateMillis, Runnable whenDone) {
+        new Poll(route, dateMillis, whenDone).begin();
+    }
+
+    /** It asks f + 1 members, and the rest only if one of those is slow or disagrees, since each costs a handshake. */
+    private final class Poll {
+        private final Route route;
+        private final long dateMillis;
+        private final Runnable whenDone;
+        private final Deque<Integer> unasked = new ArrayDeque<>();
+        private final Scheduler.Alarm askTheRest = scheduler.alarm(this::askTheRest);
+        private final Scheduler.Alarm makeDo = scheduler.alarm(this::makeDo);
+
+        /** One for each answer, latest first. */
+        private final List<Long> origins = new ArrayList<>();
+
+        private int outstanding;
+        private boolean hasWaitedEnough;
+        private boolean isDone;
+
+        Poll(Route route, long dateMillis, Runnable whenDone) {
+            this.route = route;
+            this.dateMillis = dateMillis;
+            this.whenDone = whenDone;
+        }
+
+        void begin() {
+            route.ranking
+                    .inTurn()
+                    .sorted(Comparator.comparing(member -> route.existingLink(member) == null))
+                    .forEach(unasked::add);
+            outstanding = unasked.size();
+            askTheRest.setIn(route.delay.patienceMicros());
+            makeDo.setIn(SLOW_RETRY_MICROS);
+            for (int asked = 0; asked <= route.members.maxFaulty(); asked++) {
+                ask(unasked.remove());
+            }
+        }
+
+        private void askTheRest() {
+            while (!unasked.isEmpty()) {
+                ask(unasked.remove());
+            }
+        }
+
+        private void ask(int member) {
+            if (route.isOffline()) {
+                scheduler.later(() -> hear(null));
+            } else {
+                route.ask(member, ToNode.ClockQuery::new, () -> !isDone, (link, answer) -> hear(answer));
+            }
+        }
+
+        private void hear(@Nullable ToClient answer) {
+            if (isDone) {
+                return;
+            }
+            outstanding--;
+            boolean agrees = false;
+            if (answer instanceof ToClient.ClockReading reading) {
+                // A date beyond the app's own would vouch for a step that its clock has yet to take.
+                long origin = Math.min(reading.dateMillis(), scheduler.wallMillis()) - monotonicMillis();
+                origins.add(origin);
+                origins.sort(Comparator.reverseOrder());
+                agrees = hasReached(origin, dateMillis);
+            }
+            if (!agrees) {
+                askTheRest();
+            }
+            conclude();
+        }
+
+        private void makeDo() {
+            hasWaitedEnough = true;
+            conclude();
+        }
+
+        /**
+         * Of f + 1 members one is honest, so liars can neither vouch for a wrong clock nor dispute a right one. A client that reaches
+         * fewer must still publish. It makes do with the word of one, unless f + 1 contradict that. It never settles for a no
+         * while an answer is outstanding, or quick liars could stall it for ever.
+         */
+        private void conclude() {
+            int maxFaulty = route.members.maxFaulty();
+            long vouched = latestButFor(maxFaulty);
+            long undisputed = latestButFor(Math.max(0, Math.min(maxFaulty, origins.size() - 1 - maxFaulty)));
+            if (hasReached(vouched, dateMillis)) {
+                finish(vouched);
+            } else if (outstanding == 0 || (hasWaitedEnough && hasReached(undisputed, dateMillis))) {
+                finish(undisputed);
+            }
+        }
+
+        private long latestButFor(int answers) {
+            return answers < origins.size() ? origins.get(answers) : UNKNOWN;
+        }
+
+        private void finish(long origin) {
+            isDone = true;
+            askTheRest.cancel();
+            makeDo.cancel();
+            originMillis = Math.max(originMillis, origin);
+            scheduler.later(whenDone);
+        }
+    }
+}

@@ -1,0 +1,11 @@
+# NEW-CLIENT-6: a publisher waits out its clock's error if the members vouched for that clock
+
+This is open. It is what is left of [KN-6](bug-kn-6.md) after the fix for [NEW-CLIENT-4](bug-new-client-4.md).
+
+**How it shows.** An app's clock and the members' are a day ahead. The members confirm the date, the publisher signs, and their clocks are set right before the slice arrives. The partition refuses it until the next day, and later messages to that partition wait behind it.
+Nothing is lost, doubled or reordered. A delivery timeout names the clock, and a new publisher is not held up. It also takes only one honest clock if two liars agree with it, or none if the client hears from no honest member for 2 s.
+
+**Why it is open.** No check before signing can rule it out, since the clocks can be set back just after it. Once the slice is signed, whoever has kept it can log it when its ID becomes valid, so to go on without it is NEW-CLIENT-4, which is worse.
+The one cure is for partitions to take an ID however far ahead it expires. An app with a wrong clock would then use up rows that time does not give back, which is what the limit of an hour is there to prevent. That was not tried.
+
+**Test.** `PublisherClockCorrectedTest#aPublisherResumesThoughTheMembersHadVouchedForItsWrongClock`, which is marked as a known bug. `aSliceThatWasSignedAheadAfterAllKeepsItsPlace` shows that the order is kept.
