@@ -10,7 +10,9 @@
 
 **Fix.** It asks for that when the member in use names a recovery, and takes it from every quorum's answers about the end. `GovernanceLog` then refuses lost ranges, and a log that holds one is read again.
 
-**What remains.** A look-up that succeeds asks no quorum. So a lying home that denies the recovery can still show a lost topic, and so can a following group that is on the lost branch. A client also keeps the topics that it has already used.
+**What remains, and is open.** A look-up that succeeds asks no quorum. So a lying home that denies the recovery can still show a lost topic, and so can a following group that is on the lost branch. A liar can hide a deletion in just the same way.
+No look-up can rule that out and still answer from one member alone, as P5 has it do. Asking the others first would narrow it, at several handshakes for every client, and has not been built.
+`norShowItToALookUp` is marked as a known bug. Nothing is logged in the wrong place, since no partition ID is given out twice, and a message to such a topic now fails: [NEW-CLIENT-9](bug-new-client-9.md).
 
 **Test.** `LostGovernanceFromAnotherMemberTest`, with one method for each way.
 

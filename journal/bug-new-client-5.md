@@ -7,7 +7,9 @@ returned the other app's message. `nextSequence` gave the lost number, at which 
 
 **Fix.** If f + 1 members name a recovery that came after that proof, the client asks what it kept, and sets aside the proofs that it gave up.
 
-**What remains.** A publisher that is shown a lost acknowledgement by the member that it publishes through still believes it, as the threat model says. An app that may not read the topic is not told what was kept.
+An app that may not read the topic is not told what was kept. It sets aside a proof from before the recovery unless f + 1 members show that slice or a later one.
+
+**Siblings.** A publisher believed lost proofs too, which was [NEW-CLIENT-7](bug-new-client-7.md).
 
 **Test.** `LastWriteAfterALossTest`.
 

@@ -61,6 +61,8 @@ final class TestPublisher {
                     failure -> {
                         if (failure.failure() == Failure.ID_EXPIRED) {
                             audit.onDisowned(text);
+                        } else if (failure.failure() == Failure.RECEIPT_EXPIRED && sequence == null) {
+                            audit.onExpired(text, topic.partitionId(index));
                         }
                         failures.put(text, failure);
                         waiting--;

@@ -12,6 +12,7 @@ import org.tallystick.client.engine.publish.PublisherEngine;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.ledger.proof.SliceProof;
+import org.tallystick.ledger.wire.QueryError;
 import org.tallystick.ledger.wire.ToClient;
 
 /** A recovery has lost a register's last write, and another app's message has its offset. One liar still shows the lost write's proof. */
@@ -39,6 +40,18 @@ class LastWriteAfterALossTest {
         assertThat(exchange.await(after.engine.queries().lastOf(FIRST, 0)).map(Receipt::content))
                 .hasValueSatisfying(
                         content -> assertThat(content.value()).asString().isEqualTo("kept"));
+    }
+
+    @Test
+    void anAppThatMayNotReadIsToldTheKeptNumberToo() {
+        for (ScriptedNode node : exchange.nodes) {
+            ScriptedNode.Filter<ToClient> earlier = node.says;
+            node.says = message -> message instanceof ToClient.HeadProof head && head.partition() == FIRST_ID
+                    ? new ToClient.Failed(head.id(), FIRST_ID, QueryError.FORBIDDEN)
+                    : earlier.apply(message);
+        }
+
+        assertThat(exchange.await(after.publisher().nextSequence(FIRST))).isOne();
     }
 
     @Test

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
@@ -22,18 +23,21 @@ import org.tallystick.ledger.roster.AppId;
 
 /** "Not allowed" is an easy lie. So a member's refusal only makes the client look in the governance log, which has the proof. */
 public final class DenialChecker {
+    /** @param right null if it asks whether the partition still exists */
     private record Question(
-            int partition, Right right, @Nullable PublisherId publisher) {}
+            int partition, @Nullable Right right, @Nullable PublisherId publisher) {}
 
     private final AppId app;
     private final GovernanceReader governance;
+    private final IntConsumer onLost;
     /** One look at the log serves all that were refused before it began. */
     private Map<Question, Map<Object, Consumer<ClientException>>> waiting = new LinkedHashMap<>(0);
 
     private boolean isLooking;
     private boolean isClosed;
 
-    DenialChecker(AppId app, GovernanceReader governance) {
+    DenialChecker(AppId app, GovernanceReader governance, IntConsumer onLost) {
+        this.onLost = onLost;
         this.app = app;
         this.governance = governance;
     }
@@ -49,8 +53,18 @@ public final class DenialChecker {
             @Nullable PublisherId publisher,
             Object asker,
             Consumer<ClientException> ifDenied) {
-        waiting.computeIfAbsent(new Question(partition, right, publisher), any -> new LinkedHashMap<>())
-                .put(asker, ifDenied);
+        ask(new Question(partition, right, publisher), asker, ifDenied);
+    }
+
+    /** Calls back only if a quorum confirms that the log lacks a partition that was once proven to exist. */
+    public void checkNotLost(int partition, Object asker, Consumer<ClientException> ifLost) {
+        if (partition != Catalog.GOVERNANCE_PARTITION) {
+            ask(new Question(partition, null, null), asker, ifLost);
+        }
+    }
+
+    private void ask(Question question, Object asker, Consumer<ClientException> ifDenied) {
+        waiting.computeIfAbsent(question, any -> new LinkedHashMap<>()).put(asker, ifDenied);
         look();
     }
 
@@ -99,6 +113,9 @@ public final class DenialChecker {
         Topic topic = catalog.topicOf(question.partition()).orElse(null);
         Right right = question.right();
         PublisherId publisher = question.publisher();
+        if (right == null) {
+            return topic == null ? lost(question.partition()) : null;
+        }
         if (publisher != null && catalog.publisherRules().endedAt(publisher.rowKey()) != PublisherRules.NEVER) {
             ClientException revoked = governance.revocation(catalog);
             return revoked != null
@@ -121,6 +138,14 @@ public final class DenialChecker {
                         + right.holders() + " are " + topic.access().of(right) + ". "
                         + MotionEffect.of(List.of(), catalog).whoCanGrant()
                         + " can grant that. Any member can propose it with `tally propose access`.");
+    }
+
+    private ClientException lost(int partition) {
+        onLost.accept(partition);
+        return new ClientException(
+                Failure.NO_SUCH_TOPIC,
+                "A recovery has lost the creation of this topic, and with it the topic's messages. Create it again, and"
+                        + " then send the message again.");
     }
 
     /** Says when the app's share of the governance log has room for the command, if the log shows that it is what was in the way. */

@@ -45,6 +45,9 @@ public final class TopicDirectory {
     private final Routes routes;
     private final ReceiptFactory receipts;
     private final Map<String, Topic> used = new HashMap<>(2);
+    /** The first partitions of topics that a recovery has lost. A new topic may take such a one's name, so that is looked up again. */
+    private final Set<Integer> lost = new HashSet<>(0);
+
     private final Set<String> renewing = new HashSet<>(2);
 
     private final Map<Integer, GovernanceReader> followers = new TreeMap<>();
@@ -57,7 +60,7 @@ public final class TopicDirectory {
         this.app = app;
         this.routes = routes;
         this.governance = new GovernanceReader(scheduler, trusted, app, routes.main(GroupTree.ROOT));
-        this.denials = new DenialChecker(app, governance);
+        this.denials = new DenialChecker(app, governance, this::onLost);
         this.receipts = new ReceiptFactory(trusted);
     }
 
@@ -65,9 +68,20 @@ public final class TopicDirectory {
         return used.get(name);
     }
 
+    public boolean isLost(Topic topic) {
+        return !lost.isEmpty() && lost.contains(topic.firstPartition());
+    }
+
+    private void onLost(int partition) {
+        used.values().stream()
+                .filter(topic -> partition >= topic.firstPartition()
+                        && partition < topic.firstPartition() + topic.partitionCount())
+                .forEach(topic -> lost.add(topic.firstPartition()));
+    }
+
     private @Nullable Topic known(String name, int proofEpoch) {
         Topic topic = used.get(name);
-        PlacementProof proof = topic == null ? null : receipts.proofOf(topic.firstPartition());
+        PlacementProof proof = topic == null || isLost(topic) ? null : receipts.proofOf(topic.firstPartition());
         return proof != null && proof.epoch() >= proofEpoch ? topic : null;
     }
 
@@ -295,6 +309,7 @@ public final class TopicDirectory {
     private Topic use(Topic topic, Catalog catalog) {
         receipts.learn(topic, catalog);
         used.put(topic.name(), topic);
+        lost.remove(topic.firstPartition());
         trusted.learnHosts(topic);
         return topic;
     }

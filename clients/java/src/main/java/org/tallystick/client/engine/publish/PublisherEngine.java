@@ -107,7 +107,10 @@ public final class PublisherEngine {
             results.fail(message, noFixedId());
             return message.receipt;
         }
-        if (stoppedBy == null && lastTopic != null && lastTopic.name().equals(message.topic)) {
+        if (stoppedBy == null
+                && lastTopic != null
+                && lastTopic.name().equals(message.topic)
+                && !topics.isLost(lastTopic)) {
 
             assign(lastTopic, message);
             return message.receipt;
@@ -115,7 +118,7 @@ public final class PublisherEngine {
         Topic topic = topics.known(message.topic);
         if (stoppedBy != null) {
             results.fail(message, stoppedBy);
-        } else if (topic == null || awaitingTopic.containsKey(message.topic)) {
+        } else if (topic == null || topics.isLost(topic) || awaitingTopic.containsKey(message.topic)) {
             Deque<PendingMessage> waiting = awaitingTopic.computeIfAbsent(message.topic, this::lookUp);
             waiting.add(message);
             message.withdrawal = waiting::remove;

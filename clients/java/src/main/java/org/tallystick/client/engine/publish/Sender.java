@@ -35,6 +35,7 @@ import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.SequenceProof;
 import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
@@ -69,6 +70,7 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
     private final Scheduler.DeferredTask pump;
     private final Scheduler.Alarm pumpLater;
     private final PublishHedge hedge;
+    private final ProofScreen screen;
     private final SendController controller = new SendController();
 
     private @Nullable Link link;
@@ -105,6 +107,7 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
         this.pump = scheduler.deferred(this::pump);
         this.pumpLater = scheduler.alarm(this::pump);
         this.hedge = new PublishHedge(scheduler, route, unanswered.values(), this::transmit);
+        this.screen = new ProofScreen(scheduler, route, this::take, this::askEveryone);
         route.add(this);
     }
 
@@ -277,6 +280,27 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
 
     @Override
     public void onMessage(Link from, ToClient message) throws InvalidProofException {
+        if (message instanceof ToClient.Logged logged
+                && isFromBefore(logged.proof().header())) {
+            screen.hold(from, logged);
+        } else if (message instanceof ToClient.SliceTrimmed trimmed && isFromBefore(trimmed.proof())) {
+            screen.hold(from, trimmed);
+        } else {
+            take(from, message);
+        }
+    }
+
+    private boolean isFromBefore(SliceHeader logged) {
+        Sequencer<PendingMessage> sequencer = sequencers.get(logged.partition());
+        return sequencer != null && sequencer.mayPredateItsSlices(logged);
+    }
+
+    private boolean isFromBefore(SequenceProof trimmed) {
+        Sequencer<PendingMessage> sequencer = sequencers.get(trimmed.trim().partition());
+        return sequencer != null && sequencer.mayPredateItsSlices(trimmed);
+    }
+
+    private void take(Link from, ToClient message) throws InvalidProofException {
         if (message instanceof ToClient.Logged logged) {
             Sequencer<PendingMessage> sequencer =
                     sequencers.get(logged.proof().header().partition());
@@ -323,6 +347,9 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
         }
         if (reason == Refusal.FORBIDDEN) {
             denials.check(sequencer.partition, Right.PUBLISH, publisher, sequencer, sequencer::onForbidden);
+        } else if (reason == Refusal.UNKNOWN_PARTITION && from.recovery() > 0) {
+            // Without a recovery, the member has only yet to apply a new topic.
+            denials.checkNotLost(sequencer.partition, sequencer, sequencer::onForbidden);
         } else if (reason == Refusal.ID_EXPIRED && ids.mayHaveExpired(publisher, sequencer.partition)) {
             resolverOf(sequencer).ask();
         } else if (reason == Refusal.ID_EXPIRED) {
@@ -343,12 +370,15 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
                             + " says that this app's member has filled its limit 'retained-bytes'. There is room again when its"
                             + " older messages expire, or once a quorum raises the limit, shortens a retention or deletes a topic");
         }
-        if (sequencer.onRefused(sent.slice, from.member, reason, route.uses(from) || isStandby)) {
+        boolean tellsOfALoss = reason == Refusal.SEQUENCE_GAP && sequencer.mayFollowALoss(sent.slice, from.recovery());
+        if (tellsOfALoss
+                ? sequencer.onGapAfterRecovery(sent.slice, from.member)
+                : sequencer.onRefused(sent.slice, from.member, reason, route.uses(from) || isStandby)) {
             heldUntilMicros = Long.MIN_VALUE;
             holdMicros = FIRST_PAUSE_MICROS;
             return;
         }
-        if (sequencer.couldBeRefused(sent.slice, reason)) {
+        if (tellsOfALoss || sequencer.couldBeRefused(sent.slice, reason)) {
             if ((route.uses(from) && sent.isSent) || isStandby) {
                 askTheOthers(from, sent);
             }
@@ -380,6 +410,18 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
         for (int member : route.members.all()) {
             if (member != asked.member) {
                 route.linkTo(member).send(request);
+            }
+        }
+    }
+
+    /** Later slices of the pipeline would be answered by the same proofs as its first. */
+    private void askEveryone(int partition) {
+        Sequencer<PendingMessage> sequencer = sequencers.get(partition);
+        if (sequencer != null) {
+            List<Transmission> asked =
+                    sequencer.leadingSlices().map(this::transmissionOf).toList();
+            if (!asked.isEmpty()) {
+                route.members.all().forEach(member -> transmit(route.linkTo(member), asked));
             }
         }
     }

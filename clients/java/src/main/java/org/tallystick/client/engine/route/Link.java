@@ -245,8 +245,12 @@ public final class Link implements Network.Receiver {
                 question.answer.accept(message);
             }
         } catch (InvalidProofException e) {
-            fail(e.isOutdated() ? Reason.STALE : Reason.LYING, String.valueOf(e.getMessage()));
+            fail(e);
         }
+    }
+
+    public void fail(InvalidProofException sent) {
+        fail(sent.isOutdated() ? Reason.STALE : Reason.LYING, String.valueOf(sent.getMessage()));
     }
 
     @Override

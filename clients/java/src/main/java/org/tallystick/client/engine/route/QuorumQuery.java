@@ -5,6 +5,7 @@ import static org.tallystick.client.engine.time.ClientTimings.QUIET_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
 
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
@@ -79,13 +80,19 @@ public final class QuorumQuery {
             return;
         }
         ProvenHead head = latest.head();
+        var forbidding = new HashSet<Integer>();
         runUntil(
                 route,
                 head::question,
-                (member, answer) -> head.accept(answer),
-                answers -> head.knowsWhatWasKeptBy(recovery),
+                (member, answer) -> answer instanceof ToClient.Failed failed && failed.problem() == QueryError.FORBIDDEN
+                        ? forbidding.add(member)
+                        : head.accept(answer),
+                answers -> head.knowsWhatWasKeptBy(recovery) || forbidding.size() > route.members.maxFaulty(),
                 answers -> {
                     latest.setAsideWhatIsLost(head);
+                    if (forbidding.size() > route.members.maxFaulty()) {
+                        latest.setAsideWhatFewShow(recovery);
+                    }
                     whenDone.run();
                 });
     }

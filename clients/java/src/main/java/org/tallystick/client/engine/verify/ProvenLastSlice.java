@@ -49,6 +49,11 @@ public final class ProvenLastSlice implements Inquiry {
         return last().map(Shown::session).orElse(0L);
     }
 
+    /** The last recovery before that proof's batch. */
+    long recovery() {
+        return last().isPresent() ? last().get().batch.recovery() : 0;
+    }
+
     boolean isOf(PublisherId asker, int askersPartition) {
         return asker.equals(publisher) && askersPartition == partition;
     }
@@ -70,6 +75,16 @@ public final class ProvenLastSlice implements Inquiry {
                 one -> kept != null && kept.givesUp(one.batch.certificate().leaf()));
     }
 
+    /** For an app that is not told what was kept. Every honest member shows a kept slice or a later one, and only liars show a lost one. */
+    public void setAsideWhatFewShow(int recovery) {
+        List<Shown> all = List.copyOf(shown);
+        shown.removeIf(one -> one.batch.recovery() < recovery
+                && all.stream()
+                                .filter(other -> other.nextSequence >= one.nextSequence)
+                                .count()
+                        <= trusted.members.maxFaulty());
+    }
+
     @Override
     public ToNode question(long id) {
         return new ToNode.SequenceQuery(id, publisher, partition);
@@ -87,7 +102,8 @@ public final class ProvenLastSlice implements Inquiry {
                     header.nextSequence(), header.session(), slice.firstOffset() + header.count() - 1, slice.batch()));
         }
         SequenceProof trimmed = answer instanceof ToClient.Latest latest ? latest.expired() : null;
-        if (trimmed != null) {
+        // One entry for each member, or a liar would count twice.
+        if (trimmed != null && slice == null) {
             InvalidProofException.check(
                     trimmed.trim().partition() == partition && trimmed.entry().isOf(publisher), foreign);
             trusted.verifier().verify(trimmed);

@@ -47,6 +47,7 @@ import org.tallystick.ledger.wire.ToClient;
  * onTrimmed              the same, but a logged message has no receipt
  * onAbsent               in a slice -> queued for the next ID, or not published
  * onRefused              in a slice -> failed, once enough members refuse it
+ * onGapAfterRecovery     in a slice -> failed, once a quorum says that the numbers before it are lost
  * giveUp, onForbidden    in a slice -> failed, though it may yet be logged
  * onLatest               moves no message, and only learns the log's next number
  * </pre>
@@ -126,6 +127,10 @@ public final class Sequencer<M extends OutgoingRecord> {
     private long nextSequence;
     private long provenNextSequence;
     private long provenSession;
+
+    /** The last recovery before the batch that proved {@link #provenNextSequence}. */
+    private long provenInRecovery;
+
     private int renumberings;
 
     public Sequencer(int partition, TrustedRoster trusted, Ids ids, Results<M> results, Listener<M> listener) {
@@ -165,6 +170,11 @@ public final class Sequencer<M extends OutgoingRecord> {
 
     public Stream<InFlightSlice<M>> slices() {
         return Stream.concat(pipeline.stream(), resends.stream());
+    }
+
+    /** Those that wait for no other. */
+    public Stream<InFlightSlice<M>> leadingSlices() {
+        return Stream.concat(pipeline.stream().limit(1), resends.stream());
     }
 
     public void add(M message) {
@@ -275,7 +285,7 @@ public final class Sequencer<M extends OutgoingRecord> {
             return;
         }
         trusted.verifier().verify(logged.proof());
-        learn(header.session(), header.nextSequence());
+        learn(header.session(), header.nextSequence(), logged.proof().batch().recovery());
         if (!resends.isEmpty()) {
             resends.removeIf(resend -> resend.startsWithin(header) && settlePinned(resend, logged));
         }
@@ -293,6 +303,35 @@ public final class Sequencer<M extends OutgoingRecord> {
             }
         }
         acknowledgeInOrder();
+    }
+
+    /**
+     * True for a proof that would be acted on, and whose batch may be older than the slices that are out. The caller must rule out
+     * that a recovery has lost it. A slice's own acknowledgement needs no such care: a loss may just as well come after it.
+     */
+    public boolean mayPredateItsSlices(SliceHeader logged) {
+        if (!isOwn(logged) || !wouldLearnFrom(logged)) {
+            return false;
+        }
+        for (InFlightSlice<M> slice : pipeline) {
+            if (slice.header.equals(logged)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** The same for the proof of a trim point. */
+    public boolean mayPredateItsSlices(SequenceProof trimmed) {
+        SequenceEntry last = trimmed.entry();
+        InFlightSlice<M> oldest = pipeline.peek();
+        boolean isAcknowledgement = oldest != null && last.session() == oldest.header.session() && resends.isEmpty();
+        boolean isNews = last.nextSequence() > provenNextSequence
+                || last.session() > provenSession
+                || leadingSlices()
+                        .anyMatch(slice -> slice.header.firstSequence() < last.nextSequence()
+                                || slice.header.session() < last.session());
+        return isOwn(trimmed) && isNews && !isAcknowledgement;
     }
 
     private boolean isOwn(SliceHeader header) {
@@ -315,7 +354,10 @@ public final class Sequencer<M extends OutgoingRecord> {
     }
 
     /** Takes what a verified proof shows of this publisher ID in the partition. */
-    private void learn(long loggedSession, long loggedNextSequence) {
+    private void learn(long loggedSession, long loggedNextSequence, long recovery) {
+        if (loggedNextSequence > provenNextSequence) {
+            provenInRecovery = recovery;
+        }
         provenNextSequence = Math.max(provenNextSequence, loggedNextSequence);
         provenSession = Math.max(provenSession, loggedSession);
     }
@@ -386,7 +428,7 @@ public final class Sequencer<M extends OutgoingRecord> {
         }
         trusted.verifier().verify(proof);
         SequenceEntry last = proof.entry();
-        learn(last.session(), last.nextSequence());
+        learn(last.session(), last.nextSequence(), proof.trim().batch().recovery());
         resends.removeIf(resend -> resend.header.firstSequence() < last.nextSequence() && settleTrimmed(resend, proof));
         for (InFlightSlice<M> oldest; (oldest = pipeline.peek()) != null; acknowledgeInOrder()) {
             SliceHeader own = oldest.header;
@@ -395,7 +437,9 @@ public final class Sequencer<M extends OutgoingRecord> {
                 return;
             }
             pipeline.remove();
-            if (isPassed && last.session() == own.session()) {
+            // An application that chooses the session may have given it to an earlier process too.
+            boolean isSurelyOwn = ownsNumbers || !ids.isSessionFixed() || oldest.isPinned();
+            if (isPassed && last.session() == own.session() && isSurelyOwn) {
                 // A session signs one live slice for each number, so the one that was logged is this.
                 ownsNumbers = true;
                 nextSequence = Math.max(nextSequence, own.nextSequence());
@@ -404,6 +448,11 @@ public final class Sequencer<M extends OutgoingRecord> {
             }
             if (isPassed && oldest.isPinned()) {
                 settleTrimmed(oldest, proof);
+            } else if (isPassed && last.session() == own.session()) {
+                fail(
+                        oldest,
+                        ClientException.outcomeUnknown(
+                                "This process or an earlier one with the same session has used its number, and that message has been trimmed"));
             } else if (isPassed && last.session() > own.session()) {
                 fail(
                         oldest,
@@ -430,7 +479,7 @@ public final class Sequencer<M extends OutgoingRecord> {
     /** Takes the members' answers to the question of how far this ID has come. */
     public void onLatest(ProvenLastSlice latest) {
         if (latest.isOf(publisher, partition)) {
-            learn(latest.session(), latest.nextSequence());
+            learn(latest.session(), latest.nextSequence(), latest.recovery());
         }
     }
 
@@ -505,6 +554,28 @@ public final class Sequencer<M extends OutgoingRecord> {
             return members.all().size();
         }
         return reason == Refusal.SEQUENCE_GAP ? members.quorum() : members.maxFaulty() + 1;
+    }
+
+    /** Whether the log was proven to reach this slice's number, but only before the recovery that a member names. */
+    public boolean mayFollowALoss(InFlightSlice<M> slice, int recovery) {
+        return !slice.maySkip && slice.header.firstSequence() <= provenNextSequence && recovery > provenInRecovery;
+    }
+
+    /**
+     * That member says that the slice skips numbers. If a quorum does, the recovery has lost them, and the slices that are out would wait
+     * for ever. A liar may yet have the lost ones logged again, and these after them, so they fail and are not renumbered (P4).
+     *
+     * @return whether the slice has ended
+     */
+    public boolean onGapAfterRecovery(InFlightSlice<M> slice, int member) {
+        if (slice.countRefusal(member, Refusal.SEQUENCE_GAP) < trusted.members.quorum()) {
+            return false;
+        }
+        giveUp(ClientException.outcomeUnknown(
+                "A recovery has lost earlier messages of this publisher in the partition, though they"
+                        + " were acknowledged. Ask the members what it kept. Later messages go on from there"));
+        provenNextSequence = 0;
+        return true;
     }
 
     /** The governance log shows that this ID may not publish here. */

@@ -5,15 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.client.engine.ScriptedExchange;
 import org.tallystick.client.engine.ScriptedExchange.App;
 import org.tallystick.client.engine.ScriptedNode;
+import org.tallystick.client.engine.publish.PublisherEngine;
 import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.TopicList;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.wire.PartitionHeight;
+import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
@@ -82,6 +88,51 @@ class LostGovernanceFromAnotherMemberTest {
         servesTheLostBranch(exchange.home());
 
         assertListsOnlyWhatWasKept();
+    }
+
+    /** It is an answer that was once true, as when a liar hides that a topic has been deleted. */
+    @Test
+    @KnownBug("NEW-CLIENT-3")
+    void norShowItToALookUp() {
+        exchange.log.recover(LOG, keptHeight);
+        servesTheLostBranch(exchange.home());
+
+        assertThat(exchange.failureOf(app.engine.topic(LOST)).failure()).isEqualTo(Failure.NO_SUCH_TOPIC);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMessageToTheLostTopicFailsAndTheNameIsLookedUpAgain(boolean isFromALiar) {
+        if (!isFromALiar) {
+            exchange.await(app.engine.topic(LOST));
+        }
+        exchange.log.recover(LOG, keptHeight);
+        exchange.nodes.forEach(
+                node -> node.answersInstead = slice -> ToClient.Refused.of(slice.header(), Refusal.UNKNOWN_PARTITION));
+        if (isFromALiar) {
+            servesTheLostBranch(exchange.home());
+            exchange.home().answersInstead = slice -> new ToClient.Pong(0);
+        }
+        PublisherEngine publisher = app.publisher();
+
+        assertThat(exchange.failureOf(publisher.send(OutgoingMessage.ofText(LOST, "first"))))
+                .matches(error -> error.failure() == Failure.NO_SUCH_TOPIC)
+                .hasMessageContaining("recovery");
+        assertThat(exchange.failureOf(publisher.send(OutgoingMessage.ofText(LOST, "second"))))
+                .hasMessageContaining("There is no topic");
+        assertThat(exchange.failureOf(app.engine.topic(LOST)).failure()).isEqualTo(Failure.NO_SUCH_TOPIC);
+    }
+
+    @Test
+    void twoLiarsCannotPassAKeptTopicOffAsLost() {
+        exchange.log.recover(LOG, keptHeight);
+        for (ScriptedNode liar : exchange.nodes.subList(0, 2)) {
+            liar.answersInstead = slice -> ToClient.Refused.of(slice.header(), Refusal.UNKNOWN_PARTITION);
+        }
+
+        assertThat(exchange.await(app.publisher().send(ScriptedExchange.text("kept")))
+                        .offset())
+                .isZero();
     }
 
     @Test

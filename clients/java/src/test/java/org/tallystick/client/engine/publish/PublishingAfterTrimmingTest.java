@@ -91,6 +91,21 @@ class PublishingAfterTrimmingTest {
         assertThat(exchange.loggedTexts(FIRST_ID)).containsExactly("a", "b");
     }
 
+    /** The row bears its session, and says nothing of its bytes. */
+    @Test
+    void aProcessThatIsGivenAnEarlierOnesSessionIsNotToldThatItsMessageWasLogged() {
+        PublisherOptions options = PublisherOptions.DEFAULT.withId(5, 0, 1000);
+        PublisherEngine earlier = app.engine.newPublisher(options);
+        exchange.await(earlier.send(text("a")));
+        exchange.await(earlier.send(text("b")));
+        exchange.trimEverything(FIRST_ID);
+        PublisherEngine later =
+                exchange.secondProcessOf(app, ClientOptions.DEFAULT).engine.newPublisher(options);
+
+        assertThat(exchange.failureOf(later.send(text("c"))).failure()).isEqualTo(Failure.OUTCOME_UNKNOWN);
+        assertThat(exchange.await(later.send(text("d"))).sequence()).isEqualTo(2);
+    }
+
     @Test
     void aForgedExpiryDoesNotSwallowAMessage() {
         exchange.await(publisher.send(text("a")));

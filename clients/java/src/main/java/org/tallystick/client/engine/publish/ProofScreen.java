@@ -1,0 +1,180 @@
+package org.tallystick.client.engine.publish;
+
+import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.function.Predicate;
+import org.tallystick.client.engine.route.Link;
+import org.tallystick.client.engine.route.QuorumQuery;
+import org.tallystick.client.engine.route.Route;
+import org.tallystick.client.engine.time.Scheduler;
+import org.tallystick.client.engine.verify.KnownRecovery;
+import org.tallystick.ledger.proof.CertifiedHeader;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.SequenceProof;
+import org.tallystick.ledger.proof.SliceProof;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
+
+/**
+ * Holds back a proof of what was logged before a slice was sent, until it is known that no recovery has lost it. A lost batch keeps
+ * its certificate. On its proof a resend would be acknowledged though it is not in the log (P1), and a slice that can still be logged
+ * would be renumbered (P4).
+ *
+ * <p>A proof passes once a quorum, asked after it came, knows of no later recovery. Failing that, it passes once f + 1 members have sent it.
+ */
+final class ProofScreen {
+    /** Hears a proof that has passed. It has not been verified yet. */
+    interface Receiver {
+        void accept(Link from, ToClient proof) throws InvalidProofException;
+    }
+
+    /** For each member. What is dropped comes again with the slice's next hedge. */
+    private static final int MAX_HELD_BYTES = 2 * SendController.MAX_WINDOW_BYTES;
+
+    private final class Held {
+        final Link from;
+        final ToClient proof;
+        final CertifiedHeader batch;
+        /** Equal for two members' proofs of the same thing, whose certificates may differ. */
+        final Object fact;
+
+        final int factHash;
+        final int sendersRecovery;
+        final int bytes;
+        final long cameAtMicros = scheduler.now();
+        boolean isAskedAbout;
+
+        Held(Link from, ToClient proof, CertifiedHeader batch, Object fact) {
+            this.from = from;
+            this.proof = proof;
+            this.batch = batch;
+            this.fact = fact;
+            this.factHash = fact.hashCode();
+            this.sendersRecovery = from.recovery();
+            this.bytes = proof.encode().length;
+        }
+
+        boolean showsTheSameAs(Held other) {
+            return factHash == other.factHash && fact.equals(other.fact);
+        }
+    }
+
+    private final Scheduler scheduler;
+    private final Route route;
+    private final Receiver receiver;
+    private final IntConsumer askEveryone;
+    private final KnownRecovery known;
+    private final Scheduler.Alarm ask;
+    private final List<Held> held = new ArrayList<>(0);
+    private final int[] heldBytes;
+    private boolean isAsking;
+    private long notBeforeMicros = Long.MIN_VALUE / 2;
+
+    /** @param askEveryone sends a partition's slices to all members, so that each answers with its own proofs */
+    ProofScreen(Scheduler scheduler, Route route, Receiver receiver, IntConsumer askEveryone) {
+        this.scheduler = scheduler;
+        this.route = route;
+        this.receiver = receiver;
+        this.askEveryone = askEveryone;
+        this.known = new KnownRecovery(route.members);
+        this.ask = scheduler.alarm(this::ask);
+        this.heldBytes = new int[route.members.all().size()];
+    }
+
+    void hold(Link from, ToClient.Logged logged) {
+        SliceProof proof = logged.proof();
+        hold(new Held(
+                from,
+                logged,
+                proof.batch(),
+                List.of(proof.header(), proof.batch().header())));
+    }
+
+    void hold(Link from, ToClient.SliceTrimmed trimmed) {
+        SequenceProof proof = trimmed.proof();
+        hold(new Held(from, trimmed, proof.trim().batch(), List.of(proof.trim().partition(), proof.entry())));
+    }
+
+    private void hold(Held news) {
+        if (!held.isEmpty() && isOld(held.get(0))) {
+            remove(this::isOld);
+        }
+        if (heldBytes[placeOf(news)] >= MAX_HELD_BYTES) {
+            return;
+        }
+        heldBytes[placeOf(news)] += news.bytes;
+        held.add(news);
+        long senders = held.stream()
+                .filter(one -> one.sendersRecovery >= known.number() && one.showsTheSameAs(news))
+                .mapToInt(one -> one.from.member)
+                .distinct()
+                .count();
+        if (senders > route.members.maxFaulty()) {
+            pass(news::showsTheSameAs);
+        } else {
+            ask.setIn(notBeforeMicros - scheduler.now());
+        }
+    }
+
+    private boolean isOld(Held one) {
+        return scheduler.now() - one.cameAtMicros > TIMEOUT_MICROS;
+    }
+
+    private int placeOf(Held one) {
+        return route.members.all().indexOf(one.from.member);
+    }
+
+    private void ask() {
+        if (isAsking || held.stream().allMatch(one -> one.isAskedAbout)) {
+            return;
+        }
+        isAsking = true;
+        held.forEach(one -> one.isAskedAbout = true);
+        var stated = new ArrayList<Integer>();
+        QuorumQuery.runUntil(
+                route,
+                ToNode.Ping::new,
+                (member, answer) -> stated.add(route.linkTo(member).recovery()),
+                answers -> known.isSettledBy(stated),
+                answers -> conclude(stated));
+    }
+
+    private void conclude(List<Integer> stated) {
+        isAsking = false;
+        known.conclude(stated);
+        if (known.isSettledBy(stated)) {
+            pass(one -> one.isAskedAbout && one.batch.recovery() >= known.number());
+        }
+        List<Integer> inDoubt = held.stream()
+                .filter(one -> one.isAskedAbout)
+                .map(one -> one.batch.header().partition())
+                .distinct()
+                .toList();
+        if (!inDoubt.isEmpty() && !route.isOffline()) {
+            inDoubt.forEach(askEveryone::accept);
+            notBeforeMicros = scheduler.now() + RETRY_MICROS;
+        }
+        ask.setIn(notBeforeMicros - scheduler.now());
+    }
+
+    private void pass(Predicate<Held> hasPassed) {
+        for (Held one : remove(hasPassed)) {
+            try {
+                receiver.accept(one.from, one.proof);
+            } catch (InvalidProofException e) {
+                one.from.fail(e);
+            }
+        }
+    }
+
+    private List<Held> remove(Predicate<Held> isChosen) {
+        List<Held> chosen = held.stream().filter(isChosen).toList();
+        held.removeIf(isChosen);
+        chosen.forEach(one -> heldBytes[placeOf(one)] -= one.bytes);
+        return chosen;
+    }
+}

@@ -1,0 +1,144 @@
+package org.tallystick.client.engine.publish;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tallystick.client.engine.ScriptedExchange.FIRST_ID;
+import static org.tallystick.client.engine.ScriptedExchange.text;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallystick.client.engine.ScriptedExchange;
+import org.tallystick.client.engine.ScriptedExchange.App;
+import org.tallystick.client.engine.ScriptedNode;
+import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.Receipt;
+import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.log.Submission;
+import org.tallystick.ledger.wire.Refusal;
+import org.tallystick.ledger.wire.ToClient;
+
+/** A recovery loses an acknowledged message, whose proof stays valid. Two liars, the home among them, show that and deny the recovery. */
+class LostProofsTest {
+    private final ScriptedExchange exchange = new ScriptedExchange();
+    private final App app = exchange.app();
+    private final PublisherEngine publisher = app.publisher();
+    private final List<ScriptedNode> liars = exchange.nodes.subList(0, 2);
+
+    @BeforeEach
+    void publishTwo() {
+        exchange.await(publisher.send(text("kept")));
+        exchange.await(publisher.send(text("lost")));
+    }
+
+    private ToClient lastProof() {
+        return exchange.log.shown(exchange.log.lastLogged(FIRST_ID, any -> true).orElseThrow());
+    }
+
+    private void loseTheLast() {
+        exchange.log.recover(FIRST_ID, 1);
+        exchange.write(FIRST_ID, "another app's");
+    }
+
+    private void loseTheLastAndDenyIt() {
+        ToClient lost = lastProof();
+        for (ScriptedNode liar : liars) {
+            liar.says = message ->
+                    message instanceof ToClient.StandingIs is ? new ToClient.StandingIs(is.standing(), 0) : message;
+            liar.answersInstead = slice -> slice.header().firstSequence() == 1 ? lost : null;
+        }
+        loseTheLast();
+    }
+
+    private PublisherEngine restarted() {
+        app.engine.close();
+        return exchange.secondProcessOf(app, ClientOptions.DEFAULT).publisher();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theLostMessageIsLoggedWhenItIsSentAgain(boolean isRestarted) {
+        loseTheLastAndDenyIt();
+
+        Receipt receipt = exchange.await(
+                (isRestarted ? restarted() : publisher).send(text("lost").withSequence(1)));
+
+        assertThat(exchange.loggedTexts(FIRST_ID)).containsExactly("kept", "another app's", "lost");
+        assertThat(receipt.offset()).isEqualTo(2);
+    }
+
+    @Test
+    void norIsItSaidToHaveExpired() {
+        exchange.trimEverything(FIRST_ID);
+        assertThat(lastProof()).isInstanceOf(ToClient.SliceTrimmed.class);
+        loseTheLastAndDenyIt();
+
+        assertThat(exchange.await(restarted().send(text("lost").withSequence(1)))
+                        .offset())
+                .isEqualTo(2);
+    }
+
+    @Test
+    void aNewMessageIsNotRenumberedAndDoubled() {
+        loseTheLastAndDenyIt();
+        int before = exchange.home().received.size();
+
+        var receipt = restarted().send(text("new"));
+        exchange.runFor(10_000);
+        List<Submission> received = exchange.home().received;
+        received.subList(before, received.size()).forEach(kept -> exchange.offer(kept.slice()));
+
+        assertThat(exchange.loggedTexts(FIRST_ID)).containsExactly("kept", "another app's", "new");
+        assertThat(exchange.await(receipt).offset()).isEqualTo(2);
+    }
+
+    @Test
+    void aKeptMessageStillGetsItsReceiptWhileTwoMembersAreDown() {
+        loseTheLast();
+        exchange.nodes.subList(5, 7).forEach(ScriptedNode::crashes);
+
+        assertThat(exchange.await(restarted().send(text("kept").withSequence(0)))
+                        .offset())
+                .isZero();
+    }
+
+    @Test
+    void aRestartedAppThatReachesOnlyThreeMembersFindsItsNumber() {
+        exchange.nodes.subList(3, 7).forEach(node -> node.isFrozen = true);
+
+        assertThat(exchange.await(restarted().send(text("new"))).sequence()).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPublisherThatIsAheadOfTheLogIsToldSoAndGoesOn(boolean amongLiars) {
+        if (amongLiars) {
+            loseTheLastAndDenyIt();
+            liars.forEach(liar -> liar.answersInstead = slice -> new ToClient.Pong(0));
+        } else {
+            loseTheLast();
+        }
+
+        assertThat(exchange.failureOf(publisher.send(text("behind the loss"))))
+                .matches(error -> error.failure() == Failure.OUTCOME_UNKNOWN)
+                .hasMessageContaining("A recovery has lost");
+
+        assertThat(exchange.await(publisher.send(text("later"))).sequence()).isOne();
+        exchange.home().received.stream().map(Submission::slice).forEach(exchange::offer);
+        assertThat(exchange.loggedTexts(FIRST_ID)).containsExactly("kept", "another app's", "later");
+    }
+
+    @Test
+    void fourMembersCannotFeignALoss() {
+        exchange.log.recover(FIRST_ID, 2);
+        exchange.nodes.subList(0, 4).forEach(node -> node.answersInstead = LostProofsTest::gap);
+
+        assertThat(exchange.await(publisher.send(text("next"))).sequence()).isEqualTo(2);
+    }
+
+    private static ToClient gap(Slice slice) {
+        return ToClient.Refused.of(slice.header(), Refusal.SEQUENCE_GAP);
+    }
+}
