@@ -7,11 +7,14 @@ import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.metadata.DenialChecker;
@@ -32,6 +35,7 @@ import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.SequenceProof;
 import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
@@ -57,12 +61,16 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
 
     private final PartitionPicker picker = new PartitionPicker();
 
+    /** Partitions whose next ID is not known to be valid yet. While there are any, the members are being asked, or soon will be again. */
+    private final Set<Sequencer<PendingMessage>> awaitingClocks = new LinkedHashSet<>(2);
+
     /** Oldest first, which is also each partition's order. */
     private final Map<InFlightSlice<PendingMessage>, Transmission> unanswered = new LinkedHashMap<>(2);
 
     private final Scheduler.DeferredTask pump;
     private final Scheduler.Alarm pumpLater;
     private final PublishHedge hedge;
+    private final ProofScreen screen;
     private final SendController controller = new SendController();
 
     private @Nullable Link link;
@@ -99,6 +107,7 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
         this.pump = scheduler.deferred(this::pump);
         this.pumpLater = scheduler.alarm(this::pump);
         this.hedge = new PublishHedge(scheduler, route, unanswered.values(), this::transmit);
+        this.screen = new ProofScreen(scheduler, route, this::take, this::askEveryone);
         route.add(this);
     }
 
@@ -184,7 +193,9 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
                 break;
             }
             picker.remove(sequencer);
-            if (neededBytes > 0) {
+            if (neededBytes > 0 && !maySign(sequencer)) {
+                awaitClocks(sequencer);
+            } else if (neededBytes > 0) {
                 boolean isThin = PartitionPicker.isThin(sequencer);
                 var sent = new Transmission(
                         sequencer.cut(roomBytes, PartitionPicker.SLICE_BYTES), scheduler.now(), isThin);
@@ -199,6 +210,37 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
             }
         }
         return fresh;
+    }
+
+    private boolean maySign(Sequencer<PendingMessage> sequencer) {
+        return ids.maySignUnder(sequencer.nextPublisher(), sequencer.partition);
+    }
+
+    private void awaitClocks(Sequencer<PendingMessage> sequencer) {
+        if (awaitingClocks.isEmpty()) {
+            ids.askClocksAbout(sequencer.nextPublisher(), route, this::onClocks);
+        }
+        awaitingClocks.add(sequencer);
+    }
+
+    private void onClocks() {
+        release(sequencer -> sequencer.queuedCount() == 0 || maySign(sequencer));
+        if (!awaitingClocks.isEmpty()) {
+            results.blame("the members do not confirm that it is "
+                    + Instant.ofEpochMilli(scheduler.wallMillis())
+                    + ": check this machine's clock");
+            // It may be their clocks that are behind, and a partition's time never falls.
+            awaitingClocks.forEach(sequencer -> resolverOf(sequencer).askForTime());
+            scheduler.alarm(() -> release(any -> true)).setIn(scheduler.jittered(SLOW_RETRY_MICROS));
+        }
+    }
+
+    private void release(Predicate<Sequencer<PendingMessage>> isFree) {
+        List<Sequencer<PendingMessage>> free =
+                awaitingClocks.stream().filter(isFree).toList();
+        free.forEach(awaitingClocks::remove);
+        free.forEach(picker::add);
+        pump.request();
     }
 
     private @Nullable Sequencer<PendingMessage> nextToCut(boolean wasWindowTight) {
@@ -238,6 +280,27 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
 
     @Override
     public void onMessage(Link from, ToClient message) throws InvalidProofException {
+        if (message instanceof ToClient.Logged logged
+                && isFromBefore(logged.proof().header())) {
+            screen.hold(from, logged);
+        } else if (message instanceof ToClient.SliceTrimmed trimmed && isFromBefore(trimmed.proof())) {
+            screen.hold(from, trimmed);
+        } else {
+            take(from, message);
+        }
+    }
+
+    private boolean isFromBefore(SliceHeader logged) {
+        Sequencer<PendingMessage> sequencer = sequencers.get(logged.partition());
+        return sequencer != null && sequencer.mayPredateItsSlices(logged);
+    }
+
+    private boolean isFromBefore(SequenceProof trimmed) {
+        Sequencer<PendingMessage> sequencer = sequencers.get(trimmed.trim().partition());
+        return sequencer != null && sequencer.mayPredateItsSlices(trimmed);
+    }
+
+    private void take(Link from, ToClient message) throws InvalidProofException {
         if (message instanceof ToClient.Logged logged) {
             Sequencer<PendingMessage> sequencer =
                     sequencers.get(logged.proof().header().partition());
@@ -284,6 +347,9 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
         }
         if (reason == Refusal.FORBIDDEN) {
             denials.check(sequencer.partition, Right.PUBLISH, publisher, sequencer, sequencer::onForbidden);
+        } else if (reason == Refusal.UNKNOWN_PARTITION && from.recovery() > 0) {
+            // Without a recovery, the member has only yet to apply a new topic.
+            denials.checkNotLost(sequencer.partition, sequencer, sequencer::onForbidden);
         } else if (reason == Refusal.ID_EXPIRED && ids.mayHaveExpired(publisher, sequencer.partition)) {
             resolverOf(sequencer).ask();
         } else if (reason == Refusal.ID_EXPIRED) {
@@ -304,12 +370,15 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
                             + " says that this app's member has filled its limit 'retained-bytes'. There is room again when its"
                             + " older messages expire, or once a quorum raises the limit, shortens a retention or deletes a topic");
         }
-        if (sequencer.onRefused(sent.slice, from.member, reason, route.uses(from) || isStandby)) {
+        boolean tellsOfALoss = reason == Refusal.SEQUENCE_GAP && sequencer.mayFollowALoss(sent.slice, from.recovery());
+        if (tellsOfALoss
+                ? sequencer.onGapAfterRecovery(sent.slice, from.member)
+                : sequencer.onRefused(sent.slice, from.member, reason, route.uses(from) || isStandby)) {
             heldUntilMicros = Long.MIN_VALUE;
             holdMicros = FIRST_PAUSE_MICROS;
             return;
         }
-        if (sequencer.couldBeRefused(sent.slice, reason)) {
+        if (tellsOfALoss || sequencer.couldBeRefused(sent.slice, reason)) {
             if ((route.uses(from) && sent.isSent) || isStandby) {
                 askTheOthers(from, sent);
             }
@@ -341,6 +410,18 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
         for (int member : route.members.all()) {
             if (member != asked.member) {
                 route.linkTo(member).send(request);
+            }
+        }
+    }
+
+    /** Later slices of the pipeline would be answered by the same proofs as its first. */
+    private void askEveryone(int partition) {
+        Sequencer<PendingMessage> sequencer = sequencers.get(partition);
+        if (sequencer != null) {
+            List<Transmission> asked =
+                    sequencer.leadingSlices().map(this::transmissionOf).toList();
+            if (!asked.isEmpty()) {
+                route.members.all().forEach(member -> transmit(route.linkTo(member), asked));
             }
         }
     }
