@@ -160,5 +160,10 @@ final class FaultTestBed implements AutoCloseable {
         boolean hasLeft(int member, MemberChange.Reason reason) {
             return changes.stream().anyMatch(change -> change.member() == member && change.reason() == reason);
         }
+
+        @Override
+        public String toString() {
+            return "an app that was told " + changes;
+        }
     }
 }

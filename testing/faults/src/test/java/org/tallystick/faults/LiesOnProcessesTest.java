@@ -124,13 +124,13 @@ class LiesOnProcessesTest {
 
     @Test
     void clientsCatchAStaleHomeAndATamperingOne() throws Exception {
-        var reader = bed.app(1).subscribe();
-        reader.awaitAll();
-        try (ActiveFault lie = bed.exchange.begin(Fault.STALE, LIARS, 0)) {
-            desk.publishUntil(() -> lie.fired() > 0);
-            reader.awaitAll();
-            assertThat(reader.hasLeft(1, Reason.STALE)).isTrue();
+        // A node that is held up for a tenth of a second misses a ping, and is rightly left as frozen. That shows
+        // nothing of the lie.
+        FaultTestBed.App reader = readPastAStaleHome();
+        for (int repeats = 0; repeats < 20 && reader.hasLeft(1, Reason.FROZEN); repeats++) {
+            reader = readPastAStaleHome();
         }
+        assertThat(reader.hasLeft(1, Reason.STALE)).as("%s", reader).isTrue();
 
         var nextReader = bed.app(6).subscribe();
         var writer = bed.app(1);
@@ -140,6 +140,16 @@ class LiesOnProcessesTest {
             nextReader.awaitAll();
             assertThat(lie.fired()).isPositive();
         }
+    }
+
+    private FaultTestBed.App readPastAStaleHome() throws Exception {
+        var reader = bed.app(1).subscribe();
+        reader.awaitAll();
+        try (ActiveFault lie = bed.exchange.begin(Fault.STALE, LIARS, 0)) {
+            desk.publishUntil(() -> lie.fired() > 0);
+            reader.awaitAll();
+        }
+        return reader;
     }
 
     @Test
