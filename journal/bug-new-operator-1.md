@@ -15,5 +15,6 @@ mark. A data folder that `tally recover` made was open to other users, unlike on
 **Test.** `ReportMarkTest`, whose four tests failed before the fix. `StartupTest` and `RecoverCommandTest#aLossIsRecordedAndNeitherNodesNorSubscribersCrossIt`
 were rerun on real processes. systemd itself was not run.
 
-**Cost.** An existing service must move its data one folder down. A new disk at another path, with a configuration whose folder cannot be written, is like a new machine:
-only the guide's rule to report again covers it.
+**Cost.** An existing service must move its data one folder down.
+
+**Second reading.** Either mark was enough for a report, so a new disk at another path was still not refused if the configuration's folder could not be written: see [NEW-OPERATOR-4](bug-new-operator-4.md).

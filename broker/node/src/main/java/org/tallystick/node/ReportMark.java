@@ -5,7 +5,6 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -19,39 +18,39 @@ import org.tallystick.ledger.roster.Seat;
  * promises that the node votes no more in the old views. Only the folder that made it knows that, and the authority signs offline. So
  * from another folder the node could go on voting while the recovery is signed, and what was acknowledged meanwhile would be lost.
  *
- * <p>There is one mark beside the data folder, and one beside the configuration. The first may go with the disk, and the second often
- * cannot be written. They are named after the seat, since another data folder may have another name.
+ * <p>The mark beside the configuration is required, since a configuration can name a data folder anywhere. Another beside the data folder
+ * stops a copy of the configuration too. They are named after the seat, since another data folder may have another name.
  */
 public final class ReportMark {
+    private final Path besideConfiguration;
     private final List<Path> files;
 
     public ReportMark(NodeConfig config) {
         Seat seat = config.seat();
         String name = seat.roster().memberName(seat.member()) + "-" + seat.groupId() + "-"
                 + seat.roster().exchange().toString().substring(0, 16) + ".reported";
-        files = Stream.of(config.dataFolder(), config.file())
-                .map(beside -> beside.toAbsolutePath().normalize().resolveSibling(name))
+        besideConfiguration = config.file().toAbsolutePath().normalize().resolveSibling(name);
+        files = Stream.of(config.dataFolder().toAbsolutePath().normalize().resolveSibling(name), besideConfiguration)
                 .distinct()
                 .toList();
     }
 
-    /** @throws ConfigException if no mark can be written. The report must then not leave this machine */
+    /** @throws ConfigException if the mark beside the configuration is missing. The report must then not leave this machine */
     public void set(int number) {
-        var failures = new ArrayList<String>();
         for (Path file : files) {
             try {
                 if (number > numberIn(file)) {
                     AtomicFile.write(file, (number + "\n").getBytes(StandardCharsets.UTF_8), AtomicFile.FOR_ALL);
                 }
             } catch (IOException e) {
-                failures.add(file.toString());
+                if (file.equals(besideConfiguration)) {
+                    throw new ConfigException("No report was written, because this command cannot write " + file
+                            + ". Without that file nothing stops the node from voting with another data folder. The node is halted."
+                            + " As the owner of that folder, run `echo " + number + " > " + file + " && chmod 644 "
+                            + file
+                            + " && sync`. Then report again with the same number.");
+                }
             }
-        }
-        if (failures.size() == files.size()) {
-            throw new ConfigException("No report was written, because this command cannot write "
-                    + String.join(" or ", failures)
-                    + ". Without such a file nothing stops the node from voting with another data folder. The node is halted."
-                    + " Make one of those folders writable, and report again with the same number.");
         }
     }
 

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -42,25 +41,42 @@ class ReportMarkTest {
     }
 
     @Test
-    void oneMarkIsEnoughAndWithoutAnyNoReportIsWritten() throws IOException {
+    void theMarkBesideTheConfigurationIsEnough() throws IOException {
         NodeRecovery recovery = recoveryIn("disk/data");
         recovery.report(1);
-        for (Path mark : marksIn(files.configFile(0).resolveSibling("."))) {
-            makeUnwritable(mark);
-        }
+        makeUnwritable(markIn(root.resolve("disk")));
+
         recovery.report(2);
+
+        assertThatThrownBy(() -> checkAsAtStart(configFor("disk/other")))
+                .hasMessageContaining("reported for recovery 2");
+    }
+
+    /** The shipped service and container cannot write there. A mark beside the data alone would go with the disk. */
+    @Test
+    void withoutThatMarkNoReportIsWrittenUntilTheFoldersOwnerHasMadeIt() throws IOException {
+        NodeRecovery recovery = recoveryIn("disk/data");
+        recovery.report(1);
+        Files.delete(recovery.reportFile());
+        Path mark = markIn(files.configFile(0).resolveSibling("."));
+        makeUnwritable(mark);
+
+        assertThatThrownBy(() -> recovery.report(2))
+                .isInstanceOf(ConfigException.class)
+                .hasMessageContaining("No report was written")
+                .hasMessageContaining("echo 2 > " + mark.normalize());
+        assertThat(recovery.reportFile()).doesNotExist();
         assertThatThrownBy(() -> checkAsAtStart(configFor("disk/other")))
                 .hasMessageContaining("reported for recovery 2");
 
-        Files.delete(recovery.reportFile());
-        for (Path mark : marksIn(root.resolve("disk"))) {
-            makeUnwritable(mark);
-        }
+        Files.delete(mark.resolve("in-the-way"));
+        Files.delete(mark);
+        Files.writeString(mark, "2\n");
+        recovery.report(2);
 
-        assertThatThrownBy(() -> recovery.report(3))
-                .isInstanceOf(ConfigException.class)
-                .hasMessageContaining("No report was written");
-        assertThat(recovery.reportFile()).doesNotExist();
+        assertThat(recovery.reportFile()).exists();
+        assertThatThrownBy(() -> checkAsAtStart(configFor("new-disk/data")))
+                .hasMessageContaining("reported for recovery 2");
     }
 
     /** The service's user may write only within its state directory. */
@@ -104,9 +120,11 @@ class ReportMarkTest {
         }
     }
 
-    private static List<Path> marksIn(Path folder) throws IOException {
+    private static Path markIn(Path folder) throws IOException {
         try (Stream<Path> all = Files.list(folder)) {
-            return all.filter(file -> file.toString().endsWith(".reported")).toList();
+            return all.filter(file -> file.toString().endsWith(".reported"))
+                    .findAny()
+                    .orElseThrow();
         }
     }
 
