@@ -19,4 +19,4 @@ What is left after the power cut takes over 11 s at that rate, and is about ten 
 
 **Cost.** A node that is catching up holds about 32 MiB more, and fetches about an eighth of a long partition twice. No message has changed.
 
-**Second reading.** A node that falls behind while it is in touch still calls itself current. P7 is about one that returns, and `HomeThatIsFarBehindTest` shows that its clients publish, read and learn the true next sequence number all the same. We read `StripeFetcher`, and found no way for a liar to do more than slow it.
+**Second reading.** A node that falls behind while it is in touch still calls itself current, though no longer to operators ([NEW-OPERATOR-5](bug-new-operator-5.md)). P7 is about one that returns, and `HomeThatIsFarBehindTest` shows that its clients publish, read and learn the true next sequence number all the same. We read `StripeFetcher`, and found no way for a liar to do more than slow it.

@@ -6,6 +6,7 @@ import java.util.Locale;
 import org.tallystick.ledger.wire.NodeStatus;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.node.monitor.GroupHealth;
+import org.tallystick.node.monitor.HealthSampler;
 
 /** Puts into words what a node's counters say about its disk, its scrub and its rebuilding. */
 final class MaintenanceText {
@@ -14,6 +15,13 @@ final class MaintenanceText {
     static String freeSpace(NodeStatus status) {
         Long free = status.counters().get("disk.free-bytes");
         return free == null ? "?" : Units.BYTES.roughly(free);
+    }
+
+    static String standing(NodeStatus status) {
+        return HealthSampler.shown(status.standing(), count(status, "partitions.far-behind"))
+                .name()
+                .toLowerCase(Locale.ROOT)
+                .replace('_', ' ');
     }
 
     static String scrub(NodeStatus status) {
@@ -33,6 +41,13 @@ final class MaintenanceText {
                     count(status, "rebuild.batches-behind"),
                     status.abstaining(),
                     status.partitions()));
+        }
+        long farBehind = count(status, "partitions.far-behind");
+        if (status.standing() == Standing.CURRENT && farBehind > 0) {
+            remarks.add(String.format(
+                    Locale.ROOT,
+                    "is seconds behind the others in %,d of its partitions, where its votes come too late to count.",
+                    farBehind));
         }
         if (GroupHealth.isDiskFull(status)) {
             remarks.add("has a nearly full disk, and takes no new messages until there is room. Nothing is lost.");

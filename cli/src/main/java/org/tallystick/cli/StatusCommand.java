@@ -3,7 +3,6 @@ package org.tallystick.cli;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -157,7 +156,7 @@ final class StatusCommand implements Callable<Integer> {
                     node.memberName(),
                     node.group(),
                     address,
-                    status.standing().name().toLowerCase(Locale.ROOT).replace('_', ' '),
+                    MaintenanceText.standing(status),
                     conduct,
                     status.standing() == Standing.CURRENT && status.abstaining() == 0 ? "yes" : "NO",
                     status.longestWaitMillis() / 1000 + " s",

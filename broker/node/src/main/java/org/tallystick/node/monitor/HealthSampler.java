@@ -31,7 +31,7 @@ public final class HealthSampler {
     /** Far longer than any pause under load, since whoever polls the health may restart the node. */
     static final long STUCK_MICROS = 30_000_000;
 
-    private record Sample(
+    record Sample(
             long atNanos,
             ReplicaStatus status,
             List<MemberConduct> conduct,
@@ -87,6 +87,7 @@ public final class HealthSampler {
         showTime("replica.strain", LeaderGauges::strainMicros);
         Gauge.builder("leaders.borrowed", () -> last.leaders.borrowedPartitions())
                 .register(meters);
+        Gauge.builder("partitions.far-behind", () -> last.partitionsFarBehind).register(meters);
         Gauge.builder("recovery.awaited", () -> last.awaitedRecovery).register(meters);
         Gauge.builder("recovery.unlogged", () -> last.unloggedRecovery).register(meters);
         TimeGauge.builder("clock", System::currentTimeMillis, TimeUnit.MILLISECONDS)
@@ -118,6 +119,19 @@ public final class HealthSampler {
 
     public ReplicaStatus status() {
         return last.status;
+    }
+
+    Standing shownStanding() {
+        Sample sample = last;
+        return shown(sample.status.standing(), sample.partitionsFarBehind);
+    }
+
+    /**
+     * What operators are told. A replica that falls behind while it is in touch stays current for the protocol, since it must go on
+     * voting wherever it can, or liars that lead could keep honest nodes out of every partition (P8).
+     */
+    public static Standing shown(Standing standing, long partitionsFarBehind) {
+        return standing == Standing.CURRENT && partitionsFarBehind > 0 ? Standing.CATCHING_UP : standing;
     }
 
     /** Only what is wrong with this process itself. The others' failures never make it unhealthy. */
@@ -188,16 +202,19 @@ public final class HealthSampler {
     }
 
     private void look(Replica replica) {
-
         List<MemberConduct> conduct =
                 IntStream.range(0, members).mapToObj(replica::conduct).toList();
-        last = new Sample(
+        keep(new Sample(
                 System.nanoTime(),
                 replica.status(),
                 conduct,
                 replica.leaderGauges(),
                 replica.awaitedRecovery(),
                 replica.unloggedRecovery(),
-                replica.partitionsFarBehind());
+                replica.partitionsFarBehind()));
+    }
+
+    void keep(Sample sample) {
+        last = sample;
     }
 }

@@ -168,11 +168,7 @@ public final class Metrics {
                 () -> healthSampler.status().certifiedBatches());
         for (Standing standing : Standing.values()) {
             Tags tags = Tags.of("standing", standing.name().toLowerCase(Locale.ROOT));
-            level(
-                    "standing",
-                    "1 for the present one.",
-                    tags,
-                    () -> oneIf(healthSampler.status().standing() == standing));
+            level("standing", "1 for the present one.", tags, () -> oneIf(healthSampler.shownStanding() == standing));
         }
         for (int i = 0; i < seat.size(); i++) {
             int member = i;

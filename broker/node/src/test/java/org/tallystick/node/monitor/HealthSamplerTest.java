@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.consensus.LeaderGauges;
 import org.tallystick.consensus.ReplicaStatus;
+import org.tallystick.consensus.health.MemberConduct;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.node.local.Founding;
@@ -52,6 +55,34 @@ class HealthSamplerTest {
         assertThat(healthSampler.whyNotReady(currentWithout(1))).isEmpty();
         assertThat(healthSampler.whyNotReady(currentWithout(0)))
                 .hasValueSatisfying(why -> assertThat(why).contains("clock"));
+    }
+
+    @Test
+    void aNodeThatIsFarBehindIsNotShownAsCurrent(@TempDir Path folder) {
+        var seat = new Seat(Founding.onLoopback(folder, 7).roster(), 0, 0);
+        var meters = Metrics.newRegistry(seat);
+        var healthSampler = new HealthSampler(
+                seat,
+                new ReplicaThread(meters, (_, _) -> {}, System::nanoTime).newInbox(),
+                () -> 0,
+                () -> false,
+                meters);
+        var metrics = new Metrics(seat, healthSampler, meters, Map::of);
+
+        healthSampler.keep(new HealthSampler.Sample(
+                System.nanoTime(),
+                currentWithout(1),
+                Collections.nCopies(7, new MemberConduct(false, 0)),
+                new LeaderGauges(0, 0, 0, 0),
+                0,
+                0,
+                3));
+
+        assertThat(metrics.scrape())
+                .contains("standing=\"catching_up\"} 1.0", "standing=\"current\"} 0.0")
+                .containsPattern("tallystick_partitions_far_behind\\{.*} 3.0");
+        assertThat(healthSampler.whyNotReady(healthSampler.status()))
+                .contains("It is seconds behind the others in 3 of its partitions.");
     }
 
     private static ReplicaStatus currentWithout(int nonVoter) {
