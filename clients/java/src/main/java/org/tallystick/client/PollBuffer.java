@@ -24,7 +24,12 @@ final class PollBuffer {
     private static final int FULL_BYTES = 4 * Limits.MIB;
     private static final int MESSAGE_OVERHEAD_BYTES = 256;
     private static final int MAX_POLL_MESSAGES = 500;
-    private static final int MAX_ERRORS = 64;
+
+    /**
+     * Errors fill the buffer as messages do, and the engine then holds back those of stopped partitions. So only calls that have failed
+     * can pass this, and their futures tell of them too.
+     */
+    private static final int MAX_ERRORS = 2 * FULL_BYTES / MESSAGE_OVERHEAD_BYTES;
 
     /** A message, a gap or an error. */
     record Item(
@@ -79,7 +84,7 @@ final class PollBuffer {
         change(() -> {
             if (errors < MAX_ERRORS) {
                 errors++;
-                items.add(new Item(null, null, error));
+                enqueue(new Item(null, null, error));
             }
         });
     }
@@ -125,12 +130,11 @@ final class PollBuffer {
                 if (next.message == null && !taken.isEmpty()) {
                     break;
                 }
+                bytes -= costOf(items.remove());
                 if (next.error != null) {
-                    items.remove();
                     errors--;
                     throw next.error;
                 }
-                bytes -= costOf(items.remove());
                 if (next.gap != null) {
                     throw new ClientException(next.gap);
                 }

@@ -1,0 +1,12 @@
+# NEW-OPERATOR-6: `poll` told of only 64 partitions that had stopped
+
+**How it showed.** It was found in a second reading of [LIB-19](bug-lib-19.md). If more than 64 partitions stopped between two polls, as after a recovery with a loss, the errors of the rest were dropped.
+An application that dealt with each error then waited for ever on the partitions of which it had not heard.
+
+**Cause.** `PollBuffer` bounded its errors by dropping them.
+
+**Fix.** Errors count towards a full buffer, as messages do, and the engine keeps the rest until there is room.
+
+**Test.** `PollErrorTest#everyPartitionThatHasStoppedIsReported`. Without the fix, the 65th poll throws nothing.
+
+**Cost.** None.
