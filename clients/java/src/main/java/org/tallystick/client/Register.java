@@ -7,7 +7,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.client.engine.LogQueries.LastWrite;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Compression;
 import org.tallystick.client.model.Content;
@@ -193,14 +196,23 @@ public final class Register implements AutoCloseable {
 
     /** As a quorum can prove it. It creates the topic if there is none. */
     public CompletableFuture<Version> latest() {
-        // The count and the value must come from one proof, or `replace` could overwrite a value that was never shown.
-        // Counting first only tells the publisher which session it has to follow.
-        return countWrites()
-                .thenCompose(writes -> partition())
-                .thenCompose(partition -> client.lastWriteOf(partition, instance()))
-                .thenApply(last -> last.message()
-                        .map(this::versionOf)
-                        .orElseGet(() -> new Version(last.nextSequence(), -1, 0, null)));
+        return latest(
+                countWrites(),
+                () -> partition().thenCompose(partition -> client.lastWriteOf(partition, instance())),
+                this::versionOf);
+    }
+
+    /**
+     * The count and the value must come from one proof, or {@link #replace} could overwrite a value that was never shown. Counting
+     * first only tells the publisher which session it has to follow.
+     */
+    static CompletableFuture<Version> latest(
+            CompletableFuture<Long> counted,
+            Supplier<CompletableFuture<LastWrite>> lastWrite,
+            Function<Receipt, Version> versionOf) {
+        return counted.thenCompose(writes -> lastWrite.get())
+                .thenApply(last ->
+                        last.message().map(versionOf).orElseGet(() -> new Version(last.nextSequence(), -1, 0, null)));
     }
 
     /** The cheapest way to see whether there is a later version. */

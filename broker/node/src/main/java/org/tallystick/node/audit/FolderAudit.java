@@ -46,7 +46,7 @@ public final class FolderAudit {
     /** Gains the added groups while the governance log is checked, which comes first. */
     private Roster roster;
 
-    private FolderAudit(History history, Roster roster, AuditReport report) {
+    FolderAudit(History history, Roster roster, AuditReport report) {
         this.history = history;
         this.roster = roster;
         this.report = report;
@@ -88,7 +88,7 @@ public final class FolderAudit {
         return message.lines().findFirst().orElse(message).replaceFirst("\\)[.,] .*", ").");
     }
 
-    private void checkAll(int group, List<Integer> partitions) {
+    void checkAll(int group, List<Integer> partitions) {
         partitions.forEach(id -> report.expect(history.height(id) - history.startHeight(id)));
         check(AuditedLog.GOVERNANCE, this::learnFrom);
         partitions.parallelStream()
