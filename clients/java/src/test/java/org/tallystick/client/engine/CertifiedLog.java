@@ -12,6 +12,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Identity;
 import org.tallystick.ledger.crypto.Accumulator;
@@ -174,14 +175,26 @@ public final class CertifiedLog {
 
     public Optional<ToClient.Logged> lastLogged(int partition, Predicate<SliceHeader> wanted) {
         return of(partition).stream()
-                .filter(range ->
-                        range.first().slices().stream().map(Slice::header).anyMatch(wanted))
+                .filter(range -> indexIn(range, wanted) >= 0)
                 .reduce((earlier, later) -> later)
-                .map(range -> ToClient.Logged.of(range, 0, 0));
+                .map(range -> ToClient.Logged.of(range, 0, indexIn(range, wanted)));
+    }
+
+    /** Of the first wanted slice in the range's one batch, or -1. */
+    static int indexIn(CertifiedRange range, Predicate<SliceHeader> wanted) {
+        List<Slice> slices = range.first().slices();
+        return IntStream.range(0, slices.size())
+                .filter(index -> wanted.test(slices.get(index).header()))
+                .findFirst()
+                .orElse(-1);
     }
 
     public CertifiedRange append(Slice slice, long timeMillis) {
-        CertifiedRange range = certify(slice, timeMillis, roster.group(0).quorum());
+        return append(List.of(slice), timeMillis);
+    }
+
+    CertifiedRange append(List<Slice> slices, long timeMillis) {
+        CertifiedRange range = certify(slices, timeMillis, roster.group(0).quorum());
         of(range.partition()).add(range);
         if (range.partition() == Catalog.GOVERNANCE_PARTITION) {
             catalog.apply(range.first());
@@ -215,9 +228,12 @@ public final class CertifiedLog {
 
     /** The batch that would come next, signed by so many members. */
     public CertifiedRange certify(Slice slice, long timeMillis, int signers) {
-        int partition = slice.header().partition();
-        return certify(
-                Batch.after(headAt(partition, of(partition).size()), 0, 0, timeMillis, 0, List.of(slice)), signers);
+        return certify(List.of(slice), timeMillis, signers);
+    }
+
+    private CertifiedRange certify(List<Slice> slices, long timeMillis, int signers) {
+        int partition = slices.get(0).header().partition();
+        return certify(Batch.after(headAt(partition, of(partition).size()), 0, 0, timeMillis, 0, slices), signers);
     }
 
     public ChainHead headAt(int partition, long height) {

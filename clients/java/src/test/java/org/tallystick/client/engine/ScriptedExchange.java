@@ -70,6 +70,9 @@ public final class ScriptedExchange {
     /** False while no checkpoint follows the creation of a topic. */
     public boolean statesPlacements = true;
 
+    /** The leader puts these ahead of the next slice, in the same batch. */
+    public final List<Slice> cuttingIn = new ArrayList<>();
+
     private final PriorityQueue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::atMicros).thenComparingLong(Event::order));
     private final List<App> apps = new ArrayList<>();
@@ -225,7 +228,10 @@ public final class ScriptedExchange {
                 : header.firstSequence() == last.nextSequence() && header.session() >= last.session();
         if (follows && isOrdering) {
             int topics = log.catalog.topics().size();
-            CertifiedRange range = log.append(slice, wallMillis());
+            var slices = new ArrayList<>(cuttingIn);
+            cuttingIn.clear();
+            slices.add(slice);
+            CertifiedRange range = log.append(slices, wallMillis());
             nodes.forEach(node -> node.onCertified(range));
             if (statesPlacements && log.catalog.topics().size() > topics) {
                 statePlacements();

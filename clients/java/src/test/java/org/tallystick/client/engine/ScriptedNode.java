@@ -109,10 +109,9 @@ public final class ScriptedNode {
 
     void onCertified(CertifiedRange range) {
         for (Session session : sessions) {
-            if (range.first().slices().stream()
-                    .anyMatch(
-                            slice -> session.publishers.contains(slice.header().publisher()))) {
-                session.say(ToClient.Logged.of(range, 0, 0));
+            int index = CertifiedLog.indexIn(range, header -> session.publishers.contains(header.publisher()));
+            if (index >= 0) {
+                session.say(ToClient.Logged.of(range, 0, index));
             }
             session.deliver();
         }
