@@ -102,8 +102,9 @@ public final class Tally {
             return CommandLine.ExitCode.USAGE;
         }
         // A shell's * gives the names of a rival's files. One named -h would make `tally verify *` exit 0.
-        Optional<String> ambiguous = Arrays.stream(args)
-                .takeWhile(argument -> !argument.equals("--"))
+        // One named -- would go unchecked.
+        int separator = Arrays.asList(args).indexOf("--");
+        Optional<String> ambiguous = Arrays.stream(args, 0, separator < 0 ? args.length : separator + 1)
                 .filter(argument -> argument.length() > 1 && argument.startsWith("-"))
                 .filter(argument -> Files.exists(Path.of(argument), LinkOption.NOFOLLOW_LINKS))
                 .findFirst();

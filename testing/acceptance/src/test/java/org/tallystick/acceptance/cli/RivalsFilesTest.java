@@ -43,6 +43,16 @@ class RivalsFilesTest {
     }
 
     @Test
+    void norIsOneThatIsNamedLikeTheEndOfTheOptionsPassedOver() throws IOException {
+        Path vectors = TallyProcess.ROOT.resolve("docs/vectors");
+        String roster = vectors.resolve("roster-harbour-0.json").toString();
+        String valid = vectors.resolve("evidence/fork.evidence").toString();
+        Files.writeString(folder.resolve("--"), "no receipt at all");
+
+        tally("verify", "--roster", roster, "--", valid).failedSaying("is the name of a file");
+    }
+
+    @Test
     void aHugeReceiptInTheRecoveryFolderIsLeftOut() throws IOException {
         Path huge = Files.createDirectory(folder.resolve("recovery")).resolve("huge.receipt");
         try (var sparse = new RandomAccessFile(huge.toFile(), "rw")) {
