@@ -165,11 +165,13 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | Page | What went wrong |
 |---|---|
 | [bug-chk-2](bug-chk-2.md) | CHK-2: a dead or censoring leader kept out every message whose ID had under a minute to live |
+| [bug-chk-5](bug-chk-5.md) | CHK-5: an ID that the app dates from the true time is refused in a partition that was dated ahead |
 | [bug-chk-6](bug-chk-6.md) | CHK-6: a rotten block of the index stopped the node with wrong advice |
 | [bug-chk-7](bug-chk-7.md) | CHK-7: Kafka's Java producer doubled a record after it had given up on another |
 | [bug-ci-1](bug-ci-1.md) | CI-1: `kcat -L` now and then had no metadata within 5 s |
 | [bug-ci-2](bug-ci-2.md) | CI-2: killing several nodes at once deadlocked the benchmark, and keepers then killed strangers |
 | [bug-ci-3](bug-ci-3.md) | CI-3: one time in ten, a subscriber left a tampering member without naming it |
+| [bug-ci-10](bug-ci-10.md) | CI-10: a reader left a stale member as frozen, and the test of that lie failed |
 | [bug-con-1](bug-con-1.md) | CON-1: a wiped member voted again in a partition that it had forgotten |
 | [bug-con-2](bug-con-2.md) | CON-2: one liar stalled the group with messages that each held the replica's thread for seconds |
 | [bug-con-3](bug-con-3.md) | CON-3: after a recovery, no node could catch up across a trim point |
@@ -214,6 +216,7 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-kn-6](bug-kn-6.md) | KN-6: a publisher whose clock was ahead at its start never resumed |
 | [bug-kn-7](bug-kn-7.md) | KN-7: with no fit leader, views changed as fast as the network allowed |
 | [bug-kn-8](bug-kn-8.md) | KN-8: a liar took a new member's namespace while its admission was voted on |
+| [bug-kn-9](bug-kn-9.md) | KN-9: two liars used up two sevenths of a group's partitions for good |
 | [bug-kn-10](bug-kn-10.md) | KN-10: a subscriber with a position on a lost branch waited in silence |
 | [bug-kn-11](bug-kn-11.md) | KN-11: history took 3.4 times its charge in partitions with many rows |
 | [bug-kn-12](bug-kn-12.md) | KN-12: a member with more than about 50 nodes could not be replaced |
@@ -246,8 +249,13 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-client-1](bug-new-client-1.md) | NEW-CLIENT-1: `SavedPositions.resume` undid a save that a handler had made |
 | [bug-new-client-2](bug-new-client-2.md) | NEW-CLIENT-2: a publisher dropped a message if group 0 came back later than the topic's group |
 | [bug-new-client-3](bug-new-client-3.md) | NEW-CLIENT-3: a client took the lost branch of the governance log, and a quorum seemed to confirm it |
-| [bug-new-client-4](bug-new-client-4.md) | NEW-CLIENT-4: a message signed under a clock far ahead can be logged after the publisher's later ones |
+| [bug-new-client-4](bug-new-client-4.md) | NEW-CLIENT-4: a message signed under a clock far ahead could be logged after the publisher's later ones |
 | [bug-new-client-5](bug-new-client-5.md) | NEW-CLIENT-5: after a loss, one liar made a register read return another app's message |
+| [bug-new-client-6](bug-new-client-6.md) | NEW-CLIENT-6: a publisher waits out its clock's error if the members vouched for that clock |
+| [bug-new-client-7](bug-new-client-7.md) | NEW-CLIENT-7: after a loss, a liar could acknowledge a resend that was not logged, or have a message logged twice |
+| [bug-new-client-8](bug-new-client-8.md) | NEW-CLIENT-8: a publisher whose acknowledged messages a recovery had lost hung without a word |
+| [bug-new-client-9](bug-new-client-9.md) | NEW-CLIENT-9: messages to a topic that a recovery had lost were never answered |
+| [bug-new-client-10](bug-new-client-10.md) | NEW-CLIENT-10: RECEIPT_EXPIRED was said of a message that was never logged, if the app reused a session |
 | [bug-new-commands-1](bug-new-commands-1.md) | NEW-COMMANDS-1: a node started with a heap that two liars could fill |
 | [bug-new-commands-2](bug-new-commands-2.md) | NEW-COMMANDS-2: small faults of the commands and the node's process |
 | [bug-new-core-1](bug-new-core-1.md) | NEW-CORE-1: in a following group, a restored backup made another member vote twice |
@@ -259,12 +267,25 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-core-7](bug-new-core-7.md) | NEW-CORE-7: retired keys made a plan cut short the log that an honest member held |
 | [bug-new-core-8](bug-new-core-8.md) | NEW-CORE-8: below a base that a leaked key had made up, an honest member certified a lost rival |
 | [bug-new-core-9](bug-new-core-9.md) | NEW-CORE-9: retired keys could vouch for a batch of a later epoch |
+| [bug-new-core-10](bug-new-core-10.md) | NEW-CORE-10: a liar could make a base of batches that no node would store |
+| [bug-new-core-11](bug-new-core-11.md) | NEW-CORE-11: with a forged lower view, a lost batch passed for an ancestor of the base |
+| [bug-new-core-12](bug-new-core-12.md) | NEW-CORE-12: a forged higher view had an honest member prepare a rival of a committed batch |
+| [bug-new-core-13](bug-new-core-13.md) | NEW-CORE-13: a further recovery forgot that its base was doubted |
+| [bug-new-core-14](bug-new-core-14.md) | NEW-CORE-14: a subscriber delivered a lost batch that lay below the base |
+| [bug-new-core-15](bug-new-core-15.md) | NEW-CORE-15: a liar stopped a subscriber with a batch of a recovery that had been undone |
 | [bug-new-disks-1](bug-new-disks-1.md) | NEW-DISKS-1: two failed reads at a start made a node forget its last votes, and not know it |
 | [bug-new-disks-2](bug-new-disks-2.md) | NEW-DISKS-2: two failed reads made an archive pass or a move destroy a good copy |
 | [bug-new-disks-4](bug-new-disks-4.md) | NEW-DISKS-4: the scrub skipped the journal's frames |
-| [bug-new-disks-5](bug-new-disks-5.md) | NEW-DISKS-5: beyond 512 MiB of open blocks, tiny messages take many times their charge |
+| [bug-new-disks-5](bug-new-disks-5.md) | NEW-DISKS-5: beyond 512 MiB of open blocks, tiny messages took many times their charge |
 | [bug-new-disks-6](bug-new-disks-6.md) | NEW-DISKS-6: after a recovery, a following group could not repair its copy of the governance log |
 | [bug-new-disks-7](bug-new-disks-7.md) | NEW-DISKS-7: a node that had lost its state served a lost branch from its own old files |
+| [bug-new-disks-8](bug-new-disks-8.md) | NEW-DISKS-8: two failed reads at a rebuild of the index took a good file out of use, and deleted its segments |
+| [bug-new-disks-9](bug-new-disks-9.md) | NEW-DISKS-9: a move put bytes that it had misread in place of a good block |
+| [bug-new-disks-10](bug-new-disks-10.md) | NEW-DISKS-10: on a full disk, a node that had lost its state still served a lost branch |
+| [bug-new-disks-11](bug-new-disks-11.md) | NEW-DISKS-11: in an exchange of many groups, two liars could take every partition ID |
+| [bug-new-disks-12](bug-new-disks-12.md) | NEW-DISKS-12: once a group has over 50,000 deleted partitions, the liars' take room for good |
+| [bug-new-disks-13](bug-new-disks-13.md) | NEW-DISKS-13: a deleted topic freed nothing for about 35 s |
+| [bug-new-disks-14](bug-new-disks-14.md) | NEW-DISKS-14: a node started with a heap that liars could fill once its group was full |
 | [bug-new-gateway-1](bug-new-gateway-1.md) | NEW-GATEWAY-1: batches that a recovery had lost could reach a Kafka consumer unmarked |
 | [bug-new-gateway-2](bug-new-gateway-2.md) | NEW-GATEWAY-2: after a restart, a retry with new timestamps is not recognised if the app may not read the topic |
 | [bug-new-kafka-1](bug-new-kafka-1.md) | NEW-KAFKA-1: a renumbered batch could still be logged twice, in three ways |
@@ -278,6 +299,9 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-operator-1](bug-new-operator-1.md) | NEW-OPERATOR-1: a node that had reported for a recovery could still start from another data folder |
 | [bug-new-operator-2](bug-new-operator-2.md) | NEW-OPERATOR-2: a rival's file named `-h` made `tally verify *` exit 0 |
 | [bug-new-operator-3](bug-new-operator-3.md) | NEW-OPERATOR-3: a node with a wrong clock called itself ready |
+| [bug-new-operator-4](bug-new-operator-4.md) | NEW-OPERATOR-4: a node that had reported could start from a new disk if its configuration's folder could not be written |
+| [bug-new-operator-5](bug-new-operator-5.md) | NEW-OPERATOR-5: a node that was far behind was shown as current |
+| [bug-new-operator-6](bug-new-operator-6.md) | NEW-OPERATOR-6: `poll` told of only 64 partitions that had stopped |
 | [bug-new-progress-1](bug-new-progress-1.md) | NEW-PROGRESS-1: a leader with a slow line kept its partitions for good |
 | [bug-new-progress-2](bug-new-progress-2.md) | NEW-PROGRESS-2: one liar could push records out of a topic with a size limit, with no right to publish there |
 | [bug-new-progress-3](bug-new-progress-3.md) | NEW-PROGRESS-3: one app could stretch honest nodes' timeouts to seconds |
@@ -291,6 +315,7 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-progress-11](bug-new-progress-11.md) | NEW-PROGRESS-11: with links cut, the p99 is about 15 ms higher than before the fixes, and misses its target |
 | [bug-new-progress-12](bug-new-progress-12.md) | NEW-PROGRESS-12: a member that had missed a view change accused the former leader |
 | [bug-new-publishing-1](bug-new-publishing-1.md) | NEW-PUBLISHING-1: two governance commands of one client could share a slice |
+| [bug-new-sim-1](bug-new-sim-1.md) | NEW-SIM-1: a recovery did not excuse a node whose clock had been ahead |
 | [bug-ops-1](bug-ops-1.md) | OPS-1: one member's apps could run a node out of memory by pinging and not reading |
 | [bug-ops-3](bug-ops-3.md) | OPS-3: `tally subscribe --group` skipped messages, and exited 0 |
 | [bug-ops-7](bug-ops-7.md) | OPS-7: "Too few members answered" just after a topic was created |
