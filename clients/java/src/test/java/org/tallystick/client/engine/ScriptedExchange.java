@@ -70,6 +70,9 @@ public final class ScriptedExchange {
     /** False while no checkpoint follows the creation of a topic. */
     public boolean statesPlacements = true;
 
+    /** The leader puts these ahead of the next slice, in the same batch. */
+    public final List<Slice> cuttingIn = new ArrayList<>();
+
     private final PriorityQueue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::atMicros).thenComparingLong(Event::order));
     private final List<App> apps = new ArrayList<>();
@@ -95,6 +98,7 @@ public final class ScriptedExchange {
         public final List<ProvenOffence> cases = new ArrayList<>();
         public int member = -1;
         public long wakeAtMicros;
+        public long clockErrorMillis;
 
         private App(Identity identity, ClientOptions options) {
             this.identity = identity;
@@ -225,7 +229,10 @@ public final class ScriptedExchange {
                 : header.firstSequence() == last.nextSequence() && header.session() >= last.session();
         if (follows && isOrdering) {
             int topics = log.catalog.topics().size();
-            CertifiedRange range = log.append(slice, wallMillis());
+            var slices = new ArrayList<>(cuttingIn);
+            cuttingIn.clear();
+            slices.add(slice);
+            CertifiedRange range = log.append(slices, wallMillis());
             nodes.forEach(node -> node.onCertified(range));
             if (statesPlacements && log.catalog.topics().size() > topics) {
                 statePlacements();
@@ -289,7 +296,7 @@ public final class ScriptedExchange {
     public void starveClientsFor(long millis) {
         nowMicros += millis * Scheduler.MILLIS;
         for (App app : apps) {
-            app.engine.setTime(nowMicros, wallMillis());
+            app.engine.setTime(nowMicros, wallMillis() + app.clockErrorMillis);
             app.engine.finishTurn();
         }
         while (!events.isEmpty() && events.element().atMicros <= nowMicros) {
@@ -327,7 +334,7 @@ public final class ScriptedExchange {
                 return;
             }
             nowMicros = events.isEmpty() ? nextMicros : Math.min(nextMicros, events.element().atMicros);
-            apps.forEach(app -> app.engine.setTime(nowMicros, wallMillis()));
+            apps.forEach(app -> app.engine.setTime(nowMicros, wallMillis() + app.clockErrorMillis));
             while (!events.isEmpty() && events.element().atMicros == nowMicros) {
                 events.remove().task.run();
             }

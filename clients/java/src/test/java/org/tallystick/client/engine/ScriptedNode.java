@@ -109,10 +109,9 @@ public final class ScriptedNode {
 
     void onCertified(CertifiedRange range) {
         for (Session session : sessions) {
-            if (range.first().slices().stream()
-                    .anyMatch(
-                            slice -> session.publishers.contains(slice.header().publisher()))) {
-                session.say(ToClient.Logged.of(range, 0, 0));
+            int index = CertifiedLog.indexIn(range, header -> session.publishers.contains(header.publisher()));
+            if (index >= 0) {
+                session.say(ToClient.Logged.of(range, 0, index));
             }
             session.deliver();
         }
@@ -180,6 +179,8 @@ public final class ScriptedNode {
                 creditBytes += credit.bytes();
             } else if (request instanceof ToNode.Ping ping) {
                 say(new ToClient.Pong(ping.id()));
+            } else if (request instanceof ToNode.ClockQuery query) {
+                say(new ToClient.ClockReading(query.id(), exchange.wallMillis()));
             } else if (request instanceof ToNode.HeadQuery query) {
                 say(new ToClient.Heads(
                         query.id(),
