@@ -11,3 +11,5 @@ said that its view is over. The replica complains early about that partition ins
 **Test.** `MissedViewTest`, which is that seed as a story. Without the fix 36 heartbeats accuse the former leader.
 
 **Cost.** At most one reminder for each such partition in two answer times.
+
+**Second reading.** By reading only. A leader that says its view is over gets what one gets that owns up to strain, and the partition's timer runs on. A liar could already bring about the same reminders, at the same pace, by asking for a past view. Nothing was found.

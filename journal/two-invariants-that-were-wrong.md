@@ -10,3 +10,6 @@ It now looks at every heartbeat.
 at height 2. It resumed from that lock, and voted for it. Lemma 1 of the [protocol](../docs/reference/protocol.md#why-it-is-safe) has always allowed for a replica that has let go of its batch, but the check knew only the turn to a certified chain.
 The two votes are at different heights, so they are no evidence against the member. The check now allows the turn only in a member's first vote in that view after a restart, above its last vote, and to a leaf that a quorum has prepared.
 The lemma had said that the replica goes on *above* that leaf, where it may also vote for the leaf itself. Its proof now goes by the times at which leaves were prepared, which covers both.
+
+**Second reading.** By reading only. The check of votes allows no more than `Partition` does at a restart, and the check that prepared leaves lie on one chain is unchanged. The check of standings now excuses at most one gap more.
+The proof needs the shared replica to be among the *first* q to vote for each leaf, or x could be z itself. The lemma now says so.

@@ -120,7 +120,7 @@ final class RecoverSignCommand implements Callable<Integer> {
         return proofs;
     }
 
-    /** A receipt can only show a loss, so a bad one is no reason to refuse. */
+    /** A receipt adds no batch to the plan, so a bad one is no reason to refuse. */
     private static void leaveOut(Path receipt, String reason) {
         System.err.println(SafeText.printable(receipt + " is left out, because " + reason + "."));
     }

@@ -142,6 +142,10 @@ public final class RecoveryPlanner {
     private final Map<Integer, List<Holding>> holdings = new TreeMap<>();
     private final Map<Integer, RecoveryBases> enacted = new TreeMap<>();
     private final Map<Integer, Leaf> receipts = new TreeMap<>();
+
+    /** Those whose certificates stand alone, and so prove their views. */
+    private final Map<Integer, List<Leaf>> rankedReceipts = new TreeMap<>();
+
     private final List<PlacementProof> placements = new ArrayList<>();
     private @Nullable Map<Long, RecoveryBases> undisputed;
     private boolean hasOtherGroups;
@@ -271,7 +275,7 @@ public final class RecoveryPlanner {
         return undisputed;
     }
 
-    /** Takes the certificate of an app's receipt. It has no batches, so it can only show a loss. */
+    /** Takes the certificate of an app's receipt. It has no batches, so it can only show a loss, or that a lock is false. */
     public void addReceipt(CertifiedHeader proof) throws InvalidProofException {
         check(
                 proof.header().group() == group,
@@ -279,6 +283,11 @@ public final class RecoveryPlanner {
         verifier.verify(proof);
         Leaf leaf = proof.certificate().leaf();
         receipts.merge(leaf.partition(), leaf, RecoveryPlanner::higher);
+        if (NodeReport.Claim.hasAnHonestVote(proof.certificate(), verifier, group)) {
+            rankedReceipts
+                    .computeIfAbsent(leaf.partition(), _ -> new ArrayList<>())
+                    .add(leaf);
+        }
     }
 
     /**
@@ -548,8 +557,11 @@ public final class RecoveryPlanner {
         return base;
     }
 
-    /** The highest of the member's head, its lock and {@code least}. As in a view change, retired keys prove nothing of a later epoch. */
-    private static Candidate highestIn(Holding holding, List<Holding> all, Candidate least) {
+    /**
+     * The highest of the member's head, its lock and {@code least}. As in a view change, retired keys prove nothing of a later epoch.
+     * But a head that outranks the lock says nothing against it, and may be one that a liar never supplies (P1).
+     */
+    private Candidate highestIn(Holding holding, List<Holding> all, Candidate least) {
         CertifiedHeader head = holding.claim.head();
         LockChain lock = holding.claim.lock();
         Candidate highest = head == null ? least : least.orHigher(Candidate.of(head));
@@ -560,11 +572,16 @@ public final class RecoveryPlanner {
         boolean isHonoured = last.epoch() <= holding.claim.lockKeysThrough()
                 && all.stream()
                         .flatMap(other -> Stream.ofNullable(other.claim.head()))
+                        .filter(other -> !other.certificate()
+                                .leaf()
+                                .outranks(lock.proof().leaf()))
                         .allMatch(other -> other.header().epoch() <= holding.claim.lockKeysThrough())
                 && all.stream()
                         .flatMap(other -> Stream.of(other.claim.head(), other.supplied))
                         .noneMatch(proof ->
-                                proof != null && refutes(proof.certificate().leaf(), lock));
+                                proof != null && refutes(proof.certificate().leaf(), lock))
+                && rankedReceipts.getOrDefault(last.partition(), List.of()).stream()
+                        .noneMatch(leaf -> refutes(leaf, lock));
         return isHonoured ? highest.orHigher(new Candidate(lock.proof().leaf(), last.governanceHeight())) : highest;
     }
 
