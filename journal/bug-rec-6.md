@@ -12,4 +12,4 @@ recover under the roster of the backups. The guide has the steps.
 
 **Cost.** Such a recovery is refused, where it used to seem to work.
 
-**Second reading.** By reading only. Nothing was found.
+**Second reading.** By reading only. Nothing was found. A later test showed that a longer, lost branch passed the check: see [NEW-CORE-20](bug-new-core-20.md).

@@ -123,10 +123,13 @@ public final class RecoveryPlanner {
         }
     }
 
-    /** A lock or a certificate, and the governance height that its batch names. */
-    private record Candidate(Leaf leaf, long governanceHeight) {
+    /** A lock or a certificate, and the governance height and the epoch that its batch names. */
+    private record Candidate(Leaf leaf, long governanceHeight, int epoch) {
         static Candidate of(CertifiedHeader proof) {
-            return new Candidate(proof.certificate().leaf(), proof.header().governanceHeight());
+            return new Candidate(
+                    proof.certificate().leaf(),
+                    proof.header().governanceHeight(),
+                    proof.header().epoch());
         }
 
         Candidate orHigher(Candidate other) {
@@ -301,12 +304,13 @@ public final class RecoveryPlanner {
         var partitions = new TreeSet<>(holdings.keySet());
         partitions.addAll(receipts.keySet());
         int log = Catalog.GOVERNANCE_PARTITION;
-        Leaf governance = baseOf(log, holdings.getOrDefault(log, List.of())).leaf;
+        Candidate governance = baseOf(log, holdings.getOrDefault(log, List.of()));
         long namedHeight = 0;
         for (int partition : partitions) {
             List<Holding> all = holdings.getOrDefault(partition, List.of());
-            Candidate best =
-                    isOfALostTopic(partition, all, governance.height()) ? emptyBase(partition) : baseOf(partition, all);
+            Candidate best = isOfALostTopic(partition, all, governance.leaf.height())
+                    ? emptyBase(partition)
+                    : baseOf(partition, all);
             Leaf base = best.leaf;
             requireNoRivalLock(base, all);
             namedHeight = Math.max(namedHeight, best.governanceHeight);
@@ -350,10 +354,11 @@ public final class RecoveryPlanner {
      * A quorum votes for a batch only once it has the governance height which that names. So a base that names more than is kept
      * proves a loss, which this adds. Returns that height, or else 0.
      */
-    private long lostGovernance(Leaf base, long namedHeight, List<RecoveryPlan.Loss> losses)
+    private long lostGovernance(Candidate governance, long namedHeight, List<RecoveryPlan.Loss> losses)
             throws InvalidProofException {
         int log = Catalog.GOVERNANCE_PARTITION;
-        requireLastChangeKept(base);
+        Leaf base = governance.leaf;
+        requireLastChangeKept(base, governance.epoch);
         if (namedHeight <= base.height()) {
             return 0;
         }
@@ -413,7 +418,7 @@ public final class RecoveryPlanner {
     }
 
     /** The roster would give the lost enactment's height one epoch and the log another, so no batch there could be valid (P8). */
-    private void requireLastChangeKept(Leaf base) throws InvalidProofException {
+    private void requireLastChangeKept(Leaf base, int epochOfBase) throws InvalidProofException {
         if (roster.epoch() == 0) {
             return;
         }
@@ -421,8 +426,11 @@ public final class RecoveryPlanner {
         boolean isRival = last.proof() instanceof EpochProof proof
                 && base.height() == last.height()
                 && !base.batchHash().equals(proof.batch().hash());
+        // What follows the change is of its epoch. A branch that an earlier recovery lost can be longer without it.
         check(
-                base.height() >= last.height() && !isRival,
+                base.height() > last.height()
+                        ? epochOfBase == roster.epoch()
+                        : base.height() == last.height() && !isRival,
                 "of a LOSS in the governance log: it would be kept to height " + base.height()
                         + ", without the change at height "
                         + last.height() + " that began epoch " + roster.epoch()
@@ -536,6 +544,7 @@ public final class RecoveryPlanner {
                         0,
                         0,
                         ChainHead.genesis(roster.exchange(), partition).hash()),
+                0,
                 0);
     }
 
@@ -582,7 +591,9 @@ public final class RecoveryPlanner {
                                 proof != null && refutes(proof.certificate().leaf(), lock))
                 && rankedReceipts.getOrDefault(last.partition(), List.of()).stream()
                         .noneMatch(leaf -> refutes(leaf, lock));
-        return isHonoured ? highest.orHigher(new Candidate(lock.proof().leaf(), last.governanceHeight())) : highest;
+        return isHonoured
+                ? highest.orHigher(new Candidate(lock.proof().leaf(), last.governanceHeight(), last.epoch()))
+                : highest;
     }
 
     /**
