@@ -84,9 +84,10 @@ public final class QuorumQuery {
         runUntil(
                 route,
                 head::question,
-                (member, answer) -> answer instanceof ToClient.Failed failed && failed.problem() == QueryError.FORBIDDEN
-                        ? forbidding.add(member)
-                        : head.accept(answer),
+                (member, answer) ->
+                        (answer instanceof ToClient.Failed failed && failed.problem() == QueryError.FORBIDDEN)
+                                ? forbidding.add(member)
+                                : head.accept(answer),
                 answers -> head.knowsWhatWasKeptBy(recovery) || forbidding.size() > route.members.maxFaulty(),
                 answers -> {
                     latest.setAsideWhatIsLost(head);
