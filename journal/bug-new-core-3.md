@@ -13,4 +13,4 @@ Now the liar must either certify up to that height, or let the lock be shown.
 **Cost.** None. A liar can still delay the rejoining, by up to 30 s for each of the at most 256 batches that a lock may be ahead.
 
 **Second reading.** By reading, the rule is safe. The node signs nothing in the partition between the echoes and its rejoining, so they still lie above all that it has forgotten, and its asks are counted from its present view.
-The height is kept only in memory, and so goes with the nonce. If a recovery comes in between, the node has never voted in its views, and the rule for its base still applies. The model was not extended.
+The height is kept only in memory, and so goes with the nonce. If a recovery comes in between, the node has never voted in its views, and the rule for its base still applies. The model has the rule in its searches in any order, which stay safe at about their former size. The old rule is its planted bug `rejoin-height-rises`.

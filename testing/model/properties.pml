@@ -7,7 +7,7 @@ hidden int descendants[LAST_BATCH + 1];   /* By batch, those that extend it. A b
 hidden int rivals[LAST_BATCH + 1];        /* By batch, those that lie on no chain with it. */
 hidden int final;
 hidden byte lastToLose;
-hidden byte oneLog, oneChainInAView, commitSurvives, certifiedIsCommitted, rejoinsAbove;
+hidden byte oneLog, oneChainInAView, commitSurvives, certifiedIsCommitted, rejoinsAbove, echoesStayGood;
 
 inline relateBatches() {
     for (i : GENESIS .. LAST_BATCH) {
@@ -48,6 +48,13 @@ inline checkProperties() {
             fi
         }
     }
+#ifdef ANY_ORDER
+    /* P8: no later view takes back what a view's echoes allow, or a liar could keep a replica out by leading it from view to view. */
+    for (i : 0 .. 2) {
+        echoesStayGood = !replica[i].hasForgotten || !isEchoedUpTo(i, replica[i].view) || mayRejoin(i);
+        assert(echoesStayGood)
+    }
+#endif
 #endif
 }
 
@@ -91,7 +98,10 @@ inline noteCommit(r, v, b) {
     fi
 }
 
-inline noteRejoin() {
+inline noteRejoin(r) {
+    /* Its present view's echoes demand more than it has, and an earlier view's do not. */
+    milestone("rejoin-on-earlier-echoes", !isEchoedIn(r, replica[r].view) && replica[next(r)].echoedLock[replica[r].view] != NO_RANK &&
+        replica[previous(r)].echoedLock[replica[r].view] != NO_RANK);
     /* The last of the disks that may be lost has been lost, and its replica is back. */
     milestone("last-rejoin", losses == LOSSES)
 }

@@ -350,22 +350,36 @@ inline loseDisk(r) {
 }
 
 /*
- * Amnesia.rejoinIfSafe: a quorum of the others, which here is all three, echo the nonce in the replica's present view. None of
+ * Amnesia.rejoinIfSafe: a quorum of the others, which here is all three, echo the nonce in one view. None of
  * their locks is above its certified height. For one partition it is enough that none is both that and outranks its own lock, and
  * the searches of one partition allow that too. With a second partition it forks the log.
  */
 #ifdef BUG_REJOIN_WITHOUT_THE_LOCKS
-#define isCovered(r, p) (replica[p].echoedLock[replica[r].view] != NO_RANK)
+#define isCovered(r, p, v) (replica[p].echoedLock[v] != NO_RANK)
 #elif defined(NEW_PARTITION) && !defined(BUG_REJOIN_ON_A_LOCK)
-#define isCovered(r, p) (replica[p].echoedHeight[replica[r].view] <= height(replica[r].certified))
+#define isCovered(r, p, v) (replica[p].echoedHeight[v] <= height(replica[r].certified))
 #else
-#define isCovered(r, p) \
-    (replica[p].echoedHeight[replica[r].view] <= height(replica[r].certified) || replica[p].echoedLock[replica[r].view] <= lockRank(r))
+#define isCovered(r, p, v) (replica[p].echoedHeight[v] <= height(replica[r].certified) || replica[p].echoedLock[v] <= lockRank(r))
 #endif
 #ifdef BUG_REJOIN_COUNTS_ITSELF
-#define mayRejoin(r)   (replica[r].hasForgotten && (isCovered(r, next(r)) || isCovered(r, previous(r))))
+#define isEchoedIn(r, v) (isCovered(r, next(r), v) || isCovered(r, previous(r), v))
 #else
-#define mayRejoin(r)   (replica[r].hasForgotten && isCovered(r, next(r)) && isCovered(r, previous(r)))
+#define isEchoedIn(r, v) (isCovered(r, next(r), v) && isCovered(r, previous(r), v))
+#endif
+
+/* No view before the second has an echo. The index is clamped because Spin checks the bounds of an array. */
+#define isEchoedBy(r, v, last) ((v) <= (last) && isEchoedIn(r, ((v) < VIEWS -> (v) : 0)))
+#define isEchoedUpTo(r, last) \
+    (isEchoedBy(r, 1, last) || isEchoedBy(r, 2, last) || isEchoedBy(r, 3, last) || isEchoedBy(r, 4, last) || isEchoedBy(r, 5, last))
+
+/*
+ * That view is its present one or an earlier one, since it keeps the lowest height that any view's echoes have demanded. The
+ * schedule has every rejoin take place before the next view opens, so only the searches in any order look back.
+ */
+#if defined(ANY_ORDER) && !defined(BUG_REJOIN_HEIGHT_RISES)
+#define mayRejoin(r)   (replica[r].hasForgotten && (isEchoedIn(r, replica[r].view) || isEchoedUpTo(r, replica[r].view)))
+#else
+#define mayRejoin(r)   (replica[r].hasForgotten && isEchoedIn(r, replica[r].view))
 #endif
 
 /* Partition.rejoin: it counts every view in its reach as asked for, which covers all the asks that it has forgotten. */

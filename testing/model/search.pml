@@ -108,7 +108,7 @@ end:
     } }
     :: atomic { chooseReplica(canRejoin); d_step {
         printf("Replica %d rejoins.\n", R);
-        noteRejoin(); rejoin(R); passTurn(FREE); afterStep()
+        noteRejoin(R); rejoin(R); passTurn(FREE); afterStep()
     } }
     :: atomic { chooseReplica(canLoseDisk); d_step {
         printf("Replica %d loses its disk.\n", R);
