@@ -19,10 +19,18 @@ final class RandomRecoveries {
     private final World world;
     private final Dice dice;
     private final boolean mayLose;
+    private final boolean outlivesLostDecisions;
     private final Map<SimulatedMachine, List<SimulatedStorage.Backup>> backups = new HashMap<>();
     private int number;
 
-    RandomRecoveries(SimulatedExchange group, RandomTraffic traffic, RandomFaults storm, boolean mayLose) {
+    /** @param outlivesLostDecisions false if the run has decisions other than new topics, which the simulator cannot take back */
+    RandomRecoveries(
+            SimulatedExchange group,
+            RandomTraffic traffic,
+            RandomFaults storm,
+            boolean mayLose,
+            boolean outlivesLostDecisions) {
+        this.outlivesLostDecisions = outlivesLostDecisions;
         this.group = group;
         this.traffic = traffic;
         this.storm = storm;
@@ -150,8 +158,11 @@ final class RandomRecoveries {
             if (endsEarly) {
                 continue;
             }
-            if (!attempt.plan(mayLose)) {
+            if (!attempt.plan(mayLose) || (attempt.losesDecisions() && !outlivesLostDecisions)) {
                 return false;
+            }
+            if (attempt.losesDecisions()) {
+                traffic.startAfresh();
             }
             List<SimulatedMachine> enactors = dice.shuffled(members()).stream()
                     .filter(machine -> machine.isHonest() ? present.contains(machine) : dice.nextBoolean())

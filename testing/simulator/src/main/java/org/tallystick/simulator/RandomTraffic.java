@@ -31,6 +31,8 @@ final class RandomTraffic {
     private final int largestPaddingBytes;
     private final double hugeChance;
     private int topicsAskedFor;
+    private int topicsGivenUp;
+    private boolean hasRegisters;
     private @Nullable Topic bulkTopic;
     private int messages;
     private boolean isAddingGroups;
@@ -44,9 +46,35 @@ final class RandomTraffic {
         largestBurst = dice.oneOf(List.of(1, 4, 12));
         largestPaddingBytes = dice.oneOf(List.of(2, 200, 6_000));
         hugeChance = dice.chance(0.01) ? 0.05 : 0;
+        addPublishers();
+    }
+
+    private void addPublishers() {
         for (int i = dice.nextInt(1, 5); i > 0; i--) {
             publishers.add(exchange.publisherAt(dice.nextInt(members), dice.chance(0.7)));
         }
+    }
+
+    /** After a recovery that has lost decisions, new apps use the topics that are left, and a new one. */
+    void startAfresh() {
+        exchange.dismissApps();
+        topics.removeIf(topic -> exchange.context()
+                .checker()
+                .placedTopic(topic.name())
+                .filter(kept -> kept.firstPartition() == topic.firstPartition())
+                .isEmpty());
+        topicsGivenUp = topicsAskedFor - topics.size();
+        publishers.clear();
+        addPublishers();
+        if (hasRegisters) {
+            addRegisters();
+        }
+        if (!expiring.isEmpty()) {
+            expiring.clear();
+            addExpiringIds();
+        }
+        topics.forEach(topic -> exchange.subscriberAt(dice.nextInt(members), topic));
+        addTopic();
     }
 
     void addExpiringIds() {
@@ -58,6 +86,7 @@ final class RandomTraffic {
     }
 
     void addRegisters() {
+        hasRegisters = true;
         publishers.forEach(exchange::readBackFrom);
     }
 
@@ -100,7 +129,7 @@ final class RandomTraffic {
     }
 
     private void publishInBulk(Topic topic) {
-        for (int home = 0; home < members; home++) {
+        for (int home = 0; home < members && topics.contains(topic); home++) {
             PublisherApp publisher = exchange.publisherAt(home, true);
             for (int i = dice.nextInt(3, 7); i > 0; i--) {
                 int paddingBytes = dice.nextBoolean() ? Limits.MIB : dice.nextInt(Limits.MIB / 2, Limits.MIB);
@@ -143,7 +172,7 @@ final class RandomTraffic {
     }
 
     boolean hasAllTopics() {
-        return topics.size() == topicsAskedFor && !isAddingGroups;
+        return topics.size() + topicsGivenUp == topicsAskedFor && !isAddingGroups;
     }
 
     /** Bursts are spread over a few round trips, so that several batches are in flight at once. */
@@ -204,15 +233,20 @@ final class RandomTraffic {
             long delayMicros = i * gapMicros;
             (dice.chance(0.7) ? favourite : anyPartition())
                     .ifPresent(partition -> world.after(
-                            delayMicros, () -> publishAsAnybody(topicOf(partition), partition.partition())));
+                            delayMicros,
+                            () -> find(partition).ifPresent(topic -> publishAsAnybody(topic, partition.partition()))));
         }
     }
 
     private Topic topicOf(TopicPartition partition) {
+        return find(partition).orElseThrow();
+    }
+
+    /** Empty if a recovery has lost it. */
+    private Optional<Topic> find(TopicPartition partition) {
         return topics.stream()
                 .filter(topic -> topic.name().equals(partition.topic()))
-                .findFirst()
-                .orElseThrow();
+                .findFirst();
     }
 
     void publishEverywhere() {

@@ -49,6 +49,7 @@ final class RecoveryAttempt {
     private RecoveryPlanner.@Nullable Outcome outcome;
     private @Nullable ApprovedRecovery approved;
     private int signedInEpoch;
+    private boolean losesDecisions;
 
     RecoveryAttempt(SimulatedExchange group, int number) {
         this.group = group;
@@ -104,7 +105,7 @@ final class RecoveryAttempt {
                 .toList();
     }
 
-    /** Collects the batches, works out the plan, checks it and signs it. Returns false if it gives up decisions. */
+    /** Collects the batches, works out the plan, checks it and signs it. Returns false if a change of the roster is lost. */
     boolean plan(boolean mayLose) {
         for (SimulatedMachine machine : honestReporters()) {
             if (!Objects.equals(epochs.get(machine.member()), roster().epoch())) {
@@ -133,15 +134,19 @@ final class RecoveryAttempt {
                 mayLose || (losing.isEmpty() && found.losses().isEmpty()),
                 () -> "recovery " + number + " loses batches of " + losing + ", and lists " + found.losses());
         if (losing.contains(Catalog.GOVERNANCE_PARTITION)) {
-            return false;
-        }
-        if (!losing.isEmpty()) {
+            world.record(Milestone.DECISIONS_LOST, "authorities");
+            losesDecisions = true;
+        } else if (!losing.isEmpty()) {
             world.record(Milestone.RECOVERY_LOST_BATCHES, "authorities");
             List.copyOf(group.apps()).forEach(SimulatedApp::onLoss);
         }
         sign(found);
         group.machines().stream().filter(_ -> dice.nextBoolean()).forEach(SimulatedMachine::start);
         return true;
+    }
+
+    boolean losesDecisions() {
+        return losesDecisions;
     }
 
     /** A member whose folder is of a lost branch, or rests on retired keys, reports again from an empty one. */

@@ -175,9 +175,18 @@ public final class SimulatedExchange {
     }
 
     private void whenPlaced(String name, Consumer<Topic> action) {
-        context.checker()
-                .placedTopic(name)
-                .ifPresentOrElse(action, () -> world.after(LOOKING_GAP_MICROS, () -> whenPlaced(name, action)));
+        int generation = context.checker().apps().generation();
+        Runnable lookAgain = () -> {
+            if (generation == context.checker().apps().generation()) {
+                whenPlaced(name, action);
+            }
+        };
+        context.checker().placedTopic(name).ifPresentOrElse(action, () -> world.after(LOOKING_GAP_MICROS, lookAgain));
+    }
+
+    void dismissApps() {
+        apps.forEach(app -> app.process().kill());
+        apps.clear();
     }
 
     /** Submits the group's charter, and calls back once it is in the exchange. */

@@ -63,6 +63,10 @@ public final class Simulation {
     private final RandomTraffic traffic;
     private final boolean isStormLong;
     private final Set<Variant> variants;
+
+    /** A liar's node may stay halted after a recovery. So with too few honest voters no leader can lead, and each is accused. */
+    private final List<StandingAudit> awaitingVoters = new ArrayList<>();
+
     private final @Nullable RandomGovernance governance;
 
     /** Null in the runs in which the roster stays as it is. */
@@ -159,13 +163,14 @@ public final class Simulation {
             }
         }
         if (!weatherTheStorm()) {
-            world.record(Milestone.DECISIONS_LOST, "storm");
+            world.record(Milestone.PROGRESS_NOT_OWED, "storm");
             return;
         }
         if (!awaitAQuorumOfHonestVoters()) {
             world.record(Milestone.PROGRESS_NOT_OWED, "calm");
             return;
         }
+        awaitingVoters.forEach(StandingAudit::begin);
         if (dice.nextBoolean()) {
             groups.forEach(this::leaveABareQuorum);
         }
@@ -314,7 +319,7 @@ public final class Simulation {
         groups.forEach(group -> group.conspiracy().setLying(isLying));
     }
 
-    /** Returns false if a recovery has lost decisions. */
+    /** Returns false if a recovery has lost decisions that the simulator cannot take back. */
     private boolean weatherTheStorm() {
         long durationMicros = isStormLong
                 ? dice.anyScale(60 * World.SECOND, 240 * World.SECOND)
@@ -357,7 +362,11 @@ public final class Simulation {
             outlastTheIds(storms);
         }
         storms.forEach(storm -> storm.end(has(Variant.CLOCKS_APART) ? 14_000 : 1_000));
-        stormy.forEach(StandingAudit::begin);
+        if (recovers()) {
+            awaitingVoters.addAll(stormy);
+        } else {
+            stormy.forEach(StandingAudit::begin);
+        }
         separateTwins();
         return true;
     }
@@ -368,9 +377,10 @@ public final class Simulation {
 
     /** The storm lasts longer by the time that the members take. */
     private boolean recoverDuring(List<RandomFaults> storms, long durationMicros) {
+        boolean decidesOnlyTopics = groups.size() == 1 && governance == null && rosterChanges == null;
         List<RandomRecoveries> recoveries = IntStream.range(0, groups.size())
-                .mapToObj(group ->
-                        new RandomRecoveries(groups.get(group), traffic, storms.get(group), has(Variant.LOSSES)))
+                .mapToObj(group -> new RandomRecoveries(
+                        groups.get(group), traffic, storms.get(group), has(Variant.LOSSES), decidesOnlyTopics))
                 .toList();
         int count = dice.oneOf(List.of(1, 1, 2, 3));
         long endMicros = world.nowMicros() + durationMicros;

@@ -2,6 +2,7 @@ package org.tallystick.simulator.app;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +40,8 @@ public final class AppProcess {
     private final LatestRoster rosters;
     private final ClientEngine engine;
     private final List<SimulatedConnection> connections = new ArrayList<>();
+    private final int generation;
+    private final Set<Integer> shownLost = new HashSet<>();
     private boolean isAlive = true;
     private Predicate<ToClient> isLost = _ -> false;
 
@@ -50,6 +53,7 @@ public final class AppProcess {
     public AppProcess(GroupContext context, SimulatedMembers.App app, ClientOptions options, Duration requestTimeout) {
         this.context = context;
         this.app = app;
+        generation = context.checker().apps().generation();
         clock = new SimulatedClock(context.world(), 1);
         clock.setDateError(context.dice().nextLong(-60_000, 60_000));
         loopTimer = new LoopTimer(context.world(), this, this::takeTurn);
@@ -95,7 +99,7 @@ public final class AppProcess {
     /** Handles a future's outcome in an event of its own, where no future can swallow a violation. */
     public <T> void whenDone(CompletableFuture<T> future, Consumer<T> onSuccess, Consumer<ClientException> onFailure) {
         future.whenComplete((value, thrown) -> context.world().after(0, () -> {
-            if (!isAlive) {
+            if (!isRunning()) {
                 return;
             }
             if (thrown == null) {
@@ -118,8 +122,12 @@ public final class AppProcess {
         guard(() -> loopTimer.ringWithin(clock.trueMicrosUntil(engine.finishTurn())));
     }
 
+    private boolean isRunning() {
+        return isAlive && generation == context.checker().apps().generation();
+    }
+
     private void guard(Runnable productCode) {
-        if (!isAlive) {
+        if (!isRunning()) {
             return;
         }
         try {
@@ -141,6 +149,7 @@ public final class AppProcess {
                     @Override
                     public void onMessage(ToClient message) {
                         if (!isLost.test(message)) {
+                            noteProof(message);
                             use(_ -> receiver.onMessage(message));
                         }
                     }
@@ -158,6 +167,19 @@ public final class AppProcess {
         connections.removeIf(SimulatedConnection::isClosed);
         connections.add(connection);
         return connection;
+    }
+
+    private void noteProof(ToClient message) {
+        if (message instanceof ToClient.Logged logged
+                && context.messageRecord()
+                        .isLost(logged.proof().batch().header().hash())) {
+            shownLost.add(logged.proof().header().partition());
+        }
+    }
+
+    /** As the proof that a slice is logged. */
+    boolean wasShownALostBatchOf(int partition) {
+        return shownLost.contains(partition);
     }
 
     /** The groups to which it has a connection open. */

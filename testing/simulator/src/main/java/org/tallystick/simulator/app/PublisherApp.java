@@ -26,9 +26,12 @@ import org.tallystick.simulator.invariant.Invariant;
 import org.tallystick.simulator.machine.GroupContext;
 import org.tallystick.simulator.world.Accident;
 import org.tallystick.simulator.world.SimulatedMembers;
+import org.tallystick.simulator.world.World;
 
 /** Publishes messages, and after a restart either sends the unacknowledged ones again or forgets them. */
 public final class PublisherApp implements SimulatedApp {
+    private static final long OPERATOR_MICROS = 10 * World.SECOND;
+
     private final GroupContext context;
     private final AppAudit audit;
     private final SimulatedMembers.App identity;
@@ -40,6 +43,7 @@ public final class PublisherApp implements SimulatedApp {
     private @Nullable RegisterApp reader;
     private @Nullable PublisherEngine engine;
     private boolean hasForgotten;
+    private boolean hasMetALoss;
     private long latestDateMillis;
     private boolean isBehindAnEarlierRun;
 
@@ -140,8 +144,7 @@ public final class PublisherApp implements SimulatedApp {
         context.world().trace(process, () -> "'" + publication.text + "' is at offset " + receipt.offset());
         if (!audit.onAcknowledged(publication.text, publication.partition(), receipt)) {
             // Its operator finds the receipt among the losses, and takes a home that has enacted the recovery.
-            options = options.withHome(context.dice()
-                    .oneOf(List.copyOf(context.checker().honestMembers().honest())));
+            takeAnHonestHome();
             onLoss();
             return;
         }
@@ -166,6 +169,11 @@ public final class PublisherApp implements SimulatedApp {
             waiting.remove(publication);
             return;
         }
+        if (failure.failure() == Failure.FENCED && hasMetALoss && keepsAnOutbox) {
+            // A run with a later clock had gone on from a lost number, and its next slice has now found its place.
+            restart();
+            return;
+        }
         if (!hasForgotten || (failure.failure() != Failure.SEQUENCE_CONFLICT && failure.failure() != Failure.FENCED)) {
             process.onUnexpected(failure);
         }
@@ -173,9 +181,27 @@ public final class PublisherApp implements SimulatedApp {
         waiting.remove(publication);
     }
 
+    private void takeAnHonestHome() {
+        options = options.withHome(context.dice()
+                .oneOf(List.copyOf(context.checker().honestMembers().honest())));
+    }
+
+    /** A node that still holds lost batches may have shown it a lost number. It is then ahead of the log, and must be restarted. */
+    private void restartIfAhead() {
+        if (waiting.stream().anyMatch(late -> process.wasShownALostBatchOf(late.partition()))) {
+            takeAnHonestHome();
+            restart();
+        }
+        context.world().after(OPERATOR_MICROS, this::restartIfAhead);
+    }
+
     /** With an outbox, it sends the lost messages again under their numbers. */
     @Override
     public void onLoss() {
+        if (!hasMetALoss) {
+            hasMetALoss = true;
+            context.world().after(OPERATOR_MICROS, this::restartIfAhead);
+        }
         for (Publication publication :
                 byPartition.values().stream().flatMap(List::stream).toList()) {
             if (publication.isAcknowledged()

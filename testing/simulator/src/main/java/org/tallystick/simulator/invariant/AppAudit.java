@@ -58,6 +58,8 @@ public final class AppAudit {
     /** Since when every honest reporter has known all recoveries, if none has lost its disk since. */
     private long recoveryKnownSinceMicros = Long.MAX_VALUE;
 
+    private int generation;
+
     AppAudit(World world, HonestMembers honestMembers, MessageRecord messageRecord) {
         this.messageRecord = messageRecord;
         this.world = world;
@@ -98,6 +100,15 @@ public final class AppAudit {
         logs.remove(partition);
         lastNumber.keySet().removeIf(lane -> lane.partition == partition);
         messageRecord.log(partition).forEach(this::onCertified);
+    }
+
+    void onDecisionsLost() {
+        generation++;
+    }
+
+    /** How often a recovery has lost decisions. All clients are stopped each time, as the guide asks. */
+    public int generation() {
+        return generation;
     }
 
     public void onRecoveryEnacted() {

@@ -117,7 +117,8 @@ public final class InvariantChecker {
 
     /** True for the partitions that this group orders, and for the governance log. */
     public boolean holds(int partition) {
-        return partition == Catalog.GOVERNANCE_PARTITION || log.groupOf(partition) == group;
+        return partition == Catalog.GOVERNANCE_PARTITION
+                || (log.groupOf(partition) == group && (log.exists(partition) || apps.generation() == 0));
     }
 
     public long highestCounterSentBy(int member) {
@@ -273,6 +274,11 @@ public final class InvariantChecker {
             log.onRewound(partition);
             apps.onRewound(partition);
             heightsOwed.clear();
+        }
+        if (partitions.contains(Catalog.GOVERNANCE_PARTITION)) {
+            retention.onDecisionsLost();
+            rights.onDecisionsLost();
+            apps.onDecisionsLost();
         }
         return partitions;
     }

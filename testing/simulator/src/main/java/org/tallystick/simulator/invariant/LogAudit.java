@@ -31,11 +31,16 @@ final class LogAudit {
     private final HonestMembers honestMembers;
     private final MessageRecord messageRecord;
     private final Map<Lane, SliceHeader> latest = new HashMap<>();
-    private final Catalog catalog;
+    private final Roster founding;
+    private Catalog catalog;
     private final Map<String, Long> placedAt = new HashMap<>();
     private long latestDateAllowed;
 
+    /** On any branch, since a base may name a height that its recovery has lost. */
+    private long highestGovernance;
+
     LogAudit(World world, HonestMembers honestMembers, MessageRecord messageRecord, Roster roster) {
+        founding = roster;
         catalog = new Catalog(roster);
         this.world = world;
         this.honestMembers = honestMembers;
@@ -93,6 +98,11 @@ final class LogAudit {
 
     /** A recovery has changed the partition's log. */
     void onRewound(int partition) {
+        if (partition == Catalog.GOVERNANCE_PARTITION) {
+            catalog = new Catalog(founding);
+            placedAt.clear();
+            messageRecord.log(partition).forEach(this::follow);
+        }
         latest.keySet().removeIf(lane -> lane.partition == partition);
         messageRecord.log(partition).stream()
                 .flatMap(batch -> batch.slices().stream())
@@ -111,17 +121,25 @@ final class LogAudit {
                 && next.governanceHeight() >= before.governanceHeight();
     }
 
+    private void follow(Batch governance) {
+        catalog.apply(governance).forEach(topic -> placedAt.put(topic.name(), governance.height()));
+        highestGovernance = Math.max(highestGovernance, governance.height());
+    }
+
+    /** False for a partition of a topic that a recovery has lost. */
+    boolean exists(int partition) {
+        return partition == Catalog.GOVERNANCE_PARTITION
+                || catalog.topicOf(partition).isPresent();
+    }
+
     private void checkContents(Batch batch) {
         Invariant.NO_FALSE_DATE.require(
                 batch.header().timeMillis() <= latestDateAllowed
-                        && batch.header().governanceHeight()
-                                <= messageRecord
-                                        .log(Catalog.GOVERNANCE_PARTITION)
-                                        .size(),
+                        && batch.header().governanceHeight() <= highestGovernance,
                 () -> "certified " + batch.header());
         boolean isGovernance = batch.partition() == Catalog.GOVERNANCE_PARTITION;
         if (isGovernance) {
-            catalog.apply(batch).forEach(topic -> placedAt.put(topic.name(), batch.height()));
+            follow(batch);
         }
         boolean mustBeSigned = isGovernance
                 || catalog.topicOf(batch.partition())

@@ -24,14 +24,21 @@ import org.tallystick.simulator.world.World;
 final class RetentionAudit {
     private final World world;
     private final MessageRecord messageRecord;
-    private final Catalog catalog;
+    private final SimulatedMembers founders;
+    private Catalog catalog;
     private long leastDateErrorMillis;
     private long greatestDateErrorMillis;
 
     RetentionAudit(World world, SimulatedMembers founders, MessageRecord messageRecord) {
         this.world = world;
         this.messageRecord = messageRecord;
+        this.founders = founders;
         catalog = new Catalog(founders.roster());
+    }
+
+    void onDecisionsLost() {
+        catalog = new Catalog(founders.roster());
+        messageRecord.log(Catalog.GOVERNANCE_PARTITION).forEach(catalog::apply);
     }
 
     void onHonestClock(long dateMillis) {

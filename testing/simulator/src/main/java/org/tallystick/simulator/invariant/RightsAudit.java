@@ -27,7 +27,8 @@ public final class RightsAudit {
     private final World world;
     private final HonestMembers honestMembers;
     private final MessageRecord messageRecord;
-    private final Catalog catalog;
+    private final Roster founding;
+    private Catalog catalog;
     /** By member: since when its disk has held each governance height, from height 1 on. */
     private final List<List<Long>> heldSinceMillis = new ArrayList<>();
 
@@ -35,8 +36,13 @@ public final class RightsAudit {
         this.world = world;
         this.honestMembers = honestMembers;
         this.messageRecord = messageRecord;
+        founding = roster;
         catalog = new Catalog(roster);
         roster.members().forEach(_ -> heldSinceMillis.add(new ArrayList<>()));
+    }
+
+    void onDecisionsLost() {
+        catalog = new Catalog(founding);
     }
 
     /** The height falls when a disk is lost. */
