@@ -107,7 +107,7 @@ final class RandomFaults {
         var uninformed = new ArrayList<>(dice.someOf(exchange.machines(), dice.oneOf(List.of(0.3, 0.6, 1.0))));
         uninformed.remove(victim);
         long height = victim.height(Catalog.GOVERNANCE_PARTITION);
-        if (dice.chance(0.3)) {
+        if (losesDisks && dice.chance(0.3)) {
             backups.computeIfAbsent(victim, _ -> new ArrayList<>())
                     .add(victim.storage().backUp());
         }
@@ -147,7 +147,7 @@ final class RandomFaults {
                 : Stream.empty();
     }
 
-    /** No disk may be lost during a recovery, since a node that has reported must never run from another. */
+    /** No disk is lost or backed up during a recovery. A node that has reported must not run from another, and a copy would stay halted. */
     void setLosingDisks(boolean losesDisks) {
         this.losesDisks = losesDisks;
     }
@@ -340,7 +340,7 @@ final class RandomFaults {
 
     private void damageADisk() {
         SimulatedMachine machine = dice.oneOf(exchange.honest());
-        if (dice.chance(0.3)) {
+        if (losesDisks && dice.chance(0.3)) {
             backups.computeIfAbsent(machine, _ -> new ArrayList<>())
                     .add(machine.storage().backUp());
             afterAWhile(() -> damage(machine));

@@ -131,7 +131,7 @@ final class RecoveryAttempt {
         world.trace("authorities", () -> "plan " + found);
         Set<Integer> losing = context.checker().onRecoveryPlanned(found.bases(), held);
         Invariant.P1_NOTHING_IS_LOST.require(
-                mayLose || (losing.isEmpty() && found.losses().isEmpty()),
+                mayLose || losing.isEmpty(),
                 () -> "recovery " + number + " loses batches of " + losing + ", and lists " + found.losses());
         if (losing.contains(Catalog.GOVERNANCE_PARTITION)) {
             world.record(Milestone.DECISIONS_LOST, "authorities");

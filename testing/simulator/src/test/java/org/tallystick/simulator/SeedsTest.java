@@ -60,6 +60,40 @@ class SeedsTest {
     }
 
     @Test
+    void expiringIdsReadsAfterWritesAndUnevenLinksBreakNothing() {
+        Coverage coverage = coverageOf(4, Set.of(Variant.EXPIRING_IDS, Variant.REGISTERS, Variant.LINKS));
+
+        assertThat(coverage.seen(Milestone.class)).contains(Milestone.WRITE_READ_BACK);
+    }
+
+    @Test
+    void recoveriesInAStormLoseNothing() {
+        assertThat(coverageOf(6, Set.of(Variant.RECOVERIES)).seen(Milestone.class))
+                .contains(Milestone.RECOVERY_ENACTED, Milestone.PROGRESS_RESUMED);
+    }
+
+    @Test
+    void recoveriesFromAnyLossOfDisksKeepWhatIsLeft() {
+        assertThat(coverageOf(6, Set.of(Variant.LOSSES)).seen(Milestone.class))
+                .contains(Milestone.RECOVERY_ENACTED, Milestone.PROGRESS_RESUMED);
+    }
+
+    private static Coverage coverageOf(int seeds, Set<Variant> variants) {
+        List<Simulation.Outcome> outcomes = IntStream.rangeClosed(1, seeds)
+                .parallel()
+                .mapToObj(seed -> Simulation.run(seed, 1, variants, null))
+                .toList();
+        var coverage = new Coverage();
+        for (Simulation.Outcome outcome : outcomes) {
+            assertThat(outcome.violation())
+                    .as("seed %d with %s", outcome.seed(), variants)
+                    .isNull();
+            coverage.add(outcome.coverage());
+        }
+        return coverage;
+    }
+
+    @Test
     void aSeedReplaysExactlyWithOrWithoutATrace() {
         for (long seed = 1; seed <= 6; seed++) {
             var first = new ArrayList<String>();

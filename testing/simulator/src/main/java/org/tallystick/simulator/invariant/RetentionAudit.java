@@ -62,6 +62,10 @@ final class RetentionAudit {
                         && describes(checkpoint.here(), before)
                         && describes(checkpoint.start(), before),
                 () -> TraceFormat.batch(batch) + " holds " + checkpoint);
+        Invariant.NOTHING_IS_DROPPED_EARLY.require(
+                batch.partition() != Catalog.GOVERNANCE_PARTITION
+                        || checkpoint.start().height() == 0,
+                () -> TraceFormat.batch(batch) + " trims the governance log");
         checkTrim(batch, before, (int) checkpoint.start().height());
         List<SequenceEntry> rows = SequenceModel.after(before);
         checkpoint.removal().rows().stream()

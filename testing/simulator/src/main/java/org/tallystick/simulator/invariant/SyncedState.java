@@ -106,7 +106,7 @@ final class SyncedState {
             }
             if (partition.committed != null
                     && partition.lock != null
-                    && LeaderSchedule.recoveryOf(partition.committed.view()) >= enacted.number()
+                    && isOfThisRecovery(partition.committed)
                     && messageRecord.covers(partition.lock, partition.committed)) {
                 decided.add(partition.committed);
             }
@@ -134,15 +134,24 @@ final class SyncedState {
     private boolean isNeeded(Leaf batch) {
         Partition partition = partition(batch.partition());
         return batch.height() > partition.certifiedHeight
-                && Stream.of(partition.lock, partition.committed)
+                && Stream.of(partition.lock, isOfThisRecovery(partition.committed) ? partition.committed : null)
                         .anyMatch(last -> stillCounts(last) && messageRecord.covers(last, batch));
+    }
+
+    /** A replica forgets any commit from before a recovery. */
+    private boolean isOfThisRecovery(@Nullable Leaf leaf) {
+        return leaf != null && LeaderSchedule.recoveryOf(leaf.view()) >= enacted.number();
     }
 
     /** A replica may let go of whatever a recovery has given up. */
     private boolean stillCounts(@Nullable Leaf leaf) {
         return leaf != null
-                && (LeaderSchedule.recoveryOf(leaf.view()) >= enacted.number()
-                        || messageRecord.covers(enacted.of(leaf.partition()).leaf(), leaf));
+                && (isOfThisRecovery(leaf)
+                        || leadsTo(enacted.of(leaf.partition()).leaf(), leaf));
+    }
+
+    private boolean leadsTo(Leaf base, Leaf leaf) {
+        return !leaf.outranks(base) && messageRecord.covers(base, leaf);
     }
 
     void apply(JournalRecord record) {
