@@ -189,7 +189,7 @@ class OpenBlocksTest {
             append(store, batchSource.certified(List.of(batchSource.batch(QUIET, round % ROWS, new byte[0]))));
             archiveRound(store);
             int openBytes = 0;
-            for (long height = round + 1;
+            for (long height = round + 1L;
                     height > 0 && store.locate(QUIET, height).isEmpty();
                     height--) {
                 openBytes +=
