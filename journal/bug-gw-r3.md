@@ -10,3 +10,5 @@ If no proof is left, it is answered `REQUEST_TIMED_OUT`.
 **Test.** `SleeperInATrimmedPartitionTest#aBatchThatWasSentLateInTheLifeOfItsIdIsNotLoggedAgain`, on real processes.
 
 **Cost.** One more write of the claim before such a batch. An entry of the handover log has 8 more bytes.
+
+**Second reading.** By reading only: the note is certified before the batch is sent, a successor inherits it, and a run that has failed counts as late without end. Nothing was found.

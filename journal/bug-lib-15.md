@@ -11,4 +11,4 @@ standby. Quorum queries and the auditor use it.
 
 **Cost.** A connection may be made again for a question that was cut off.
 
-**Second reading.** The change was read for siblings and new faults, and none was found. No further test was written.
+**Second reading.** `ClosingASubscriberTest#soIsEveryOtherCallWhateverStepItHasReached` closes the subscriber at each of the first milliseconds of five other calls, and all succeed. By reading, the look-up of a batch goes on to the next member.

@@ -11,4 +11,4 @@ which covers a topic's name that is too long and a pinned batch that does not ho
 
 **Cost.** Each save encodes and decodes its own bookmarks once more.
 
-**Second reading.** The change was read for siblings and new faults, and none was found. No further test was written.
+**Second reading.** By reading, several saves that each pass cannot add up to a value that fails to load: the decoder takes more bookmarks than a message can hold, and a value that is too long fails the save. Nothing was found.

@@ -10,4 +10,4 @@
 
 **Cost.** One copy for each write.
 
-**Second reading.** The change was read for siblings and new faults, and none was found. No further test was written.
+**Second reading.** By reading, both methods copy before their first wait, and saved positions are encoded from an immutable map. Nothing was found.

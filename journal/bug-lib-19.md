@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Second reading.** The change was read for siblings and new faults, and none was found. No further test was written.
+**Second reading.** The fix holds, by reading, for a paused partition and for a seek. Errors beyond the 64th were dropped, as a test showed: see [NEW-OPERATOR-6](bug-new-operator-6.md).

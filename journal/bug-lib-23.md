@@ -10,4 +10,4 @@
 
 **Cost.** A call may wait for the one before it.
 
-**Second reading.** The change was read for siblings and new faults, and none was found. No further test was written.
+**Second reading.** By reading, a call that comes during a query gets the next one, and so never an answer from before it was made. It gets the views if any waiting call wants them. Nothing was found.

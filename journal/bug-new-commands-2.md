@@ -16,7 +16,7 @@ These were noted beside the OPS and SEC bugs, some only from reading the code.
 | No alert warned that apps would be turned away. | `TallystickConnectionsRunningOut` | `AlertRulesTest` |
 | A vanished idle client kept its share for two hours. | With epoll, accepted sockets are probed after two minutes. | `BacklogBudgetsTest` checks the option only |
 | A liar's 200 open proposals hid all others in the console. | Each member has 200 places, and so have the settled ones. | `GovernanceViewTest` |
-| Evidence that a command found was saved with the profile's roster. | It is saved with the client's latest. | None: it takes more than f liars in a changed roster |
+| Evidence that a command found was saved with the profile's roster. | It is saved with the client's latest. | `MemberNoticesTest` |
 | Two pages gave 17 MiB as the largest frame. | They say 32 MiB. | |
 
 **Not a fault on a heap that a node accepts.** A revoked app draws on its member's budget for unfinished frames. A member's revoked apps have

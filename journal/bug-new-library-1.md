@@ -8,9 +8,9 @@ If the first saw a write and the second did not, it gave that count with no valu
 **Fix.** `LogQueries.lastWriteOf` takes both from one proof: the last slice, or the checkpoint which shows that it is trimmed. A version may still
 be an earlier one, but then `replace` fails.
 
-**Test.** `LastWriteTest` checks the new query, with a write that is shown and then hidden. No test drives `Register` itself through that
-attack, because it needs real connections. The gateway's claim, which uses `latest`, is covered by `SecondGatewayTest`.
+**Test.** `LastWriteTest` checks the new query, with a write that is shown and then hidden. The gateway's claim, which uses `latest`, is covered by `SecondGatewayTest`.
 
 **Cost.** None.
 
 **Second reading.** The one proof could be of a lost write, and the value then another app's message: [NEW-CLIENT-5](bug-new-client-5.md).
+`LastWriteTest` does not run `Register`, where the fault was. `RegisterVersionTest` now does, and fails if the count is taken from the first read.

@@ -8,3 +8,6 @@ eight times as many ranges as f + 1 others, and reports it as not audited to the
 **Test.** `TrickledAuditTest`.
 
 **Cost.** A long export connects to every member, and runs at their mean pace.
+
+**Second reading.** By reading, two liars cannot get an honest member named, since the measure is the third highest count of ranges. A liar can still take just under a minute over each log of many, or answer each of the usual ranges
+slowly, as a distant member does. That slows an audit by a bounded factor, and alters no result.

@@ -12,3 +12,5 @@ means that all files are valid. A name that began with `-` and held line feeds p
 **Test.** `RivalsFilesTest`. The two outputs above were seen by hand before the fix.
 
 **Cost.** A stray file named like an option must be renamed before that option can be used in its folder.
+
+**Second reading.** A file named `--` was still taken for the end of the options, so `verify` exited 0 without having read it. It is now refused too (`RivalsFilesTest#norIsOneThatIsNamedLikeTheEndOfTheOptionsPassedOver`).

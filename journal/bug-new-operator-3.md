@@ -10,3 +10,5 @@
 **Test.** `HealthSamplerTest#aNodeWhoseOwnClockIsWrongIsNotReadyThoughTheOthersHaveOneToSpare`, which failed before the fix.
 
 **Cost.** None.
+
+**Second reading.** By reading, a node that is cut off, abstains or has a full disk is given that reason first. Nothing was found.

@@ -9,3 +9,5 @@
 **Test.** `SequencerTest#commandsThatGatherGetASliceEach`.
 
 **Cost.** Commands that are given at the same moment each pay a slice's overhead from the app's share.
+
+**Second reading.** By reading, commands stay in order, and nothing else writes to the governance log through a publisher. The fix hid [LIB-21](bug-lib-21.md) from its test.

@@ -10,4 +10,4 @@
 
 **Cost.** Without a quorum, such a member delays the failure as a silent one does.
 
-**Second reading.** The change was read for siblings and new faults, and none was found. No further test was written.
+**Second reading.** By reading, a liar that keeps answering `UNKNOWN_PARTITION` delays no query that has its quorum, and the retries end with the query or the connection. Nothing was found.
