@@ -304,7 +304,9 @@ public final class Replica {
             case HistoryReply reply
             when reply.purpose() == HistoryQuery.Purpose.COMPARISON -> evidence.onAnswer(sender, reply);
             case HistoryReply reply -> {
-                follow(reply);
+                if (governanceFetcher != null && governanceFetcher.hearsPeers()) {
+                    follow(reply);
+                }
                 catchUp.onReply(peer, reply);
             }
         }

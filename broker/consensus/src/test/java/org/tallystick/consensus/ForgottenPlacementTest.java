@@ -115,6 +115,8 @@ class ForgottenPlacementTest {
     }
 
     private void learnOnlyTheOldTopic() {
+        // An empty node takes no governance from its peers in its first 3 s.
+        exchange.runFor(4 * SECOND);
         Node liar = exchange.node(GROUP, LYING_LEADER);
         liar.deliver(
                 VICTIM, new HistoryReply(HistoryQuery.Purpose.CATCH_UP, 0, liar.log(Catalog.GOVERNANCE_PARTITION)));

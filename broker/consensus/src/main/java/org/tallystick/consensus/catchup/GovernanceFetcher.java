@@ -58,11 +58,17 @@ public final class GovernanceFetcher {
         }
         List<Peer> ahead =
                 others.stream().filter(peer -> peer.governanceHeight() > height).toList();
-        if (!ahead.isEmpty() && (!startedEmpty || steps > STEPS_WITHOUT_PEERS)) {
+        if (!ahead.isEmpty() && hearsPeers()) {
             var after = new Height(Catalog.GOVERNANCE_PARTITION, height);
             env.effects()
                     .send(inTurn(ahead, steps).member, new HistoryQuery(Purpose.CATCH_UP, QUERY_ID, List.of(after)));
         }
+    }
+
+    /** A liar does not wait to be asked, so a peer's ranges count only when its peers may be asked. */
+    public boolean hearsPeers() {
+        boolean isEmpty = startedEmpty || core.partitions().governanceHeight() == 0;
+        return !isEmpty || steps > STEPS_WITHOUT_PEERS;
     }
 
     /** Nodes start at different places, so that they do not all ask the same one. */
