@@ -26,7 +26,9 @@ public record KeptHead(int recovery, List<Leaf> line, List<Integer> doubted) imp
 
     /** True for a batch, certified in the views of recovery {@code since}, that is surely no part of the kept log. */
     public boolean givesUp(long since, long height, Digest hash) {
-        return givesUp(since, height, hash, null);
+        // The base itself is kept, even if it was certified in a recovery that this one has passed over.
+        boolean isBase = !line.isEmpty() && line.get(0).batchHash().equals(hash);
+        return !isBase && givesUp(since, height, hash, null);
     }
 
     /** @param proven if given, it is also true where that proof may be a lost rival's */
