@@ -347,6 +347,10 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
         }
         if (reason == Refusal.FORBIDDEN) {
             denials.check(sequencer.partition, Right.PUBLISH, publisher, sequencer, sequencer::onForbidden);
+            // A message times out on this only if the governance log does not bear it out.
+            results.blame(trusted.memberName(from.member)
+                    + " says that this app may not publish there. If a recovery has lost decisions, the partition may have"
+                    + " barred its credential: issue it a new one");
         } else if (reason == Refusal.UNKNOWN_PARTITION && from.recovery() > 0) {
             // Without a recovery, the member has only yet to apply a new topic.
             denials.checkNotLost(sequencer.partition, sequencer, sequencer::onForbidden);
