@@ -175,6 +175,10 @@ final class RandomRecoveries {
             }
             if (!endsEarly) {
                 attempt.onEnactedEverywhere();
+                members().stream()
+                        .filter(machine -> mayLose && !machine.isHonest())
+                        .findFirst()
+                        .ifPresent(liar -> world.after(1, () -> traffic.revisitAt(liar.member())));
                 return true;
             }
         }

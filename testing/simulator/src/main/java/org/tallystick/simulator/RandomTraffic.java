@@ -167,6 +167,12 @@ final class RandomTraffic {
                 new Retention(millis, bytes)));
     }
 
+    /** New apps of that member read everything, and some publishers start again. */
+    void revisitAt(int home) {
+        topics.forEach(topic -> exchange.subscriberAt(home, topic));
+        dice.someOf(publishers, 0.5).forEach(PublisherApp::restart);
+    }
+
     List<Topic> topics() {
         return topics;
     }

@@ -283,9 +283,16 @@ final class RecoveryAttempt {
             }
             return;
         }
-        boolean isExcused = onStopped(machine, this::enactOn);
+        boolean isExcused = dice.chance(0.2) ? enactTwice(machine) : onStopped(machine, this::enactOn);
         Invariant.HONEST_MEMBERS_CAN_RECOVER.require(isExcused, () -> machine + " is not excused by its own report");
         machine.storage().markExcused();
+    }
+
+    /** The power may fail in the first run, and the operator then runs the command again. It may have been all but done. */
+    private boolean enactTwice(SimulatedMachine machine) {
+        machine.losesPowerWhileStopped(this::enactOn);
+        onStopped(machine, this::enactOn);
+        return !context.checker().hasAmnesiaOnDisk(machine.member());
     }
 
     private boolean enactOn(StoppedReplica replica) {

@@ -2,7 +2,6 @@ package org.tallystick.simulator.app;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -41,7 +40,7 @@ public final class AppProcess {
     private final ClientEngine engine;
     private final List<SimulatedConnection> connections = new ArrayList<>();
     private final int generation;
-    private final Set<Integer> shownLost = new HashSet<>();
+    private final long startedAtMicros;
     private boolean isAlive = true;
     private Predicate<ToClient> isLost = _ -> false;
 
@@ -53,6 +52,7 @@ public final class AppProcess {
     public AppProcess(GroupContext context, SimulatedMembers.App app, ClientOptions options, Duration requestTimeout) {
         this.context = context;
         this.app = app;
+        startedAtMicros = context.world().nowMicros();
         generation = context.checker().apps().generation();
         clock = new SimulatedClock(context.world(), 1);
         clock.setDateError(context.dice().nextLong(-60_000, 60_000));
@@ -149,7 +149,6 @@ public final class AppProcess {
                     @Override
                     public void onMessage(ToClient message) {
                         if (!isLost.test(message)) {
-                            noteProof(message);
                             use(_ -> receiver.onMessage(message));
                         }
                     }
@@ -169,17 +168,8 @@ public final class AppProcess {
         return connection;
     }
 
-    private void noteProof(ToClient message) {
-        if (message instanceof ToClient.Logged logged
-                && context.messageRecord()
-                        .isLost(logged.proof().batch().header().hash())) {
-            shownLost.add(logged.proof().header().partition());
-        }
-    }
-
-    /** As the proof that a slice is logged. */
-    boolean wasShownALostBatchOf(int partition) {
-        return shownLost.contains(partition);
+    long startedAtMicros() {
+        return startedAtMicros;
     }
 
     /** The groups to which it has a connection open. */

@@ -51,6 +51,7 @@ public final class ExpiringIdApp implements SimulatedApp {
     private final class Run {
         final AppProcess process = new AppProcess(context, identities.get(), ClientOptions.DEFAULT);
         final Set<Publication> waiting = new LinkedHashSet<>();
+        boolean hasMetALoss;
         Optional<PublisherEngine> engine = Optional.empty();
 
         PublisherOptions drawOptions() {
@@ -99,7 +100,7 @@ public final class ExpiringIdApp implements SimulatedApp {
                         receipt -> {
                             waiting.remove(publication);
                             if (!audit.onAcknowledged(publication.text, publication.partition(), receipt)) {
-                                restart();
+                                audit.onLostBatchAcknowledged(publication.text, process.startedAtMicros());
                             }
                         },
                         failure -> onFailure(publication, failure));
@@ -116,7 +117,7 @@ public final class ExpiringIdApp implements SimulatedApp {
                 audit.onDisowned(publication.text);
                 context.world().coverage().count(Milestone.MESSAGE_DISOWNED);
             } else if (reason != Failure.OUTCOME_UNKNOWN
-                    || (kind != Kind.IMPATIENT && !audit.hasTrimmed(publication.partition()))) {
+                    || (kind != Kind.IMPATIENT && !hasMetALoss && !audit.hasTrimmed(publication.partition()))) {
                 process.onUnexpected(failure);
             }
         }
@@ -136,9 +137,13 @@ public final class ExpiringIdApp implements SimulatedApp {
         run = new Run();
     }
 
+    /** One that goes on may be ahead of the log. What it has out then fails, and what it sends later must be acknowledged. */
     @Override
     public void onLoss() {
-        restart();
+        if (dice.nextBoolean()) {
+            restart();
+        }
+        run.hasMetALoss = true;
     }
 
     @Override

@@ -26,19 +26,16 @@ import org.tallystick.simulator.invariant.Invariant;
 import org.tallystick.simulator.machine.GroupContext;
 import org.tallystick.simulator.world.Accident;
 import org.tallystick.simulator.world.SimulatedMembers;
-import org.tallystick.simulator.world.World;
 
 /** Publishes messages, and after a restart either sends the unacknowledged ones again or forgets them. */
 public final class PublisherApp implements SimulatedApp {
-    private static final long OPERATOR_MICROS = 10 * World.SECOND;
-
     private final GroupContext context;
     private final AppAudit audit;
     private final SimulatedMembers.App identity;
+    private final ClientOptions options;
     private final boolean keepsAnOutbox;
     private final Map<Integer, List<Publication>> byPartition = new TreeMap<>();
     private final Set<Publication> waiting = new LinkedHashSet<>();
-    private ClientOptions options;
     private AppProcess process;
     private @Nullable RegisterApp reader;
     private @Nullable PublisherEngine engine;
@@ -143,8 +140,8 @@ public final class PublisherApp implements SimulatedApp {
     private void onReceipt(Publication publication, Receipt receipt) {
         context.world().trace(process, () -> "'" + publication.text + "' is at offset " + receipt.offset());
         if (!audit.onAcknowledged(publication.text, publication.partition(), receipt)) {
-            // Its operator finds the receipt among the losses, and takes a home that has enacted the recovery.
-            takeAnHonestHome();
+            // Its operator finds the receipt among the losses.
+            audit.onLostBatchAcknowledged(publication.text, process.startedAtMicros());
             onLoss();
             return;
         }
@@ -169,6 +166,13 @@ public final class PublisherApp implements SimulatedApp {
             waiting.remove(publication);
             return;
         }
+        if (failure.failure() == Failure.OUTCOME_UNKNOWN
+                && hasMetALoss
+                && audit.mayNotKnowOfALoss(process.startedAtMicros())) {
+            // It was shown a lost number, and has found that it is ahead of the log.
+            restart();
+            return;
+        }
         if (failure.failure() == Failure.FENCED && hasMetALoss && keepsAnOutbox) {
             // A run with a later clock had gone on from a lost number, and its next slice has now found its place.
             restart();
@@ -181,27 +185,10 @@ public final class PublisherApp implements SimulatedApp {
         waiting.remove(publication);
     }
 
-    private void takeAnHonestHome() {
-        options = options.withHome(context.dice()
-                .oneOf(List.copyOf(context.checker().honestMembers().honest())));
-    }
-
-    /** A node that still holds lost batches may have shown it a lost number. It is then ahead of the log, and must be restarted. */
-    private void restartIfAhead() {
-        if (waiting.stream().anyMatch(late -> process.wasShownALostBatchOf(late.partition()))) {
-            takeAnHonestHome();
-            restart();
-        }
-        context.world().after(OPERATOR_MICROS, this::restartIfAhead);
-    }
-
     /** With an outbox, it sends the lost messages again under their numbers. */
     @Override
     public void onLoss() {
-        if (!hasMetALoss) {
-            hasMetALoss = true;
-            context.world().after(OPERATOR_MICROS, this::restartIfAhead);
-        }
+        hasMetALoss = true;
         for (Publication publication :
                 byPartition.values().stream().flatMap(List::stream).toList()) {
             if (publication.isAcknowledged()

@@ -46,7 +46,6 @@ public final class SubscriberApp implements SimulatedApp {
 
     private void subscribe() {
         AppProcess run = process;
-        long startedAtMicros = context.world().nowMicros();
         var handler = new MessageHandler() {
             @Override
             public void onMessage(Message message) {
@@ -55,7 +54,7 @@ public final class SubscriberApp implements SimulatedApp {
                 ChainHead pinned = pins.put(index, message.positionAfter().batch());
                 context.world().after(0, () -> {
                     audit.onDelivered(topic.partitionId(index), expected, message);
-                    audit.requireOneBranch(pinned, message, startedAtMicros);
+                    audit.requireOneBranch(pinned, message, run.startedAtMicros());
                 });
                 positions.put(index, message.positionAfter());
                 received.add(message);

@@ -198,9 +198,21 @@ public final class AppAudit {
         if (messageRecord.isLost(head.hash())) {
             world.coverage().count(Milestone.LOST_BATCH_SHOWN);
             Invariant.LOST_BATCHES_STAY_LOST.require(
-                    message.possiblyStale() || startedAtMicros <= recoveryKnownSinceMicros,
+                    message.possiblyStale() || mayNotKnowOfALoss(startedAtMicros),
                     () -> message + " was lost, and is delivered without the mark");
         }
+    }
+
+    /** False for a client that began once the honest members had enacted the recovery, unless one has lost its disk since. */
+    public boolean mayNotKnowOfALoss(long startedAtMicros) {
+        return startedAtMicros <= recoveryKnownSinceMicros;
+    }
+
+    public void onLostBatchAcknowledged(String text, long startedAtMicros) {
+        world.coverage().count(Milestone.LOST_BATCH_SHOWN);
+        Invariant.LOST_BATCHES_STAY_LOST.require(
+                mayNotKnowOfALoss(startedAtMicros),
+                () -> "'" + text + "' was sent after a recovery, and acknowledged by a batch that it lost");
     }
 
     private static Leaf leafOf(ChainHead head) {

@@ -252,6 +252,10 @@ public final class InvariantChecker {
                 .toList();
     }
 
+    public boolean hasAmnesiaOnDisk(int member) {
+        return synced.get(member).hasAmnesia();
+    }
+
     public boolean holdsLostBatches(int member) {
         return synced.get(member).holdsLostBatches();
     }

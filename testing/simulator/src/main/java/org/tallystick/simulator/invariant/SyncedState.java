@@ -58,11 +58,13 @@ final class SyncedState {
     private final Set<Digest> released = new LinkedHashSet<>();
 
     private long counter;
+    private boolean hasAmnesia;
     private RecoveryBases enacted;
 
     SyncedState(MessageRecord messageRecord, RecoveredState recovered) {
         this.messageRecord = messageRecord;
         counter = recovered.counter();
+        hasAmnesia = recovered.hasAmnesia();
         enacted = recovered.recovery().enacted();
         recovered.witnessed().forEach(progress -> apply(new JournalRecord.Witnessed(progress)));
         for (RecoveredPartition found : recovered.partitions()) {
@@ -85,6 +87,10 @@ final class SyncedState {
 
     long counter() {
         return counter;
+    }
+
+    boolean hasAmnesia() {
+        return hasAmnesia;
     }
 
     int recovery() {
@@ -173,7 +179,8 @@ final class SyncedState {
                 witnessed.put(progress.signer(), progress.statement().counter());
             case JournalRecord.Released release -> released.add(release.batchHash());
             case JournalRecord.RecoveryStatus status -> enacted = status.enacted();
-            case JournalRecord.Amnesia _, JournalRecord.Starts _, JournalRecord.Skipped _ -> {}
+            case JournalRecord.Amnesia(boolean isPresent) -> hasAmnesia = isPresent;
+            case JournalRecord.Starts _, JournalRecord.Skipped _ -> {}
         }
     }
 

@@ -3,6 +3,7 @@ package org.tallystick.simulator.machine;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.RecoveredState;
@@ -81,6 +82,20 @@ public final class SimulatedMachine {
             return tool.apply(new StoppedReplica(seatNow, recovered, records -> storage.append(store, records), store));
         } finally {
             storage.crash(true);
+        }
+    }
+
+    /** The same, but the power may fail in the midst of the tool's writing. Returns whether it has. */
+    public boolean losesPowerWhileStopped(Consumer<StoppedReplica> tool) {
+        try {
+            return whileStopped(replica -> {
+                storage.failSoon(Accident.POWER_LOSS);
+                tool.accept(replica);
+                return false;
+            });
+        } catch (PowerLoss e) {
+            world.record(Accident.POWER_LOSS, this);
+            return true;
         }
     }
 
