@@ -9,6 +9,9 @@ remembered as a debt, and a member is left once it has owed one for a minute whi
 
 A slow reader still has to work through what it has been sent, so the delay is bounded by bytes and not by time: about 4 MiB and 1 MiB for each partition, besides the credit.
 
+That is no further bug. Delivery to a slow reader cannot be bounded in time with any member, since it reads in order what it has been sent. What a liar adds does not grow with the backlog or with the reader's slowness.
+Behind a backlog of 56 MiB, the batch came after 69 messages of 128 KiB from an honest home and after 171 from one that hid it, whether the reader took 1 s or 10 s for each. Nothing is skipped, and no answer is wrong.
+
 **Tests.** `HiddenAmongBusyPartitionsTest` and `HiddenFromASlowReaderTest`.
 
 **Cost.** A paused subscriber goes on asking its standbys for 10 s.

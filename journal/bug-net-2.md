@@ -21,5 +21,5 @@ In the last two runs the queues outlast a round's life of 30 s, and some views c
 
 **Cost.** A new peer message, `LaneProbe`: at most ten a second in a busy lane, with their echoes. While the links of f + 1 members are full, a leader that censors is replaced later.
 
-**Second reading.** The fix let a leader with a slow line keep its partitions: [NEW-PROGRESS-1](bug-new-progress-1.md). Tests of its siblings found [NEW-PROGRESS-4](bug-new-progress-4.md) in `CatchUp`, which is fixed, and [NEW-PROGRESS-6](bug-new-progress-6.md) in `PublishHedge`, which is not.
+**Second reading.** The fix let a leader with a slow line keep its partitions: [NEW-PROGRESS-1](bug-new-progress-1.md). Tests of its siblings found [NEW-PROGRESS-4](bug-new-progress-4.md) in `CatchUp`, which is fixed, and [NEW-PROGRESS-6](bug-new-progress-6.md) in `PublishHedge`, which has since been fixed too.
 By reading, a liar's false or missing echoes change only what is sent to that liar, or raise the shared wait to that of the slowest honest link.

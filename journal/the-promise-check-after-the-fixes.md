@@ -60,7 +60,7 @@ Names in the faults' column are the lying node's faults, with the times that the
 Each was answered. It is as it was before the fixes, and lasts until true time reaches the partition's. [KN-6](bug-kn-6.md) argues that no fix is possible without breaking P4.
 
 **`dates`, second violation (C1).** A default publisher started with its own clock a day ahead. It now resumes when the clock is corrected, where none of its messages used to be answered. But the 45 that it had already signed failed with
-`OUTCOME_UNKNOWN` and were not logged. That is what the fix of KN-6 does on purpose, and [NEW-CLIENT-4](bug-new-client-4.md) is open for it.
+`OUTCOME_UNKNOWN` and were not logged. That is what the fix of KN-6 did on purpose, and it has since been mended as [NEW-CLIENT-4](bug-new-client-4.md).
 
 **The first `amnesia`** let two members go on equivocating after a third had lost its disk, and expected that one to rejoin. That is three faults, for which the [recovery guide](../docs/guides/recovery.md) says that publishing stops.
 The node abstained in about 20 partitions for 95 s, and no topic could be created. It rejoined within 10 s once the lies were switched off by hand. The scenario now ends the lies 20 s after each loss. Nobody else has checked that change.

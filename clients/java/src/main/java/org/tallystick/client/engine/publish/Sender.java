@@ -260,9 +260,11 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
 
     private void transmit(Link to, List<Transmission> toSend) {
         var request = new ArrayList<Submission>(toSend.size());
+        // A connection loses nothing, so a second copy behind the first would only take up a line that may be slow.
+        boolean isLong = inFlightBytes >= SendController.MIN_WINDOW_BYTES;
         int bytes = 0;
         for (Transmission sent : toSend) {
-            if (sent.slice.proof() != null) {
+            if (sent.slice.proof() != null || (isLong && !to.offerCopy(sent.slice.header))) {
                 continue;
             }
             request.add(Objects.requireNonNull(sent.submission));
@@ -439,6 +441,7 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
             route.onProgress();
             if (!slice.isPinned() || slice.proof() != null) {
                 long tookMicros = scheduler.now() - sent.sentAtMicros;
+                route.delay.onCarried(slice.costBytes(), tookMicros);
                 controller.onAcknowledged(scheduler.now(), slice.costBytes(), tookMicros, route.delay.patienceMicros());
             }
         }
@@ -510,6 +513,11 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
     @Override
     public boolean isWaiting() {
         return !unanswered.isEmpty() || !picker.isEmpty();
+    }
+
+    @Override
+    public int bytesInFlight() {
+        return inFlightBytes;
     }
 
     @Override

@@ -5,6 +5,7 @@ import static org.tallystick.client.engine.time.ClientTimings.MEMORY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.PATIENCE_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.QUIET_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
 
 import org.tallystick.client.engine.time.Scheduler;
 
@@ -24,12 +25,18 @@ public final class HedgeDelay {
     /** The time for a long message grows by this factor, and is remembered for as many times its length. */
     private static final int LONG_MESSAGE_FACTOR = 4;
 
+    /** A megabyte gets two minutes, which at 250 kbit/s is enough for it and its hedges. That doubles twice at most. */
+    private static final long FIRST_MICROS_PER_BYTE = 128;
+
+    private static final long MAX_MICROS_PER_BYTE = 4 * FIRST_MICROS_PER_BYTE;
+
     private final Scheduler scheduler;
     private long usualMicros;
     private long patienceMicros = PATIENCE_MICROS;
     private long raisedAtMicros;
     private long longMessageMicros;
     private long lengthenedAtMicros;
+    private long microsPerByte;
 
     HedgeDelay(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -44,6 +51,28 @@ public final class HedgeDelay {
     public void onTimely(long tookMicros) {
         if (tookMicros < patienceMicros / 4) {
             patienceMicros = Math.max(PATIENCE_MICROS, patienceMicros / 2);
+        }
+    }
+
+    /** A slice of this size was acknowledged after so long. If it was a large one and quick, the line is not slow. */
+    public void onCarried(int bytes, long tookMicros) {
+        if (bytes * MAX_MICROS_PER_BYTE > TIMEOUT_MICROS && tookMicros < PATIENCE_MICROS) {
+            microsPerByte = 0;
+        }
+    }
+
+    /** How much longer the member in use may be silent with so much in flight. It is nothing until a request has been cut short. */
+    long sendingMicros(long bytes) {
+        return bytes * microsPerByte;
+    }
+
+    /**
+     * The member in use is left for its silence. If the client's own line is slow, the next would be left in the middle of the same
+     * request, so it gets longer. That delays no hedge, and a member that is truly silent is left as soon as another acknowledges.
+     */
+    void allowSlowerSending(long bytes) {
+        if (bytes * MAX_MICROS_PER_BYTE > TIMEOUT_MICROS) {
+            microsPerByte = Math.min(Math.max(FIRST_MICROS_PER_BYTE, 2 * microsPerByte), MAX_MICROS_PER_BYTE);
         }
     }
 

@@ -7,15 +7,18 @@ import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.TrustedRoster;
 import org.tallystick.client.model.MemberChange.Reason;
 import org.tallystick.client.model.Message;
+import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.ledger.wire.ToClient;
@@ -54,6 +57,9 @@ public final class Link implements Network.Receiver {
     private final Map<Long, Question> open = new LinkedHashMap<>(2);
     private final ArrayDeque<Question> unasked = new ArrayDeque<>(1);
     private final List<ToNode> unsent = new ArrayList<>();
+    /** Slices that were sent, while much was in flight, since the member last said anything. */
+    private final Set<SliceHeader> unheardOf = new HashSet<>(0);
+
     private @Nullable Standing standing;
     private long openedAtMicros;
     private long changedAtMicros = Long.MIN_VALUE / 2;
@@ -180,6 +186,11 @@ public final class Link implements Network.Receiver {
         }
     }
 
+    /** Notes that the slice is about to be sent. Returns false if it already has been, and the member has said nothing since. */
+    public boolean offerCopy(SliceHeader slice) {
+        return unheardOf.add(slice);
+    }
+
     public void ask(LongFunction<ToNode> request, Answer answer) {
         long id = route.nextId();
         unasked.add(new Question(id, request.apply(id), answer, scheduler.now()));
@@ -210,6 +221,9 @@ public final class Link implements Network.Receiver {
         }
         heardAtMicros = scheduler.now();
         pongDueMicros = Scheduler.NEVER;
+        if (standing != null) {
+            unheardOf.clear();
+        }
         trusted.refresh();
         try {
             if (message instanceof ToClient.StandingIs news) {
@@ -299,18 +313,30 @@ public final class Link implements Network.Receiver {
     /** Runs while the link is not the route's own or has questions open, so that an idle client has no timer. */
     private void check() {
         long allowedMicros = TIMEOUT_MICROS + (isReceiving() ? MEMORY_MICROS : 0);
+        if (route.uses(this) && pongDueMicros != Scheduler.NEVER) {
+            // On a slow line the ping, and any question, waits behind the slices.
+            allowedMicros += route.delay.sendingMicros(route.bytesInFlight());
+        }
         if (standing == null && scheduler.now() - madeAtMicros > TIMEOUT_MICROS) {
             fail(Reason.FROZEN, "it did not answer the connection");
         } else if (pongDueMicros < scheduler.now() - allowedMicros) {
+            onTimedOut();
             fail(
                     Reason.FROZEN,
                     "it has been silent for " + (scheduler.now() - heardAtMicros) / Scheduler.MILLIS + " ms");
         } else if (!open.isEmpty() && longestWaitMicros() > allowedMicros) {
+            onTimedOut();
             fail(Reason.SLOW, "it left a question unanswered");
         } else if (standing != null && open.isEmpty() && idleMicros() > TIMEOUT_MICROS && !route.uses(this)) {
             close();
         } else if (!route.uses(this) || !open.isEmpty() || pongDueMicros != Scheduler.NEVER) {
             check.setIn(RETRY_MICROS);
+        }
+    }
+
+    private void onTimedOut() {
+        if (route.uses(this)) {
+            route.delay.allowSlowerSending(route.bytesInFlight());
         }
     }
 

@@ -113,6 +113,10 @@ public final class Route {
         return false;
     }
 
+    long bytesInFlight() {
+        return users.stream().mapToLong(RouteUser::bytesInFlight).sum();
+    }
+
     /** Call whenever a user has work. A client that has none neither looks for a member nor goes home. Nor does it go home
      * during an overload, as that takes a handshake. */
     public void wake() {

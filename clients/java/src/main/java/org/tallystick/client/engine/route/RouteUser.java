@@ -28,4 +28,9 @@ public interface RouteUser {
     default @Nullable HomeAudition audition() {
         return null;
     }
+
+    /** What it has sent, and awaits the acknowledgement of. */
+    default int bytesInFlight() {
+        return 0;
+    }
 }

@@ -12,7 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.tallystick.client.engine.ScriptedExchange;
 import org.tallystick.client.engine.ScriptedNode;
-import org.tallystick.knownbugs.KnownBug;
+import org.tallystick.client.model.ClientOptions;
 import org.tallystick.ledger.wire.ToNode;
 
 /** A large message takes seconds to leave the publisher, whose connections share one line. Its pings wait behind it, and its hedges beside it. */
@@ -62,7 +62,6 @@ class SlowUplinkTest {
 
     /** Alone on the line it would need 32 s. */
     @Test
-    @KnownBug("NEW-PROGRESS-6")
     void aMessageGetsOverAVerySlowLineToo() {
         messagesNeedAtMostFourTimesAsLongAsTheirBytes(250, 1);
     }
@@ -70,7 +69,43 @@ class SlowUplinkTest {
     @ParameterizedTest
     @CsvSource({"8000, 1", "1000, 1", "8000, 8", "2000, 8", "1000, 8"})
     void messagesNeedAtMostFourTimesAsLongAsTheirBytes(int kilobitsASecond, int messages) {
-        PublisherEngine publisher = exchange.app().publisher();
+        assertThat(timesWhatTheBytesNeed(ClientOptions.DEFAULT, kilobitsASecond, messages))
+                .isLessThan(4);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"500, 1", "350, 1", "150, 1", "500, 3", "250, 3"})
+    void otherSlowLinesCarryThemToo(int kilobitsASecond, int messages) {
+        assertThat(timesWhatTheBytesNeed(ClientOptions.DEFAULT, kilobitsASecond, messages))
+                .isLessThan(4);
+    }
+
+    @Test
+    void soDoesTheLineToAnOnlyMember() {
+        assertThat(timesWhatTheBytesNeed(ClientOptions.DEFAULT.withOnlyMember(0), 250, 1))
+                .isLessThan(1.5);
+    }
+
+    /** The longer wait is only for closing the link. A standby's acknowledgement still ends it. */
+    @Test
+    void aMemberThatFreezesAfterwardsIsLeftAsSoonAsEver() {
+        ScriptedExchange.App app = exchange.app();
+        PublisherEngine publisher = app.publisher();
+        exchange.await(publisher.send(ScriptedExchange.text("small")));
+        exchange.nodes.forEach(node -> node.hears = message -> null);
+        var first = publisher.send(ScriptedExchange.text("x".repeat(MESSAGE_BYTES)));
+        exchange.runFor(15_000);
+        exchange.nodes.forEach(node -> node.hears = message -> message);
+        exchange.await(first);
+
+        exchange.nodes.get(app.member).isFrozen = true;
+        var second = publisher.send(ScriptedExchange.text("y".repeat(MESSAGE_BYTES)));
+
+        assertThat(exchange.runUntil(second::isDone)).isLessThan(2_000);
+    }
+
+    private double timesWhatTheBytesNeed(ClientOptions options, int kilobitsASecond, int messages) {
+        PublisherEngine publisher = exchange.app(options).publisher();
         exchange.await(publisher.send(ScriptedExchange.text("small").withPartition(0)));
         List<Way> ways = exchange.nodes.stream().map(Way::new).toList();
         long bytesAMilli = kilobitsASecond / 8;
@@ -87,6 +122,6 @@ class SlowUplinkTest {
             exchange.runFor(STEP_MILLIS);
         }
 
-        assertThat(millis).isLessThan(4L * messages * MESSAGE_BYTES / bytesAMilli);
+        return (double) millis / (messages * MESSAGE_BYTES / bytesAMilli);
     }
 }
