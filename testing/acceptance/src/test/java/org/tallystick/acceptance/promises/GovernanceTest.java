@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -175,27 +176,36 @@ class GovernanceTest {
         }
     }
 
+    /** A member that is held up for a moment loses its partitions, and then has no proposal to lie in. So that trial is repeated. */
     @Test
     void aLyingLeaderCannotLogTheSliceOfARevokedOrAForbiddenPublisher() {
-        Topic topic = create(app(CUSTOMS, "founder"), "customs.releases", 14, AppSet.EVERYONE, AppSet.EVERYONE);
+        var trials = new AtomicInteger();
+        Wait.until("the liar had smuggled", () -> timesSmuggledInVain(trials.incrementAndGet()) > 0);
+    }
+
+    private long timesSmuggledInVain(int trial) {
+        String thief = "stolen-" + trial;
+        Topic topic =
+                create(app(CUSTOMS, "founder"), "customs.releases-" + trial, 14, AppSet.EVERYONE, AppSet.EVERYONE);
         List<Integer> led = IntStream.range(0, 14)
                 .filter(index -> LeaderSchedule.leader(topic.partitionId(index), 0, 7) == FIRST_BANK)
                 .boxed()
                 .toList();
         var atTheLiar = ClientOptions.DEFAULT.withOnlyMember(FIRST_BANK).withRequestTimeout(Wait.LIMIT);
         Publisher honest = app(CUSTOMS, "officer").newPublisher(PublisherOptions.DEFAULT);
-        Publisher stolen = runtime.connect(RecordedExchange.newApp(exchange, CUSTOMS, "stolen"), atTheLiar)
+        Publisher stolen = runtime.connect(RecordedExchange.newApp(exchange, CUSTOMS, thief), atTheLiar)
                 .newPublisher(PublisherOptions.DEFAULT);
         Publisher expelled = runtime.connect(RecordedExchange.newApp(exchange, SECOND_BANK, "expelled"), atTheLiar)
                 .newPublisher(PublisherOptions.DEFAULT);
         Wait.on(send(stolen, topic, led.get(0), "allowed"));
         Wait.on(send(expelled, topic, led.get(1), "allowed"));
 
+        long smuggled;
         try (ActiveFault smuggling = exchange.begin(Fault.SMUGGLE, FIRST_BANK)) {
             long height = Wait.on(clerk.propose(
                             exchange.authority(CUSTOMS),
                             "",
-                            new Revoke("customs", "stolen", null),
+                            new Revoke("customs", thief, null),
                             new SetAccess(topic.name(), Right.PUBLISH, AppSet.of("customs"))))
                     .height();
             IntStream.range(0, 7)
@@ -211,10 +221,11 @@ class GovernanceTest {
             Wait.onAll(led.stream()
                     .map(index -> send(honest, topic, index, "honest"))
                     .toList());
-            assertThat(smuggling.fired()).isPositive();
+            smuggled = smuggling.fired();
         }
         assertThat(read(app(INSURER, "auditor"), topic, 4))
                 .containsExactlyInAnyOrder("allowed", "allowed", "honest", "honest");
+        return smuggled;
     }
 
     @Test
