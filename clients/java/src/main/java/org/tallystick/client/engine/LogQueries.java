@@ -33,6 +33,8 @@ import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.proof.SliceProof;
 import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.wire.QueryError;
+import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
 /** Single questions about a partition's log. Every answer is proven, and "there is nothing newer" takes a quorum. */
@@ -60,7 +62,7 @@ public final class LogQueries {
         return checkpoints.thenCombine(
                 askAll(place, () -> new ProvenHead(trusted, place.partition())), (some, heads) -> {
                     if (some.answers() == 0) {
-                        throw tooFew(place);
+                        throw some.isRefused() ? refused(place) : tooFew(place);
                     }
                     ProvenCheckpoint checkpoint = some.inquiry();
                     ProvenHead end = heads.inquiry();
@@ -299,8 +301,11 @@ public final class LogQueries {
         return found.thenCompose(question);
     }
 
-    /** @param answers the number of members that answered and know of nothing newer */
-    private record Asked<I extends Inquiry>(I inquiry, int answers) {}
+    /**
+     * @param answers the number of members that answered and know of nothing newer
+     * @param isRefused true if more than f members, or all that the client may use, say that the app may not ask that
+     */
+    private record Asked<I extends Inquiry>(I inquiry, int answers, boolean isRefused) {}
 
     /** If enough members answer but some await a certificate, it asks again for as long as a change of leader may take. */
     private <I extends Inquiry> CompletableFuture<Asked<I>> askAll(Place place, Supplier<I> inquiries) {
@@ -315,7 +320,9 @@ public final class LogQueries {
         int quorum = trusted.members.quorum();
         I inquiry = inquiries.get();
         var heard = new BitSet();
+        var refusing = new BitSet();
         QuorumQuery.AnswerCheck check = (member, answer) -> {
+            refusing.set(member, answer instanceof ToClient.Failed failed && failed.problem() == QueryError.FORBIDDEN);
             heard.set(member, inquiry.accept(answer));
             return heard.get(member);
         };
@@ -325,9 +332,18 @@ public final class LogQueries {
                         .alarm(() -> askAll(place, inquiries, untilMicros, result))
                         .setIn(scheduler.jittered(ClientTimings.QUIET_MICROS));
             } else {
-                result.complete(new Asked<>(inquiry, answers));
+                int enough = trusted.members.isHomeOnly() ? 1 : trusted.members.maxFaulty() + 1;
+                result.complete(new Asked<>(inquiry, answers, refusing.cardinality() >= enough));
             }
         });
+    }
+
+    /** Not {@link Failure#FORBIDDEN}, which is final and takes the governance log's proof. These members may only lag behind a grant. */
+    private static ClientException refused(Place place) {
+        return new ClientException(
+                Failure.UNAVAILABLE,
+                "The members that were asked say that this app may not read " + place.name()
+                        + ". `tally topic list` shows its readers, and `tally propose access` changes them.");
     }
 
     private static ClientException tooFew(Place place) {
