@@ -8,7 +8,8 @@
 recover under the roster of the backups. The guide has the steps.
 
 **Test.** `OldBackupsInARecoveryTest#noPlanLosesAChangeOfTheRoster`. `RecoveryFromBeforeARosterChangeTest`, the reproducer on real processes, passed once on the fix and is left out.
+`BackToTheEpochOfTheBackupsTest` follows the guide's way back on real processes, from the refusal to the repeated change.
 
 **Cost.** Such a recovery is refused, where it used to seem to work.
 
-**Second reading.** By reading only. Nothing was found.
+**Second reading.** By reading only. Nothing was found. A later test showed that a longer, lost branch passed the check: see [NEW-CORE-20](bug-new-core-20.md).

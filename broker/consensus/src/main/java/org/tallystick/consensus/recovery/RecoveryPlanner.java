@@ -123,10 +123,13 @@ public final class RecoveryPlanner {
         }
     }
 
-    /** A lock or a certificate, and the governance height that its batch names. */
-    private record Candidate(Leaf leaf, long governanceHeight) {
+    /** A lock or a certificate, and the governance height and the epoch that its batch names. */
+    private record Candidate(Leaf leaf, long governanceHeight, int epoch) {
         static Candidate of(CertifiedHeader proof) {
-            return new Candidate(proof.certificate().leaf(), proof.header().governanceHeight());
+            return new Candidate(
+                    proof.certificate().leaf(),
+                    proof.header().governanceHeight(),
+                    proof.header().epoch());
         }
 
         Candidate orHigher(Candidate other) {
@@ -142,8 +145,13 @@ public final class RecoveryPlanner {
     private final Map<Integer, List<Holding>> holdings = new TreeMap<>();
     private final Map<Integer, RecoveryBases> enacted = new TreeMap<>();
     private final Map<Integer, Leaf> receipts = new TreeMap<>();
+
+    /** Those whose certificates stand alone, and so prove their views. */
+    private final Map<Integer, List<Leaf>> rankedReceipts = new TreeMap<>();
+
     private final List<PlacementProof> placements = new ArrayList<>();
     private @Nullable Map<Long, RecoveryBases> undisputed;
+    private boolean hasOtherGroups;
 
     public RecoveryPlanner(Roster roster, int group, int number) {
         this.roster = roster;
@@ -175,6 +183,7 @@ public final class RecoveryPlanner {
         addPlacement(report.lastPlaced());
         reporters.put(member, new RecoveryPlan.Reporter(member, report.counter(), digest));
         enacted.put(member, report.enacted());
+        hasOtherGroups |= report.knowsOtherGroups();
         verified.forEach(holding -> holdings.computeIfAbsent(holding.stated.partition(), _ -> new ArrayList<>())
                 .add(holding));
     }
@@ -194,6 +203,11 @@ public final class RecoveryPlanner {
 
     public int reporters() {
         return reporters.size();
+    }
+
+    /** One report's word is enough, since it only makes the authorities ask for those groups' copies of the governance log. */
+    public boolean hasOtherGroups() {
+        return hasOtherGroups;
     }
 
     public boolean hasReportOf(int member) {
@@ -264,7 +278,7 @@ public final class RecoveryPlanner {
         return undisputed;
     }
 
-    /** Takes the certificate of an app's receipt. It has no batches, so it can only show a loss. */
+    /** Takes the certificate of an app's receipt. It has no batches, so it can only show a loss, or that a lock is false. */
     public void addReceipt(CertifiedHeader proof) throws InvalidProofException {
         check(
                 proof.header().group() == group,
@@ -272,6 +286,11 @@ public final class RecoveryPlanner {
         verifier.verify(proof);
         Leaf leaf = proof.certificate().leaf();
         receipts.merge(leaf.partition(), leaf, RecoveryPlanner::higher);
+        if (NodeReport.Claim.hasAnHonestVote(proof.certificate(), verifier, group)) {
+            rankedReceipts
+                    .computeIfAbsent(leaf.partition(), _ -> new ArrayList<>())
+                    .add(leaf);
+        }
     }
 
     /**
@@ -285,12 +304,13 @@ public final class RecoveryPlanner {
         var partitions = new TreeSet<>(holdings.keySet());
         partitions.addAll(receipts.keySet());
         int log = Catalog.GOVERNANCE_PARTITION;
-        Leaf governance = baseOf(log, holdings.getOrDefault(log, List.of())).leaf;
+        Candidate governance = baseOf(log, holdings.getOrDefault(log, List.of()));
         long namedHeight = 0;
         for (int partition : partitions) {
             List<Holding> all = holdings.getOrDefault(partition, List.of());
-            Candidate best =
-                    isOfALostTopic(partition, all, governance.height()) ? emptyBase(partition) : baseOf(partition, all);
+            Candidate best = isOfALostTopic(partition, all, governance.leaf.height())
+                    ? emptyBase(partition)
+                    : baseOf(partition, all);
             Leaf base = best.leaf;
             requireNoRivalLock(base, all);
             namedHeight = Math.max(namedHeight, best.governanceHeight);
@@ -334,10 +354,11 @@ public final class RecoveryPlanner {
      * A quorum votes for a batch only once it has the governance height which that names. So a base that names more than is kept
      * proves a loss, which this adds. Returns that height, or else 0.
      */
-    private long lostGovernance(Leaf base, long namedHeight, List<RecoveryPlan.Loss> losses)
+    private long lostGovernance(Candidate governance, long namedHeight, List<RecoveryPlan.Loss> losses)
             throws InvalidProofException {
         int log = Catalog.GOVERNANCE_PARTITION;
-        requireLastChangeKept(base);
+        Leaf base = governance.leaf;
+        requireLastChangeKept(base, governance.epoch);
         if (namedHeight <= base.height()) {
             return 0;
         }
@@ -397,7 +418,7 @@ public final class RecoveryPlanner {
     }
 
     /** The roster would give the lost enactment's height one epoch and the log another, so no batch there could be valid (P8). */
-    private void requireLastChangeKept(Leaf base) throws InvalidProofException {
+    private void requireLastChangeKept(Leaf base, int epochOfBase) throws InvalidProofException {
         if (roster.epoch() == 0) {
             return;
         }
@@ -405,8 +426,11 @@ public final class RecoveryPlanner {
         boolean isRival = last.proof() instanceof EpochProof proof
                 && base.height() == last.height()
                 && !base.batchHash().equals(proof.batch().hash());
+        // What follows the change is of its epoch. A branch that an earlier recovery lost can be longer without it.
         check(
-                base.height() >= last.height() && !isRival,
+                base.height() > last.height()
+                        ? epochOfBase == roster.epoch()
+                        : base.height() == last.height() && !isRival,
                 "of a LOSS in the governance log: it would be kept to height " + base.height()
                         + ", without the change at height "
                         + last.height() + " that began epoch " + roster.epoch()
@@ -520,6 +544,7 @@ public final class RecoveryPlanner {
                         0,
                         0,
                         ChainHead.genesis(roster.exchange(), partition).hash()),
+                0,
                 0);
     }
 
@@ -541,8 +566,11 @@ public final class RecoveryPlanner {
         return base;
     }
 
-    /** The highest of the member's head, its lock and {@code least}. As in a view change, retired keys prove nothing of a later epoch. */
-    private static Candidate highestIn(Holding holding, List<Holding> all, Candidate least) {
+    /**
+     * The highest of the member's head, its lock and {@code least}. As in a view change, retired keys prove nothing of a later epoch.
+     * But a head that outranks the lock says nothing against it, and may be one that a liar never supplies (P1).
+     */
+    private Candidate highestIn(Holding holding, List<Holding> all, Candidate least) {
         CertifiedHeader head = holding.claim.head();
         LockChain lock = holding.claim.lock();
         Candidate highest = head == null ? least : least.orHigher(Candidate.of(head));
@@ -553,12 +581,19 @@ public final class RecoveryPlanner {
         boolean isHonoured = last.epoch() <= holding.claim.lockKeysThrough()
                 && all.stream()
                         .flatMap(other -> Stream.ofNullable(other.claim.head()))
+                        .filter(other -> !other.certificate()
+                                .leaf()
+                                .outranks(lock.proof().leaf()))
                         .allMatch(other -> other.header().epoch() <= holding.claim.lockKeysThrough())
                 && all.stream()
                         .flatMap(other -> Stream.of(other.claim.head(), other.supplied))
                         .noneMatch(proof ->
-                                proof != null && refutes(proof.certificate().leaf(), lock));
-        return isHonoured ? highest.orHigher(new Candidate(lock.proof().leaf(), last.governanceHeight())) : highest;
+                                proof != null && refutes(proof.certificate().leaf(), lock))
+                && rankedReceipts.getOrDefault(last.partition(), List.of()).stream()
+                        .noneMatch(leaf -> refutes(leaf, lock));
+        return isHonoured
+                ? highest.orHigher(new Candidate(lock.proof().leaf(), last.governanceHeight(), last.epoch()))
+                : highest;
     }
 
     /**

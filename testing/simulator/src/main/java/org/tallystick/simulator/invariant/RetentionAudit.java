@@ -24,14 +24,21 @@ import org.tallystick.simulator.world.World;
 final class RetentionAudit {
     private final World world;
     private final MessageRecord messageRecord;
-    private final Catalog catalog;
+    private final SimulatedMembers founders;
+    private Catalog catalog;
     private long leastDateErrorMillis;
     private long greatestDateErrorMillis;
 
     RetentionAudit(World world, SimulatedMembers founders, MessageRecord messageRecord) {
         this.world = world;
         this.messageRecord = messageRecord;
+        this.founders = founders;
         catalog = new Catalog(founders.roster());
+    }
+
+    void onDecisionsLost() {
+        catalog = new Catalog(founders.roster());
+        messageRecord.log(Catalog.GOVERNANCE_PARTITION).forEach(catalog::apply);
     }
 
     void onHonestClock(long dateMillis) {
@@ -55,6 +62,10 @@ final class RetentionAudit {
                         && describes(checkpoint.here(), before)
                         && describes(checkpoint.start(), before),
                 () -> TraceFormat.batch(batch) + " holds " + checkpoint);
+        Invariant.NOTHING_IS_DROPPED_EARLY.require(
+                batch.partition() != Catalog.GOVERNANCE_PARTITION
+                        || checkpoint.start().height() == 0,
+                () -> TraceFormat.batch(batch) + " trims the governance log");
         checkTrim(batch, before, (int) checkpoint.start().height());
         List<SequenceEntry> rows = SequenceModel.after(before);
         checkpoint.removal().rows().stream()
