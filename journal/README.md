@@ -172,6 +172,7 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-ci-2](bug-ci-2.md) | CI-2: killing several nodes at once deadlocked the benchmark, and keepers then killed strangers |
 | [bug-ci-3](bug-ci-3.md) | CI-3: one time in ten, a subscriber left a tampering member without naming it |
 | [bug-ci-10](bug-ci-10.md) | CI-10: a reader left a stale member as frozen, and the test of that lie failed |
+| [bug-ci-11](bug-ci-11.md) | CI-11: a liar that had lost its partitions could not smuggle, and the test of that lie failed |
 | [bug-con-1](bug-con-1.md) | CON-1: a wiped member voted again in a partition that it had forgotten |
 | [bug-con-2](bug-con-2.md) | CON-2: one liar stalled the group with messages that each held the replica's thread for seconds |
 | [bug-con-3](bug-con-3.md) | CON-3: after a recovery, no node could catch up across a trim point |
@@ -278,6 +279,8 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-core-18](bug-new-core-18.md) | NEW-CORE-18: a head that a liar never supplied made the plan drop an honest member's lock |
 | [bug-new-core-19](bug-new-core-19.md) | NEW-CORE-19: a plan hid a loss that a receipt proved |
 | [bug-new-core-20](bug-new-core-20.md) | NEW-CORE-20: a lost branch of the governance log passed for one that has the roster's last change |
+| [bug-new-core-21](bug-new-core-21.md) | NEW-CORE-21: a liar could put a rebuilt node back on the lost branch of the governance log, every time |
+| [bug-new-core-22](bug-new-core-22.md) | NEW-CORE-22: a liar can lead another group's running nodes onto a lost branch of the governance log (open) |
 | [bug-new-disks-1](bug-new-disks-1.md) | NEW-DISKS-1: two failed reads at a start made a node forget its last votes, and not know it |
 | [bug-new-disks-2](bug-new-disks-2.md) | NEW-DISKS-2: two failed reads made an archive pass or a move destroy a good copy |
 | [bug-new-disks-4](bug-new-disks-4.md) | NEW-DISKS-4: the scrub skipped the journal's frames |
@@ -307,12 +310,13 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-operator-4](bug-new-operator-4.md) | NEW-OPERATOR-4: a node that had reported could start from a new disk if its configuration's folder could not be written |
 | [bug-new-operator-5](bug-new-operator-5.md) | NEW-OPERATOR-5: a node that was far behind was shown as current |
 | [bug-new-operator-6](bug-new-operator-6.md) | NEW-OPERATOR-6: `poll` told of only 64 partitions that had stopped |
+| [bug-new-operator-7](bug-new-operator-7.md) | NEW-OPERATOR-7: an app that may not read a topic was told that too few members had answered |
 | [bug-new-progress-1](bug-new-progress-1.md) | NEW-PROGRESS-1: a leader with a slow line kept its partitions for good |
 | [bug-new-progress-2](bug-new-progress-2.md) | NEW-PROGRESS-2: one liar could push records out of a topic with a size limit, with no right to publish there |
 | [bug-new-progress-3](bug-new-progress-3.md) | NEW-PROGRESS-3: one app could stretch honest nodes' timeouts to seconds |
 | [bug-new-progress-4](bug-new-progress-4.md) | NEW-PROGRESS-4: a member on a narrow line fetched mostly copies while it caught up |
 | [bug-new-progress-5](bug-new-progress-5.md) | NEW-PROGRESS-5: an honest leader was accused for a slice that it had inherited and shown itself |
-| [bug-new-progress-6](bug-new-progress-6.md) | NEW-PROGRESS-6: on a very slow line a publisher never gets a large message out |
+| [bug-new-progress-6](bug-new-progress-6.md) | NEW-PROGRESS-6: on a very slow line a publisher never got a large message out |
 | [bug-new-progress-7](bug-new-progress-7.md) | NEW-PROGRESS-7: a censoring leader outlasts an ID that has under about 6 s to live |
 | [bug-new-progress-8](bug-new-progress-8.md) | NEW-PROGRESS-8: a liar can overrun its share of the disks by the locks of the last minutes |
 | [bug-new-progress-9](bug-new-progress-9.md) | NEW-PROGRESS-9: two spammers raise the p99 by about 1.6 times, where the story allows 1.5 |
@@ -322,6 +326,7 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-publishing-1](bug-new-publishing-1.md) | NEW-PUBLISHING-1: two governance commands of one client could share a slice |
 | [bug-new-sim-1](bug-new-sim-1.md) | NEW-SIM-1: a recovery did not excuse a node whose clock had been ahead |
 | [bug-new-sim-2](bug-new-sim-2.md) | NEW-SIM-2: recoveries could trim the governance log, and every empty node then crashed |
+| [bug-new-sim-3](bug-new-sim-3.md) | NEW-SIM-3: a subscriber was told that it had diverged, though nothing was lost |
 | [bug-ops-1](bug-ops-1.md) | OPS-1: one member's apps could run a node out of memory by pinging and not reading |
 | [bug-ops-3](bug-ops-3.md) | OPS-3: `tally subscribe --group` skipped messages, and exited 0 |
 | [bug-ops-7](bug-ops-7.md) | OPS-7: "Too few members answered" just after a topic was created |
