@@ -18,3 +18,5 @@ failure forgets both, so the next save takes over again and reads what is there.
 **Cost.** A save after a failure costs a takeover: two quorum reads and one more write.
 
 **Second reading.** By reading, a save that races with `close()` can only fail, and the next takes over again. No path writes on from remembered bookmarks with another publisher.
+
+A further reading found that a commit can cross a first save: see [NEW-KAFKA-11](bug-new-kafka-11.md).

@@ -90,7 +90,7 @@ public final class GroupTable implements Encodable {
 
     /** Returns false, and changes nothing, if the table has no room for them. No other group ever makes way. */
     public boolean put(String group, Bookmarks bookmarks) {
-        var row = new Row(TIME_OF_THIS_WRITE, bookmarks.encode());
+        var row = new Row(TIME_OF_THIS_WRITE, bookmarks.plain().encode());
         Row before = rows.get(group);
         int growth = row.bytes(group) - (before == null ? 0 : before.bytes(group));
         if (growth > MAX_BYTES - bytes) {

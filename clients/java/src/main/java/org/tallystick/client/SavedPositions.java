@@ -26,7 +26,7 @@ import org.tallystick.ledger.governance.Topic;
  * the same credential, has the same ones. One process at a time should save them. Thread-safe.
  *
  * <p>They are saved in a register of their own, while the gateway commits to a {@link GroupTable}. Both read both, and go on
- * from the one that was written last.
+ * from the one that was written last in each partition.
  */
 public final class SavedPositions implements AutoCloseable {
     private final TallyClient client;
@@ -58,7 +58,7 @@ public final class SavedPositions implements AutoCloseable {
     }
 
     public CompletableFuture<Bookmarks> load() {
-        return committed().thenCombine(loadOwn(), Bookmarks::unlessFollowedBy);
+        return committed().thenCombine(loadOwn(), Bookmarks::unlessFollowedBy).thenApply(Bookmarks::plain);
     }
 
     /** Leaves out what a Kafka consumer group has committed since. It is for the gateway, which knows that. */
@@ -227,8 +227,8 @@ public final class SavedPositions implements AutoCloseable {
         Bookmarks all = known.bookmarks
                 .with(starts)
                 .with(known.bookmarks.byPartition())
-                .with(newer)
-                .asNextNativeSave();
+                .asNextNativeSave()
+                .withSaved(newer);
         return register.send(known.publisher, all.encode()).thenApply(receipt -> new Held(known.publisher, all));
     }
 

@@ -3,6 +3,7 @@ package org.tallystick.client.model;
 import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
@@ -18,8 +19,10 @@ import org.tallystick.ledger.roster.Names;
  *
  * @param nativeSaves how many saves of native readers it follows. They and the gateway write in different places, and this shows
  *     which of the two wrote last
+ * @param savedBy which of those saves set each partition's. One that a reader has only copied from the group's commits is not in it
  */
-public record Bookmarks(Map<TopicPartition, Bookmark> byPartition, long nativeSaves) implements Encodable {
+public record Bookmarks(Map<TopicPartition, Bookmark> byPartition, long nativeSaves, Map<TopicPartition, Long> savedBy)
+        implements Encodable {
     public static final Bookmarks NONE = new Bookmarks(Map.of(), 0);
     public static final int MAX_NOTE_BYTES = 4096;
     private static final int FORMAT = 2;
@@ -46,27 +49,52 @@ public record Bookmarks(Map<TopicPartition, Bookmark> byPartition, long nativeSa
 
     public Bookmarks {
         byPartition = Map.copyOf(byPartition);
+        savedBy = Map.copyOf(savedBy);
+    }
+
+    public Bookmarks(Map<TopicPartition, Bookmark> byPartition, long nativeSaves) {
+        this(byPartition, nativeSaves, Map.of());
     }
 
     public Bookmarks with(Map<TopicPartition, Bookmark> newer) {
         var all = new HashMap<>(byPartition);
         all.putAll(newer);
-        return new Bookmarks(all, nativeSaves);
+        return new Bookmarks(all, nativeSaves, savedBy);
     }
 
     public Bookmarks asNextNativeSave() {
-        return new Bookmarks(byPartition, nativeSaves + 1);
+        return new Bookmarks(byPartition, nativeSaves + 1, savedBy);
     }
 
-    /** What a group has committed stands, unless a native reader of its name has saved since. */
+    /** Like {@link #with}, for those that the latest native save sets. */
+    public Bookmarks withSaved(Map<TopicPartition, Bookmark> newer) {
+        var saves = new HashMap<>(savedBy);
+        newer.keySet().forEach(partition -> saves.put(partition, nativeSaves));
+        return new Bookmarks(with(newer).byPartition, nativeSaves, saves);
+    }
+
+    /** Without what only a native reader's own register needs. */
+    public Bookmarks plain() {
+        return new Bookmarks(byPartition, nativeSaves);
+    }
+
+    /**
+     * What a group has committed in a partition stands, unless a native reader of its name has saved that partition since. The
+     * reader's copies of the others may be older than a commit, because nothing orders a commit and a reader's first save.
+     */
     public Bookmarks unlessFollowedBy(Bookmarks savedNatively) {
-        return savedNatively.nativeSaves > nativeSaves ? savedNatively : this;
+        if (savedNatively.nativeSaves <= nativeSaves) {
+            return this;
+        }
+        var standing = new HashMap<>(byPartition);
+        standing.keySet().removeIf(partition -> savedNatively.savedBy.getOrDefault(partition, 0L) > nativeSaves);
+        return savedNatively.with(standing);
     }
 
     public static Bookmarks decode(byte[] bytes) {
         return ByteReader.decode(bytes, in -> {
             MalformedException.require(in.u8() == FORMAT, "these are not bookmarks, or a later release wrote them");
-            var all = new HashMap<TopicPartition, Bookmark>();
+            var all = new LinkedHashMap<TopicPartition, Bookmark>();
             in.list(
                             Limits.MIB,
                             entry -> Map.entry(
@@ -76,21 +104,31 @@ public record Bookmarks(Map<TopicPartition, Bookmark> byPartition, long nativeSa
                                             entry.optional(ChainHead::read),
                                             entry.string(MAX_NOTE_BYTES))))
                     .forEach(entry -> all.put(entry.getKey(), entry.getValue()));
-            return new Bookmarks(all, in.u64());
+            long nativeSaves = in.u64();
+            var savedBy = new HashMap<TopicPartition, Long>();
+            if (in.remaining() > 0) {
+                all.keySet().forEach(partition -> savedBy.put(partition, in.u64()));
+                savedBy.values().removeIf(save -> save == 0);
+            }
+            return new Bookmarks(all, nativeSaves, savedBy);
         });
     }
 
     @Override
     public void write(ByteWriter out) {
         out.u8(FORMAT).u32(byPartition.size());
-        byPartition.entrySet().stream()
+        var entries = byPartition.entrySet().stream()
                 .sorted(Map.Entry.comparingByKey(
                         Comparator.comparing(TopicPartition::topic).thenComparingInt(TopicPartition::partition)))
-                .forEachOrdered(entry -> out.string(entry.getKey().topic())
-                        .u32(entry.getKey().partition())
-                        .i64(entry.getValue().nextOffset())
-                        .optional(entry.getValue().batch())
-                        .string(entry.getValue().note()));
+                .toList();
+        entries.forEach(entry -> out.string(entry.getKey().topic())
+                .u32(entry.getKey().partition())
+                .i64(entry.getValue().nextOffset())
+                .optional(entry.getValue().batch())
+                .string(entry.getValue().note()));
         out.i64(nativeSaves);
+        if (!savedBy.isEmpty()) {
+            entries.forEach(entry -> out.i64(savedBy.getOrDefault(entry.getKey(), 0L)));
+        }
     }
 }
