@@ -1,7 +1,11 @@
 package org.tallystick.gateway.admin;
 
+import java.util.ArrayList;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
@@ -34,6 +38,7 @@ import org.tallystick.gateway.fetch.ReceiptTopics;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.KafkaErrors;
+import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.TopicCreationRules;
 import org.tallystick.ledger.log.Retention;
@@ -43,7 +48,22 @@ public final class TopicAdmin {
     private static final String DELETE = TopicConfig.CLEANUP_POLICY_DELETE;
     private static final byte SET_FOR_TOPIC = DescribeConfigsResponse.ConfigSource.TOPIC_CONFIG.id();
 
-    private record Verdict(boolean exists, @Nullable String objection) {}
+    /** What a dry run has found, by the topics' names. */
+    private record Verdicts(Set<String> existing, Map<String, String> objections, boolean possiblyStale) {
+        boolean exists(String topic) {
+            if (existing.contains(topic)) {
+                return true;
+            }
+            if (possiblyStale) {
+                throw new TimeoutException("Too few members answered to tell whether the topic could be created.");
+            }
+            if (objections.containsKey(topic)) {
+                throw new PolicyViolationException(
+                        "Topic '" + topic + "' cannot be created: " + objections.get(topic) + ".");
+            }
+            return false;
+        }
+    }
 
     private TopicAdmin() {}
 
@@ -62,10 +82,10 @@ public final class TopicAdmin {
     }
 
     public static CompletableFuture<CreateTopicsResponseData> create(GatewayApp app, CreateTopicsRequest request) {
+        CompletableFuture<Verdicts> dryRun = request.data().validateOnly() ? dryRun(app, request) : null;
         return Futures.forEach(
                         request.data().topics(),
-                        asked -> Futures.attempt(() -> create(
-                                        app, commandOf(asked), request.data().validateOnly()))
+                        asked -> Futures.attempt(() -> create(app, commandOf(asked), dryRun))
                                 .exceptionally(error -> {
                                     ApiException cause = KafkaErrors.asKafkas(error);
                                     return new CreatableTopicResult()
@@ -78,13 +98,13 @@ public final class TopicAdmin {
     }
 
     private static CompletableFuture<CreatableTopicResult> create(
-            GatewayApp app, CreateTopic command, boolean isDryRun) {
+            GatewayApp app, CreateTopic command, @Nullable CompletableFuture<Verdicts> dryRun) {
         var result = new CreatableTopicResult()
                 .setNumPartitions(command.partitionCount())
                 .setReplicationFactor((short) app.client().roster().members().size())
                 .setErrorMessage(null);
-        CompletableFuture<Boolean> existed = isDryRun
-                ? dryRun(app, command)
+        CompletableFuture<Boolean> existed = dryRun != null
+                ? dryRun.thenApply(verdicts -> verdicts.exists(command.name()))
                 : app.client().createTopic(command).thenApply(creation -> {
                     result.setTopicId(ClusterMetadata.idOf(creation.topic(), false));
                     return creation.alreadyExisted();
@@ -97,25 +117,27 @@ public final class TopicAdmin {
         });
     }
 
-    /** Applies the members' own rules. Completes with whether the topic exists. */
-    private static CompletableFuture<Boolean> dryRun(GatewayApp app, CreateTopic command) {
+    /** Applies the members' own rules, to all of the request's topics together. */
+    private static CompletableFuture<Verdicts> dryRun(GatewayApp app, CreateTopicsRequest request) {
+        var commands = new ArrayList<CreateTopic>();
+        for (CreatableTopic asked : request.data().topics()) {
+            try {
+                commands.add(commandOf(asked));
+            } catch (ApiException | MalformedException _) {
+                // It gets this error as its answer, and takes nothing from the others.
+            }
+        }
         return app.client()
                 .governance()
-                .read(catalog -> new Verdict(
-                        catalog.topic(command.name()).isPresent(),
-                        TopicCreationRules.byApp(command, app.id(), catalog).objection()))
-                .thenApply(result -> {
-                    Verdict verdict = result.value();
-                    if (!verdict.exists && result.possiblyStale()) {
-                        throw new TimeoutException(
-                                "Too few members answered to tell whether the topic could be created.");
-                    }
-                    if (!verdict.exists && verdict.objection != null) {
-                        throw new PolicyViolationException(
-                                "Topic '" + command.name() + "' cannot be created: " + verdict.objection + ".");
-                    }
-                    return verdict.exists;
-                });
+                .read(catalog -> new Verdicts(
+                        commands.stream()
+                                .map(CreateTopic::name)
+                                .filter(name -> catalog.topic(name).isPresent())
+                                .collect(Collectors.toSet()),
+                        TopicCreationRules.objectionsTo(commands, app.id(), catalog),
+                        false))
+                .thenApply(result ->
+                        new Verdicts(result.value().existing, result.value().objections, result.possiblyStale()));
     }
 
     /** Every member holds every partition, so the replication factor is not looked at. */

@@ -1,7 +1,9 @@
 package org.tallystick.ledger.governance;
 
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +54,25 @@ public final class TopicCreationRules {
         }
         return ChangeEffect.impossible(excess(command, member, catalog) + ", which "
                 + MotionEffect.of(List.of(), catalog).whoCanGrant() + " can raise");
+    }
+
+    /** Why each would be refused, by name, if the app sent them in this order. Those before it count towards its member's limits. */
+    public static Map<String, String> objectionsTo(List<CreateTopic> commands, AppId app, Catalog catalog) {
+        var objections = new HashMap<String, String>();
+        TopicTable.Holdings held = null;
+        for (CreateTopic command : commands) {
+            String objection = byApp(command, app, catalog).objection();
+            if (objection == null) {
+                String owner = catalog.roster().memberName(app.member());
+                held = held == null ? catalog.topicTable().heldBy(owner) : held;
+                objection = excess(command, owner, held, catalog);
+                held = objection == null ? held.plus(isCommon(command, owner), command.partitionCount()) : held;
+            }
+            if (objection != null) {
+                objections.put(command.name(), objection);
+            }
+        }
+        return objections;
     }
 
     static ChangeEffect byMotion(CreateTopic command, Catalog catalog) {
@@ -114,10 +135,19 @@ public final class TopicCreationRules {
                 .orElse(null);
     }
 
+    private static boolean isCommon(CreateTopic command, String owner) {
+        return !command.name().startsWith(owner + ".");
+    }
+
     /** The limit that the topic would break, or null. */
     private static @Nullable String excess(CreateTopic command, String owner, Catalog catalog) {
-        boolean isCommon = !command.name().startsWith(owner + ".");
-        TopicTable.Holdings after = catalog.topicTable().heldBy(owner).plus(isCommon, command.partitionCount());
+        return excess(command, owner, catalog.topicTable().heldBy(owner), catalog);
+    }
+
+    private static @Nullable String excess(
+            CreateTopic command, String owner, TopicTable.Holdings held, Catalog catalog) {
+        boolean isCommon = isCommon(command, owner);
+        TopicTable.Holdings after = held.plus(isCommon, command.partitionCount());
         // All groups draw on the same partition IDs, so beyond this many the shares would add up to more than there are
         // (P9).
         int groups = Math.min(
