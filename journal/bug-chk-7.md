@@ -10,7 +10,7 @@ a second time would avoid the question, but allows one batch in each back-off of
 **Fix.** `EarlierEpoch` compares the first batch of a new epoch with the producer's last slices. It gets their headers from the log, by sending a record under numbers that are proven to be taken. So it works after a restart,
 and for an app that may not read. An equal batch fails with an error that gives its offset in the log. The producer raises its epoch again, and the next batch is compared, until one is new.
 
-**What it does not cover.** A slice that has been trimmed, or whose ID has expired. And the very first batch of an epoch from a client that gives no name, which none of those tested renumbers.
+**What it did not cover.** A slice that has been trimmed ([NEW-KAFKA-6](bug-new-kafka-6.md)), one whose ID has expired, and the first batch of an epoch from a client that gives no name ([NEW-KAFKA-7](bug-new-kafka-7.md)). All are fixed.
 
 **Test.** `RenumberedBatchTest`, on real processes, with and without a restart. The first case, with the real Java client behind a proxy that loses answers, was run again: B was logged once, and failed with that error.
 

@@ -13,3 +13,5 @@
 **Cost.** One more question to a quorum when the answer is "none".
 
 **Second reading.** By reading only: an answer of "none" was true when the first query was answered. Nothing was found.
+
+**Without the fix.** With it reverted, the test failed: 193 of 200 look-ups found a record.

@@ -10,3 +10,5 @@
 **Test.** `RevokedGatewayTest`, on real processes.
 
 **Cost.** In an outage the gateway has one more question to the members open.
+
+**Second reading.** By reading only: a batch that was under way at the revocation gets a timeout first, and the final error only when it is sent again. An interrupted consumer starts again and meets the kept revocation. Nothing was found.

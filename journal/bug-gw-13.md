@@ -12,3 +12,5 @@ Until then such a consumer is told of a rebalance, and may commit what it has re
 **Cost.** A change of a group's members takes a write of the claim, and each write has 32 more bytes for each consumer. Only 8,192 of an app's consumers are listed. A consumer that dies with the gateway holds its group up for its session timeout.
 
 **Second reading.** By reading: the note is compared at each tick and written only after a change, it takes no further ID, and the largest write fits the register. A group that awaited its consumers took a commit from outside: see [NEW-KAFKA-4](bug-new-kafka-4.md).
+
+**Without the fix.** With the reading of the earlier gateway's consumers taken out, `GroupOwnershipTest` failed: 450 records were handed to both.

@@ -9,3 +9,5 @@
 **Test.** `DescribeManyGroupsTest`, on real processes.
 
 **Cost.** None.
+
+**Second reading.** On real processes Kafka's admin client described 10,000 groups in 10 s, and 50,000 in 21 s. Each group still takes a question to a quorum. 100,000 were not tried.

@@ -9,3 +9,5 @@
 **Test.** `FailBackTest`, with kcat and the Java client on real processes.
 
 **Cost.** None.
+
+**Second reading.** librdkafka and kafkajs, with producers and groups, [followed a gateway back and forth between two addresses](kafka-clients-through-faults.md). Nothing was found in the fix.

@@ -11,3 +11,5 @@
 **Tests.** `ReceiptsWithTheHomeDownTest`, in the simulator, and `HandoverLogTest#aSuccessorReadsManyPagesInFewRoundsAndKeepsTheirOrder`. The first case, `TakeoverWithHomeDownTest` on real processes, was run again and passed. It is too long to keep.
 
 **Cost.** None.
+
+**Second reading.** By reading only: the pages keep their order, and a page that cannot be read fails the takeover, which is tried again. The bound on their number can drop a run that is still needed: see [NEW-KAFKA-14](bug-new-kafka-14.md).

@@ -12,3 +12,5 @@ A batch that was sent in the first half of the ID's life is by then past the lon
 **Cost.** One more question to a quorum before such a batch.
 
 **Second reading.** By reading only, together with GW-R3: every path that sends under an uncertain run in the second half of its ID's life notes that first, and the run ends only before a batch that is not so noted. The rewritten test passed again on real processes.
+
+It failed for an app that may not read the topic: see [NEW-KAFKA-9](bug-new-kafka-9.md).

@@ -14,7 +14,7 @@ Timestamps are no longer set aside in any epoch but the first ([GW-2](bug-gw-2.m
 
 Waiting for the old ID to expire would also have done for the third, but stops the producer for up to 30 minutes.
 
-**What it does not cover.** A slice that has been trimmed leaves nothing to compare with. That is the open bug NEW-KAFKA-6, which `RenumberedBatchTest#norAreTheyOnceTheyAreTrimmed` shows.
+**What it did not cover.** A slice that has been trimmed ([NEW-KAFKA-6](bug-new-kafka-6.md)), and a second restart before the numbers are decided ([NEW-KAFKA-8](bug-new-kafka-8.md)). Both are fixed.
 
 **Tests.** Four more in `RenumberedBatchTest`, each of which failed before. The first way was not provoked with librdkafka itself.
 

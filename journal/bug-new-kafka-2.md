@@ -9,3 +9,5 @@
 **Test.** `SleeperInATrimmedPartitionTest#aNewBatchUnderTheNumbersOfATrimmedOneIsNotAcknowledged`, on real processes.
 
 **Cost.** Such a producer must be restarted, also if its batch was a true retry. It already had to be where the first batch is still in the log.
+
+**Second reading.** A real kafkajs producer stopped at a true retry that the gateway could have known: see [NEW-KAFKA-10](bug-new-kafka-10.md). By reading, a contested run could acknowledge a trimmed stranger for any client: see [NEW-KAFKA-8](bug-new-kafka-8.md).

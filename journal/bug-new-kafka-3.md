@@ -10,3 +10,5 @@ It would have skipped the new branch's records below that offset.
 **Test.** `FetchBuffersTest#evenIfItHasPausedThePartitionMeanwhile`. The dropping of the messages has no test.
 
 **Cost.** None.
+
+**Second reading.** By reading only: the mark survives an interruption of the subscriber, every error that is answered, and a fetch at any offset that the buffer had held. Nothing was found.

@@ -10,3 +10,5 @@ The consumers were still reading, and their next commit would have undone the co
 **Test.** `AwaitedConsumersTest#nobodyFromOutsideResetsTheOffsetsOfItsGroup`.
 
 **Cost.** If the consumers died with the gateway, a reset is refused until their sessions have timed out, as with Kafka.
+
+**Second reading.** By reading only: a commit from outside is refused for as long as any consumer is awaited or has joined, and the awaited ones are loaded before any request is routed. Such a group is still *described* as empty, so a tool learns of the consumers only from that refusal.

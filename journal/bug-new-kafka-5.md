@@ -10,3 +10,5 @@ It was an app that may not read the topic. An outage during that read takes the 
 **Test.** `KafkajsRetryTest#andTheNextGatewayRecognisesThatOneToo`, which failed for this reason alone.
 
 **Cost.** None.
+
+**Second reading.** By reading only: every place that classifies an error of a batch goes through `causeOf`, or takes it unwrapped from `BatchOutcome`. Nothing was found.

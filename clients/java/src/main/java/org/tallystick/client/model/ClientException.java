@@ -2,9 +2,13 @@ package org.tallystick.client.model;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.SequenceEntry;
+import org.tallystick.ledger.proof.FinalSequenceProof;
 import org.tallystick.ledger.proof.SequenceProof;
 import org.tallystick.ledger.proof.SliceProof;
 
@@ -81,6 +85,23 @@ public final class ClientException extends RuntimeException {
     /** Stands in for {@link #evidence} or a receipt once the slice has expired. */
     public Optional<SequenceProof> expiredEvidence() {
         return proof instanceof SequenceProof sequence ? Optional.of(sequence) : Optional.empty();
+    }
+
+    /** For {@link Failure#ID_EXPIRED}, a certified time that the partition has reached. The next ID must expire after it. */
+    public OptionalLong certifiedTimeMillis() {
+        return proof instanceof FinalSequenceProof absence
+                ? OptionalLong.of(absence.checkpoint().batch().header().timeMillis())
+                : OptionalLong.empty();
+    }
+
+    /** For {@link Failure#ID_EXPIRED} of that ID, the first sequence number that it never used in the partition. */
+    public OptionalLong finalSequence(PublisherId publisher) {
+        return proof instanceof FinalSequenceProof absence
+                ? OptionalLong.of(absence.rows()
+                        .entryOf(publisher)
+                        .map(SequenceEntry::nextSequence)
+                        .orElse(0L))
+                : OptionalLong.empty();
     }
 
     /** For {@link Failure#DIVERGED}, the position that the log does not hold. */

@@ -2,11 +2,14 @@ package org.tallystick.gateway.produce;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnknownServerException;
+import org.tallystick.client.Publisher;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Content;
 import org.tallystick.client.model.Header;
@@ -18,7 +21,6 @@ import org.tallystick.gateway.wire.VerifiedHeaders;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Records;
-import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.SliceProof;
 
 /**
@@ -29,64 +31,125 @@ import org.tallystick.ledger.proof.SliceProof;
  * batch is most likely a renumbered one, but it could be new. Logging it could double it and acknowledging it could lose it, so it
  * fails, with an error that says where the log holds it. The producer then raises its epoch again, and the next is compared.
  *
- * <p>It asks the log, so it knows what earlier gateways have sent too. The producer's thread does all.
- *
- * @param runs the producer's last ones, oldest first
- * @param largestBatchBytes of those that were sent under them
+ * <p>It asks the log, so it knows what earlier gateways have sent too. What the log has trimmed is compared with this process's {@link
+ * RecentBatches}. If neither has it, any batch could be a renumbered one, so batches fail until as many have as could be. The
+ * producer's thread does all.
  */
-record EarlierEpoch(
-        TopicPartition partition, List<SequenceRun> runs, int largestBatchBytes, SharedIds ids, Executor thread) {
-    private static final int BATCHES_IN_FLIGHT = 5;
+final class EarlierEpoch {
+    private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
 
     /** Its header is one that no producer's record keeps, so it is always in conflict. */
     private static final List<Content> PROBE =
             List.of(new Content(null, null, List.of(new Header(VerifiedHeaders.PROBE, null)), null));
 
+    /** No ID comes this far, so nothing is ever logged under it. */
+    private static final long BEYOND_ALL = 1L << 60;
+
     /**
-     * Fails if the log holds the batch, or its beginning.
+     * @param next the first number of an ID from which the log holds nothing
+     * @param isFinal whether it never will
+     */
+    private record Reach(long next, boolean isFinal) {}
+
+    private final TopicPartition partition;
+    private final List<SequenceRun> runs;
+    private final int largestBatchBytes;
+    private final RecentBatches recent;
+    private final SharedIds ids;
+    private final Executor thread;
+
+    /** The batches that have failed because nothing was left to compare them with. Each counts once, however often it comes. */
+    private final RecentBatches doubted = new RecentBatches();
+
+    /**
+     * @param runs the producer's last ones, oldest first
+     * @param largestBatchBytes of those that were sent under them
+     */
+    EarlierEpoch(
+            TopicPartition partition,
+            List<SequenceRun> runs,
+            int largestBatchBytes,
+            RecentBatches recent,
+            SharedIds ids,
+            Executor thread) {
+        this.partition = partition;
+        this.runs = runs;
+        this.largestBatchBytes = largestBatchBytes;
+        this.recent = recent;
+        this.ids = ids;
+        this.thread = thread;
+    }
+
+    /**
+     * Fails if the log holds the batch or its beginning, or may have held it.
      *
+     * @param arrivedAtMillis when the producer sent it, which in an outage is long ago
      * @return if the last run may have slices that are yet to be logged, a run for the new epoch that begins at their place
      */
-    CompletableFuture<Optional<SequenceRun>> requireNotLogged(IncomingBatch batch, long position) {
+    CompletableFuture<Optional<SequenceRun>> requireNotLogged(
+            IncomingBatch batch, long position, long arrivedAtMillis) {
         SequenceRun last = runs.getLast();
-        if (hasExpired(last)) {
+        if (!ids.mayComeAgain(last, arrivedAtMillis)) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
         var sought = new Sought(
-                batch.sender(),
+                batch,
+                arrivedAtMillis,
                 batch.contents().stream()
                         .map(content -> Records.hashOf(content.encode(PublisherOptions.DEFAULT.compression())))
                         .toList());
         // Any two slices of one batch that follow each other count for more than 1 MiB.
-        int slices = BATCHES_IN_FLIGHT * (1 + 2 * largestBatchBytes / Limits.MIB) + 1;
-        return endOf(last)
-                .thenCompose(end -> searchBelow(sought, runs.size() - 1, end, slices)
-                        .thenApply(_ -> last.isOpen()
-                                ? Optional.of(
-                                        new SequenceRun(last.id, position, Math.max(end, last.firstSequence), false))
-                                : Optional.empty()));
+        int slices = RecentBatches.IN_FLIGHT * (1 + 2 * largestBatchBytes / Limits.MIB) + 1;
+        return searchRun(sought, runs.size() - 1, slices)
+                .thenApply(reach -> last.isOpen() && !reach.isFinal
+                        ? Optional.of(
+                                SequenceRun.contesting(last.id, position, Math.max(reach.next, last.firstSequence)))
+                        : Optional.empty());
     }
 
-    /** An ID outlives by the longest delivery timeout the time in which new batches take it. */
-    private static boolean hasExpired(SequenceRun run) {
-        return System.currentTimeMillis() > run.id.expiresAtMillis();
+    private CompletableFuture<Reach> searchRun(Sought sought, int index, int slicesLeft) {
+        SequenceRun run = runs.get(index);
+        return ids.isTrimmedPastExpiry(run.id, partition).thenCompose(isGone -> {
+            if (isGone) {
+                requireNotTrimmed(sought, run.endPosition());
+                return CompletableFuture.completedFuture(new Reach(0, true));
+            }
+            return reachOf(run.id).thenCompose(reach -> {
+                long end = run.isOpen() ? reach.next : Math.min(reach.next, run.sequenceAt(run.endPosition()));
+                return searchBelow(sought, index, end, slicesLeft).thenApply(_ -> reach);
+            });
+        });
     }
 
-    /** The first number from which the log holds nothing of the run. */
-    private CompletableFuture<Long> endOf(SequenceRun run) {
-        return Futures.on(thread, ids.publisherOf(run.id).nextSequence(partition))
-                .thenApply(next -> run.isOpen() ? next : Math.min(next, run.sequenceAt(run.endPosition())));
+    /** Members forget an expired ID's latest slice, and would say 0. They prove how far it came to whoever sends under it. */
+    private CompletableFuture<Reach> reachOf(SharedIds.Id id) {
+        Publisher publisher = ids.publisherOf(id);
+        return Futures.on(thread, publisher.nextSequence(partition)).thenCompose(next -> {
+            if (System.currentTimeMillis() <= id.expiresAtMillis()) {
+                return CompletableFuture.completedFuture(new Reach(next, false));
+            }
+            return Futures.on(thread, ids.pin(id, partition, BEYOND_ALL, PROBE).send())
+                    .thenApply(outcome -> {
+                        OptionalLong last = outcome.error() instanceof ClientException known
+                                ? known.finalSequence(publisher.id())
+                                : OptionalLong.empty();
+                        return new Reach(
+                                last.orElseThrow(() -> new TimeoutException(
+                                        "Nothing shows yet how far the producer's earlier epoch came.")),
+                                true);
+                    });
+        });
     }
 
     private CompletableFuture<Void> searchBelow(Sought sought, int index, long sequence, int slicesLeft) {
         SequenceRun run = runs.get(index);
         if (slicesLeft == 0) {
-            return CompletableFuture.completedFuture(null);
+            return DONE;
         }
         if (sequence <= run.firstSequence) {
-            return index == 0 || hasExpired(runs.get(index - 1))
-                    ? CompletableFuture.completedFuture(null)
-                    : endOf(runs.get(index - 1)).thenCompose(end -> searchBelow(sought, index - 1, end, slicesLeft));
+            return index > 0 && ids.mayComeAgain(runs.get(index - 1), sought.arrivedAtMillis)
+                    ? searchRun(sought, index - 1, slicesLeft).thenAccept(_ -> {})
+                    : DONE;
         }
         // The log is proven to hold this number, so the probe is never logged, and fetches the proof of what is.
         return Futures.on(
@@ -94,16 +157,15 @@ record EarlierEpoch(
                 .thenCompose(outcome -> {
                     Throwable error = outcome.error();
                     if (error == null) {
-                        // It has been trimmed.
-                        return CompletableFuture.completedFuture(null);
+                        requireNotTrimmed(sought, run.firstPosition + sequence - run.firstSequence);
+                        return DONE;
                     }
                     if (!(error instanceof ClientException conflict)
                             || conflict.recordHashes().isEmpty()) {
                         throw new CompletionException(error);
                     }
                     SliceProof slice = conflict.evidence().orElseThrow();
-                    SliceHeader header = slice.header();
-                    int found = sought.indexIn(conflict.recordHashes(), header.firstSequence() == run.sequenceAt(0));
+                    int found = sought.indexIn(conflict.recordHashes());
                     if (found >= 0) {
                         throw new UnknownServerException(
                                 "The log holds the first records of this batch, or all of them, from offset "
@@ -111,19 +173,44 @@ record EarlierEpoch(
                                         + " on, so the batch was not logged again. A producer sends logged batches anew when it gives up on an"
                                         + " earlier one. Raise delivery.timeout.ms to make that rarer.");
                     }
-                    return searchBelow(sought, index, header.firstSequence(), slicesLeft - 1);
+                    return searchBelow(sought, index, slice.header().firstSequence(), slicesLeft - 1);
                 });
     }
 
-    /** The batch, as the hashes of its records. */
-    private record Sought(ClientSoftware sender, List<Digest> hashes) {
+    /**
+     * Renumbered batches come before new ones. So once as many batches have failed as can be in flight, or as many records as are
+     * unknown, the next is new.
+     *
+     * @param endPosition the records below it have been trimmed
+     */
+    private void requireNotTrimmed(Sought sought, long endPosition) {
+        int[] checksums = RecentBatches.checksumsOf(sought.batch.contents());
+        if (!recent.holdsBeginningOf(checksums, endPosition) && !doubted.holdsBeginningOf(checksums, doubted.end())) {
+            long fromPosition = runs.stream()
+                    .filter(run -> ids.mayComeAgain(run, sought.arrivedAtMillis))
+                    .mapToLong(run -> run.firstPosition)
+                    .min()
+                    .orElseThrow();
+            if (doubted.isFull() || doubted.end() >= recent.countUnknown(fromPosition, endPosition)) {
+                return;
+            }
+            doubted.add(doubted.end(), checksums);
+        }
+        throw new UnknownServerException(
+                "The log may have taken this batch before, and has trimmed what it took, so the batch was not logged again. A"
+                        + " producer sends logged batches anew when it gives up on an earlier one. Raise delivery.timeout.ms to"
+                        + " make that rarer.");
+    }
+
+    /** @param hashes of the batch's records */
+    private record Sought(IncomingBatch batch, long arrivedAtMillis, List<Digest> hashes) {
         /**
-         * Where in a logged slice the batch begins, or -1. Most clients renumber whole batches, and only behind an earlier one of the
-         * partition. librdkafka does so for any partition's sake, gives up record by record, and cuts what is left into new batches.
+         * Where in a logged slice the batch begins, or -1. The Java client renumbers whole batches. librdkafka gives up record by
+         * record, and cuts what is left into new batches, and so may a client that gives no name.
          */
-        int indexIn(List<Digest> logged, boolean isFirstOfItsEpoch) {
-            if (sender != ClientSoftware.OTHER) {
-                return !isFirstOfItsEpoch && logged.size() <= hashes.size() && beginsAt(0, logged) ? 0 : -1;
+        int indexIn(List<Digest> logged) {
+            if (batch.sender() == ClientSoftware.JAVA) {
+                return logged.size() <= hashes.size() && beginsAt(0, logged) ? 0 : -1;
             }
             return IntStream.range(0, logged.size())
                     .filter(index -> beginsAt(index, logged))

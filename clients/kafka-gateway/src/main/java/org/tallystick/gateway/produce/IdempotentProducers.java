@@ -6,9 +6,12 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.NotEnoughReplicasException;
 import org.apache.kafka.common.errors.OutOfOrderSequenceException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -31,9 +34,11 @@ import org.tallystick.ledger.roster.Names;
 
 /** One app's idempotent producers, and their {@link SequenceRun}s in the handover log. Any thread may call it, and the claim's does the work. */
 final class IdempotentProducers implements ProducerState.Runs {
-    /** At about 1 KiB each, a sixteenth of the heap. Beyond it, those that have been idle the longest are forgotten early. */
+    /** At about 1 KiB each, a sixteenth of the heap. Beyond it, newcomers wait for room. */
     private static final long MAX_STATES =
             Math.min(HandoverLog.MAX_ENTRIES / 2, Runtime.getRuntime().maxMemory() / 16 / Limits.KIB);
+
+    private static final long RECENT_BATCHES_BYTES = Runtime.getRuntime().maxMemory() / 32;
 
     private record Key(long producerId, TopicPartition partition) {}
 
@@ -46,9 +51,13 @@ final class IdempotentProducers implements ProducerState.Runs {
     private final SharedIds ids;
     private final Doubts doubts;
     private final TriedStamps stamps;
+    private final RecentBatches.Room room = new RecentBatches.Room(RECENT_BATCHES_BYTES);
 
     /** The one that was used the longest ago comes first. */
     private final Map<Key, ProducerState> states = new LinkedHashMap<>(16, 0.75f, true);
+
+    /** Those for which there is no room yet. Nothing of theirs has been sent, but their next batch must not pass for their first. */
+    private final SequencedMap<Key, ProducerState> waiting = new LinkedHashMap<>(16, 0.75f, true);
 
     private CompletableFuture<Void> inherited = CompletableFuture.failedFuture(new IllegalStateException());
     private long runCount;
@@ -58,7 +67,7 @@ final class IdempotentProducers implements ProducerState.Runs {
         this.claim = claim;
         this.thread = thread;
         this.idle = idle;
-        this.ids = new SharedIds(app.client(), claim, thread, idle);
+        this.ids = new SharedIds(app, claim, thread, idle);
         this.doubts = new Doubts(thread, idle);
         this.stamps = new TriedStamps(idle);
     }
@@ -80,8 +89,12 @@ final class IdempotentProducers implements ProducerState.Runs {
                             }
                             CompletableFuture<Void> loaded = inherited;
                             forgetIdle();
-                            ProducerState state = stateOf(new Key(batch.producerId(), partition));
-                            CompletableFuture<Topic> ready = allowed.thenCompose(topic -> loaded.thenApply(_ -> topic));
+                            var key = new Key(batch.producerId(), partition);
+                            boolean hasRoom = states.size() < MAX_STATES || states.containsKey(key);
+                            ProducerState state = hasRoom ? stateOf(key) : waitingStateOf(key);
+                            CompletableFuture<Topic> ready = hasRoom
+                                    ? allowed.thenCompose(topic -> loaded.thenApply(_ -> topic))
+                                    : CompletableFuture.failedFuture(noRoom());
                             CompletableFuture<List<Receipt>> outcome =
                                     state.publish(batch, ready).exceptionallyCompose(this::failAsTheHolder);
                             // The Java client renumbers one partition only, and does not say when it has given a batch
@@ -121,19 +134,39 @@ final class IdempotentProducers implements ProducerState.Runs {
     }
 
     private ProducerState stateOf(Key key) {
-        return states.computeIfAbsent(key, _ -> new ProducerState(key.producerId, key.partition, ids, this, thread));
+        return states.computeIfAbsent(
+                key, _ -> Objects.requireNonNullElseGet(waiting.remove(key), () -> newState(key)));
     }
 
+    private ProducerState waitingStateOf(Key key) {
+        if (waiting.size() > MAX_STATES / 4) {
+            Key oldest = waiting.pollFirstEntry().getKey();
+            doubts.forget(oldest.producerId, oldest.partition);
+        }
+        return waiting.computeIfAbsent(key, this::newState);
+    }
+
+    private ProducerState newState(Key key) {
+        return new ProducerState(key.producerId, key.partition, ids, this, thread);
+    }
+
+    private NotEnoughReplicasException noRoom() {
+        return new NotEnoughReplicasException("This gateway has room for " + MAX_STATES
+                + " pairs of an idempotent producer and a partition, and all have been in use within "
+                + idle.toSeconds()
+                + " s. Use fewer producers, or give the gateway more heap.");
+    }
+
+    /** P4: one that may yet send a batch again is never forgotten to make room, as that batch would pass for a new one. */
     private void forgetIdle() {
         long idleSinceMillis = System.currentTimeMillis() - idle.toMillis();
         for (Iterator<ProducerState> oldestFirst = states.values().iterator(); oldestFirst.hasNext(); ) {
             ProducerState state = oldestFirst.next();
-            if (states.size() <= MAX_STATES && !state.isForgotten(idleSinceMillis)) {
-                return;
-            }
-            if (!state.isBusy()) {
+            if (states.size() < MAX_STATES ? state.isForgotten(idleSinceMillis) : state.isIdle(idleSinceMillis)) {
                 oldestFirst.remove();
                 doubts.forget(state.producerId, state.partition);
+            } else {
+                return;
             }
         }
     }
@@ -147,7 +180,8 @@ final class IdempotentProducers implements ProducerState.Runs {
                 .i64(run.id.expiresAtMillis())
                 .i64(run.firstPosition)
                 .i64(run.firstSequence)
-                .i64(lateUpTo);
+                .i64(lateUpTo)
+                .bool(run.isContested());
         return claim.handover().append(out.toArray(), ids.forgottenAtMillis(run.id));
     }
 
@@ -157,6 +191,11 @@ final class IdempotentProducers implements ProducerState.Runs {
         return batch.sender() != ClientSoftware.UNNAMED || app.allows(topic, Right.READ)
                 ? CompletableFuture.completedFuture(null)
                 : claim.handover().setNote(Note.STAMPS, stamps.add(partition, batch, System.currentTimeMillis()));
+    }
+
+    @Override
+    public RecentBatches.Room room() {
+        return room;
     }
 
     @Override
@@ -174,14 +213,16 @@ final class IdempotentProducers implements ProducerState.Runs {
             var partition = new TopicPartition(in.string(Names.MAX_LENGTH), in.u32());
             var run = new SequenceRun(new SharedIds.Id(in.u64(), in.u64()), in.u64(), in.u64(), false);
             long lateUpTo = in.i64();
+            run.setContested(in.bool());
             ProducerState state = stateOf(new Key(producerId, partition));
             SequenceRun holder = holders.get(new Place(run.id, partition));
-            if (lateUpTo > 0
-                    && holder != null
+            if (holder != null
+                    && (lateUpTo > 0 || holder.isContested())
                     && state.isLastRun(holder)
                     && epoch == state.epoch()
                     && holder.firstSequence == run.firstSequence) {
                 holder.inheritLate(lateUpTo);
+                holder.setContested(run.isContested());
                 continue;
             }
             run.inheritLate(lateUpTo);

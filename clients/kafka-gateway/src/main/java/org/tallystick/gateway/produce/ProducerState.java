@@ -2,6 +2,7 @@ package org.tallystick.gateway.produce;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
@@ -9,6 +10,8 @@ import org.apache.kafka.common.errors.InvalidProducerEpochException;
 import org.apache.kafka.common.errors.OutOfOrderSequenceException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.client.model.Compression;
+import org.tallystick.client.model.Content;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
@@ -16,8 +19,10 @@ import org.tallystick.gateway.wire.ClientSoftware;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.gateway.wire.StepQueue;
+import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.Records;
 
 /** One idempotent producer in one partition. Its thread does all. */
 final class ProducerState {
@@ -32,7 +37,7 @@ final class ProducerState {
         /**
          * Completes once it is certified.
          *
-         * @param lateUpTo 0 for a new run. Otherwise see {@link SequenceRun#onSendingLate}
+         * @param lateUpTo 0 for a new run, or one that is no longer contested. Otherwise see {@link SequenceRun#onSendingLate}
          */
         CompletableFuture<Void> store(ProducerState producer, SequenceRun run, long lateUpTo);
 
@@ -41,10 +46,26 @@ final class ProducerState {
 
         List<Long> storedStamps(TopicPartition partition, IncomingBatch batch);
 
+        RecentBatches.Room room();
+
         /** Whether it is so far back in the handover log that it may soon be dropped. */
         boolean isFarBack(long runNumber);
 
         long count();
+    }
+
+    /** @param hash of its records without their timestamps */
+    private record Try(SequenceRun run, long position, Digest hash) {
+        static Try of(SequenceRun run, long position, List<Content> contents) {
+            return new Try(
+                    run,
+                    position,
+                    Records.of(contents.stream()
+                                    .map(one -> new Content(one.key(), one.value(), one.headers(), null)
+                                            .encode(Compression.NONE))
+                                    .toList())
+                            .root());
+        }
     }
 
     final long producerId;
@@ -62,6 +83,17 @@ final class ProducerState {
 
     /** Of the present epoch's batches. An earlier gateway's may have had any size. */
     private int largestBatchBytes;
+
+    /** Of the present epoch, if the topic may trim them soon. */
+    private RecentBatches recent = new RecentBatches();
+
+    private boolean mayTrimSoon;
+
+    /** The latest batch of a client that gives no name, if nothing else has ever been sent under its numbers. */
+    private @Nullable Try onlyTry;
+
+    /** Of the batch whose turn it is. */
+    private long arrivedAtMillis;
 
     private long lastRunNumber;
     private short epoch = -1;
@@ -102,6 +134,15 @@ final class ProducerState {
     /** Whether nothing that it could send again would be recognised. */
     boolean isForgotten(long idleSinceMillis) {
         return !isBusy() && usedAtMillis < idleSinceMillis && runs.stream().allMatch(this::isForgotten);
+    }
+
+    /** Whether it is past sending anything again. Of one that this gateway has never heard from, only its runs tell that. */
+    boolean isIdle(long idleSinceMillis) {
+        long nowMillis = System.currentTimeMillis();
+        return !isBusy()
+                && (usedAtMillis > 0
+                        ? usedAtMillis < idleSinceMillis
+                        : runs.stream().noneMatch(run -> ids.mayComeAgain(run, nowMillis)));
     }
 
     private boolean isForgotten(SequenceRun run) {
@@ -148,13 +189,17 @@ final class ProducerState {
             latestEpochSeen = batch.epoch();
             firstSequenceSeen = batch.firstSequence();
         }
-        usedAtMillis = System.currentTimeMillis();
+        long nowMillis = System.currentTimeMillis();
+        usedAtMillis = nowMillis;
         if (ready.isCompletedExceptionally()) {
             // It may have been refused for lack of memory, so it must not wait for its turn.
             return ready.thenApply(_ -> List.of());
         }
         unanswered++;
-        return order.then(() -> Futures.on(thread, ready).thenCompose(topic -> send(topic, batch)))
+        return order.then(() -> Futures.on(thread, ready).thenCompose(topic -> {
+                    arrivedAtMillis = nowMillis;
+                    return send(topic, batch);
+                }))
                 .thenCompose(receipts -> receipts)
                 .whenComplete((_, _) -> {
                     unanswered--;
@@ -180,9 +225,10 @@ final class ProducerState {
                 boolean isKnown = hasSeenEpochRise || !runs.stream().allMatch(this::isForgotten);
                 runs.forEach(SequenceRun::end);
                 if (!runs.isEmpty()) {
-                    earlierEpoch = new EarlierEpoch(partition, List.copyOf(runs), largestBatchBytes, ids, thread);
+                    earlierEpoch = earlierEpochOf(List.copyOf(runs));
                     largestBatchBytes = 0;
                 }
+                recent = new RecentBatches();
                 runs.clear();
                 epoch = batch.epoch();
                 nextPosition = isKnown ? 0 : firstSequenceSeen;
@@ -194,11 +240,23 @@ final class ProducerState {
         }
         runs.removeIf(this::isForgotten);
         long position = nearest(nextPosition, batch.firstSequence());
+        mayTrimSoon = ids.mayTrimSoon(topic.retention());
+        if (mayTrimSoon) {
+            stored.room().note(recent, position, batch.contents());
+        }
         // If an earlier try has been sent and has not failed, that is the one which the log takes.
         CompletableFuture<Void> stamped = position + batch.contents().size() <= nextPosition
                 ? CompletableFuture.completedFuture(null)
                 : stored.storeStamp(partition, topic, batch);
         return stamped.thenCompose(_ -> endRunIfBeyondProof(position)).thenCompose(_ -> sendFrom(position, batch, 0));
+    }
+
+    /** Under a contested run the log may hold other records than this epoch's, and in batches of any size. */
+    private EarlierEpoch earlierEpochOf(List<SequenceRun> itsRuns) {
+        return itsRuns.getLast().isContested()
+                ? new EarlierEpoch(
+                        partition, itsRuns, IncomingBatch.MAX_UNPACKED_BYTES, new RecentBatches(), ids, thread)
+                : new EarlierEpoch(partition, itsRuns, largestBatchBytes, recent, ids, thread);
     }
 
     /**
@@ -240,6 +298,9 @@ final class ProducerState {
                 obstacleIn(run, position, position + batch.contents().size() - index);
         if (obstacle != null) {
             return obstacle.thenCompose(_ -> sendFrom(position, batch, index));
+        }
+        if (run.isContested()) {
+            return overtakeEarlierEpoch(run, position, batch);
         }
         if (run.isCertain() && position > run.sentUpTo()) {
             throw outOfOrder();
@@ -295,13 +356,19 @@ final class ProducerState {
         }
         if (earlierEpoch != null) {
             // The logged batches are the first of those that are renumbered, so none follows a new one.
-            return earlierEpoch.requireNotLogged(batch, position).thenCompose(sequel -> {
-                if (sequel.isPresent()) {
-                    return overtakeEarlierEpoch(sequel.get(), batch);
-                }
-                earlierEpoch = null;
-                return beginRun(position, batch, index);
-            });
+            return earlierEpoch
+                    .requireNotLogged(batch, position, arrivedAtMillis)
+                    .thenCompose(sequel -> {
+                        if (sequel.isEmpty()) {
+                            earlierEpoch = null;
+                            return beginRun(position, batch, index);
+                        }
+                        lastRunNumber = stored.count();
+                        return stored.store(this, sequel.get(), 0).thenCompose(_ -> {
+                            add(sequel.get());
+                            return sendFrom(position, batch, index);
+                        });
+                    });
         }
         return ids.beginRun(partition, position, runs.isEmpty(), run -> {
             lastRunNumber = stored.count();
@@ -315,27 +382,31 @@ final class ProducerState {
     /**
      * P4: a member may have kept slices of the earlier epoch, this very batch among them, and could log them after the comparison. So
      * the batch takes their numbers, and the log takes either it or them. If them, it is compared again. Until that is decided nothing
-     * else is sent, not even a second slice of the batch, which could be logged behind one of theirs.
+     * else is sent, not even a second slice of the batch, which could be logged behind one of theirs. The handover log says whether
+     * it is decided, so the next gateway holds to this too.
      */
     private CompletableFuture<CompletableFuture<List<Receipt>>> overtakeEarlierEpoch(
-            SequenceRun run, IncomingBatch batch) {
-        long position = run.firstPosition;
+            SequenceRun run, long position, IncomingBatch batch) {
+        if (position != run.firstPosition) {
+            throw outOfOrder();
+        }
         int count = batch.contents().size();
         int head = count <= Limits.MAX_SLICE_RECORDS && batch.bytes() <= Limits.MIB ? count : 1;
-        lastRunNumber = stored.count();
-        long lateUpTo = ids.isPastHalfLife(run.id) ? run.onSendingLate(position + head) : 0;
-        return stored.store(this, run, lateUpTo).thenCompose(_ -> {
-            run.onStoredAsLate(lateUpTo);
-            add(run);
-            CompletableFuture<List<Receipt>> first = sendUnder(run, position, batch, 0, head);
-            return first.handle((_, error) -> error).thenCompose(error -> {
-                if (KafkaErrors.is(Failure.SEQUENCE_CONFLICT, error)) {
-                    runs.clear();
-                    return beginRun(position, batch, 0);
-                }
-                earlierEpoch = null;
-                return followedByTheRest(first, position + head, batch, head);
-            });
+        CompletableFuture<List<Receipt>> first = sendUnder(run, position, batch, 0, head);
+        return first.handle((_, error) -> error).thenCompose(error -> {
+            // P1: numbers that have been used and trimmed do not show whose records took them.
+            if (error == null ? first.resultNow().size() < head : KafkaErrors.is(Failure.SEQUENCE_CONFLICT, error)) {
+                earlierEpoch = earlierEpoch == null ? earlierEpochOf(List.of(run)) : earlierEpoch;
+                runs.clear();
+                nextPosition = position;
+                return beginRun(position, batch, 0);
+            }
+            earlierEpoch = null;
+            if (error != null) {
+                return CompletableFuture.failedFuture(error);
+            }
+            run.setContested(false);
+            return stored.store(this, run, 0).thenCompose(_ -> followedByTheRest(first, position + head, batch, head));
         });
     }
 
@@ -346,8 +417,14 @@ final class ProducerState {
         CompletableFuture<BatchOutcome> sent = pinned.send();
         largestBatchBytes = Math.max(largestBatchBytes, batch.bytes());
         // P1: kafkajs passes the numbers of a batch that it has given up to its next one.
-        boolean mayBeAnothers =
-                batch.sender() == ClientSoftware.UNNAMED && (!run.isCertain() || position < run.sentUpTo());
+        boolean mayBeAnothers = batch.sender() == ClientSoftware.UNNAMED
+                && !run.isContested()
+                && (!run.isCertain() || position < run.sentUpTo());
+        Try tried = batch.sender() == ClientSoftware.UNNAMED && mayTrimSoon
+                ? Try.of(run, position, pinned.contents())
+                : null;
+        onlyTry =
+                run.isCertain() && position >= run.sentUpTo() ? tried : Objects.equals(tried, onlyTry) ? onlyTry : null;
         long end = position + to - from;
         nextPosition = position <= nextPosition ? Math.max(nextPosition, end) : nextPosition;
         CompletableFuture<List<Receipt>> receipts = sent.thenComposeAsync(
@@ -372,7 +449,8 @@ final class ProducerState {
                                 && ids.isOwn(outcome.receipts().getLast())) {
                             run.onOwnSliceLogged();
                         }
-                        if (mayBeAnothers && outcome.receipts().size() < outcome.logged()) {
+                        boolean isOnlyTry = tried != null && tried.equals(onlyTry);
+                        if (mayBeAnothers && !isOnlyTry && outcome.receipts().size() < outcome.logged()) {
                             throw new TimeoutException(
                                     "The log took records under these numbers and has trimmed them, so nothing shows whether"
                                             + " they were these. Restart the producer.");
@@ -397,7 +475,7 @@ final class ProducerState {
             run.endAt(position + outcome.logged());
         }
         nextPosition = Math.min(nextPosition, position);
-        ids.onBatchFailed(partition);
+        ids.onBatchFailed(partition, outcome.error());
     }
 
     private static OutOfOrderSequenceException outOfOrder() {

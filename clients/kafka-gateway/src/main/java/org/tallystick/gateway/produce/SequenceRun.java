@@ -33,6 +33,9 @@ final class SequenceRun {
     /** What the handover log says of that. */
     private long storedLateUpTo;
 
+    /** True while its first numbers may turn out to hold slices of the producer's earlier epoch. */
+    private boolean isContested;
+
     private boolean hasFailed;
     private CompletableFuture<?> settled = CompletableFuture.completedFuture(null);
     private @Nullable CompletableFuture<Void> ending;
@@ -43,6 +46,21 @@ final class SequenceRun {
         this.firstSequence = firstSequence;
         this.sentUpTo = firstPosition;
         this.isOwn = isOwn;
+    }
+
+    /** A new epoch's first run, under numbers for which members may have kept slices of the earlier one. */
+    static SequenceRun contesting(SharedIds.Id id, long firstPosition, long firstSequence) {
+        var run = new SequenceRun(id, firstPosition, firstSequence, false);
+        run.isContested = true;
+        return run;
+    }
+
+    boolean isContested() {
+        return isContested;
+    }
+
+    void setContested(boolean isContested) {
+        this.isContested = isContested;
     }
 
     long sequenceAt(long position) {

@@ -18,14 +18,18 @@ import org.apache.kafka.common.errors.NotEnoughReplicasException;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.Publisher;
 import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Content;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.claim.ServingClaim;
 import org.tallystick.gateway.wire.Futures;
+import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.StepQueue;
+import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.RowRemoval;
 
 /**
@@ -77,6 +81,7 @@ final class SharedIds {
         }
     }
 
+    private final GatewayApp app;
     private final TallyClient client;
     private final ServingClaim claim;
     private final Executor thread;
@@ -90,8 +95,9 @@ final class SharedIds {
     private Id first = new Id(0, 0);
     private long runsBegun;
 
-    SharedIds(TallyClient client, ServingClaim claim, Executor thread, Duration halfLife) {
-        this.client = client;
+    SharedIds(GatewayApp app, ServingClaim claim, Executor thread, Duration halfLife) {
+        this.app = app;
+        this.client = app.client();
         this.claim = claim;
         this.thread = thread;
         this.halfLifeMillis = halfLife.toMillis();
@@ -106,15 +112,38 @@ final class SharedIds {
         return id.expiresAtMillis + halfLifeMillis;
     }
 
+    /**
+     * Whether a batch that arrived then can be one that was sent under the run. An ID outlives by the longest delivery timeout all
+     * that is sent in the first half of its life.
+     */
+    boolean mayComeAgain(SequenceRun run, long arrivedAtMillis) {
+        return arrivedAtMillis
+                <= (run.wasSentLate(run.firstPosition) ? forgottenAtMillis(run.id) : run.id.expiresAtMillis);
+    }
+
+    /** Whether the topic can trim a batch while its producer may still send it again. */
+    boolean mayTrimSoon(Retention retention) {
+        return retention.bytes() < Retention.UNLIMITED || retention.millis() <= 3 * halfLifeMillis;
+    }
+
     /** No member's clock can still take it for valid. */
     static boolean isLongExpired(Id id) {
         return System.currentTimeMillis() > id.expiresAtMillis + RowRemoval.GRACE_MILLIS;
     }
 
-    /** The log can prove how far an expired ID came only for as long as it keeps the checkpoint that followed. */
+    /**
+     * The log can prove how far an expired ID came only for as long as it keeps the checkpoint that followed. An app that may not
+     * read the topic is not told how far it is trimmed, and assumes the most that its retention allows.
+     */
     CompletableFuture<Boolean> isTrimmedPastExpiry(Id id, TopicPartition partition) {
-        return Futures.on(thread, client.span(partition))
-                .thenApply(span -> span.start().batch().timeMillis() >= id.expiresAtMillis);
+        return Futures.on(
+                thread,
+                app.topic(partition.topic())
+                        .thenCompose(topic -> app.allows(topic, Right.READ)
+                                ? client.span(partition)
+                                        .thenApply(span -> span.start().batch().timeMillis() >= id.expiresAtMillis)
+                                : CompletableFuture.completedFuture(
+                                        isLongExpired(id) && mayTrimSoon(topic.retention()))));
     }
 
     /**
@@ -182,9 +211,13 @@ final class SharedIds {
 
     /**
      * P8: a chain's time never falls, so a partition that wrong clocks once dated far ahead takes only IDs that are dated from that
-     * time. It is read from a certified head, so no member's word moves it. Only new runs take the new ID.
+     * time. It is read from a certified head, so no member's word moves it. Only new runs take the new ID. An app that may not
+     * read the topic learns it only from the proof that its ID has expired.
      */
-    void onBatchFailed(TopicPartition partition) {
+    void onBatchFailed(TopicPartition partition, @Nullable Throwable failure) {
+        if (failure instanceof ClientException known) {
+            known.certifiedTimeMillis().ifPresent(timeMillis -> onCertifiedTime(partition, timeMillis));
+        }
         if (askedForTime.add(partition)) {
             var _ = Futures.attempt(() -> client.span(partition))
                     .whenCompleteAsync(

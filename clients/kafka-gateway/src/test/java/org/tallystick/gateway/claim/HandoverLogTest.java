@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallystick.gateway.wire.ServedElsewhereException;
+import org.tallystick.knownbugs.KnownBug;
 
 class HandoverLogTest {
     /** Its batch would otherwise stay charged to its user for good. */
@@ -19,6 +20,28 @@ class HandoverLogTest {
         log.fail(new ServedElsewhereException("replaced"));
 
         assertThat(log.append(new byte[1], Long.MAX_VALUE)).isCompletedExceptionally();
+    }
+
+    /** The successor would take a retry of a batch under that run for a new batch. */
+    @Test
+    @KnownBug("NEW-KAFKA-14")
+    void aRunReachesTheSuccessorHoweverManyHaveFollowedItInItsTime() {
+        var writes = new ArrayList<byte[]>();
+        var first = new HandoverLog(_ -> new CompletableFuture<>(), () -> {});
+        var _ = first.append(new byte[] {1}, Long.MAX_VALUE);
+        for (int n = 1; n <= HandoverLog.MAX_ENTRIES + 1_000; n++) {
+            var _ = first.append(new byte[0], Long.MAX_VALUE);
+            if (n % 200 == 0) {
+                writes.add(first.encode());
+                first.onWritten(writes.size() - 1);
+            }
+        }
+        var second = new HandoverLog(
+                offset -> CompletableFuture.completedFuture(Optional.of(writes.get((int) offset))), () -> {});
+
+        second.restore(writes.getLast(), Runnable::run).join();
+
+        assertThat(second.takeInherited().getFirst()).containsExactly(1);
     }
 
     @Test

@@ -18,6 +18,7 @@ import org.tallystick.client.model.Message;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.faults.control.Fault;
+import org.tallystick.ledger.log.Retention;
 
 /** P8 and P4 for idempotent producers, in a partition that the members' clocks once dated a day ahead. */
 @SuppressWarnings("NullAway.Init")
@@ -66,6 +67,16 @@ class GatewayClocksSetBackTest {
                 .map(Message::text)
                 .containsExactly("raw before", "before", "ahead", "after", "raw after", "restarted", "newcomer");
         assertThat(gatewayRig.log(untouched)).map(Message::text).containsExactly("elsewhere");
+    }
+
+    /** The members do not tell it the partition's head. */
+    @Test
+    void soDoesOneWhoseAppMayNotReadTheTopic() throws Exception {
+        String topic = gatewayRig.writeOnlyTopic(Retention.DEFAULT);
+        dateABatchAhead(topic);
+
+        assertThat(produce(topic, 0, "after")).isEqualTo("REQUEST_TIMED_OUT");
+        assertThat(produce(topic, 0, "after")).isEqualTo("1");
     }
 
     /** IDs that are dated ahead do not expire, so a new one at each renewal would use up the member's rows. */

@@ -32,6 +32,10 @@ import org.tallystick.config.ClientProfile;
 import org.tallystick.faults.ExchangePlan;
 import org.tallystick.faults.FaultyExchange;
 import org.tallystick.gateway.wire.Users;
+import org.tallystick.ledger.governance.Access;
+import org.tallystick.ledger.governance.AppSet;
+import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.log.Retention;
 import org.tallystick.node.local.FreePorts;
 
 /** Seven nodes, a gateway process in front of them, and a native client with the same credential. */
@@ -143,6 +147,15 @@ final class GatewayRig implements AutoCloseable {
         String name = name("orders");
         client.createTopic(name, partitions).join();
         return name;
+    }
+
+    /** Member 0's apps may publish to it, and nobody may read it. */
+    String writeOnlyTopic(Retention retention) {
+        String member = exchange.roster().memberName(0);
+        String topic = name(member + ".letterbox");
+        client.createTopic(new CreateTopic(topic, 1, retention, false, 1, new Access(AppSet.of(member), AppSet.NOBODY)))
+                .join();
+        return topic;
     }
 
     Properties settings(String... pairs) {

@@ -2,6 +2,7 @@ package org.tallystick.acceptance.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -10,6 +11,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.Future;
@@ -37,6 +39,7 @@ import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.utils.Utils;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -49,6 +52,7 @@ import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.governance.Limit;
 import org.tallystick.ledger.governance.Revoke;
 import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.governance.SetAccess;
@@ -85,12 +89,13 @@ class GatewayTest {
         String topic = gatewayRig.topic(1);
         assertThat(produce(topic, 7, 0, 0, "a", "b")).isEqualTo("0");
         assertThat(produce(topic, 8, 0, 0, "a", "b")).isEqualTo("2");
-        assertThat(produce(topic, 7, 1, 0, "a", "b")).isEqualTo("4");
+        assertThat(produce(topic, 7, 1, 0, "a", "b")).as("renumbered").isEqualTo("UNKNOWN_SERVER_ERROR");
+        assertThat(produce(topic, 7, 1, 0, "a", "B")).isEqualTo("4");
         assertThat(produce(topic, 7, 1, 2, "c")).isEqualTo("6");
 
         gatewayRig.killAndRestartGateway();
 
-        assertThat(produce(topic, 7, 1, 0, "a", "b")).isEqualTo("4");
+        assertThat(produce(topic, 7, 1, 0, "a", "B")).isEqualTo("4");
         assertThat(produce(topic, 7, 1, 2, "c")).isEqualTo("6");
         assertThat(produce(topic, 8, 0, 0, "a", "b")).isEqualTo("2");
         assertThat(produce(topic, 7, 0, 2, "stale")).isEqualTo("INVALID_PRODUCER_EPOCH");
@@ -102,7 +107,7 @@ class GatewayTest {
         assertThat(produce(topic, 9, 0, 4, "before its first")).isEqualTo("OUT_OF_ORDER_SEQUENCE_NUMBER");
         assertThat(gatewayRig.log(topic))
                 .map(Message::text)
-                .containsExactly("a", "b", "a", "b", "a", "b", "c", "d", "long idle");
+                .containsExactly("a", "b", "a", "b", "a", "B", "c", "d", "long idle");
     }
 
     @Test
@@ -282,6 +287,31 @@ class GatewayTest {
             assertThat(admin.listTopics().names().get()).doesNotContain(free);
             assertThatThrownBy(dryRun.apply(gatewayRig.topic(1))::get).hasCauseInstanceOf(TopicExistsException.class);
             assertThatThrownBy(dryRun.apply(gatewayRig.exchange.roster().memberName(3) + ".theirs")::get)
+                    .hasCauseInstanceOf(PolicyViolationException.class);
+        }
+    }
+
+    @Test
+    void aDryRunCountsAllOfItsTopicsTowardsTheMembersLimits() {
+        String member = gatewayRig.exchange.roster().memberName(0);
+        int overHalf = gatewayRig
+                .client
+                .governance()
+                .read(catalog -> (int) catalog.rules().limit(Limit.PARTITIONS, member) / 2 + 1)
+                .join()
+                .value();
+        List<NewTopic> topics = Stream.generate(() -> new NewTopic(gatewayRig.name("wide"), overHalf, (short) 1))
+                .limit(2)
+                .toList();
+        try (Admin admin = Admin.create(gatewayRig.settings())) {
+            var outcomes = admin.createTopics(topics, new CreateTopicsOptions().validateOnly(true))
+                    .values()
+                    .values();
+
+            assertThat(outcomes)
+                    .map(outcome -> catchThrowable(outcome::get))
+                    .filteredOn(Objects::nonNull)
+                    .singleElement(InstanceOfAssertFactories.THROWABLE)
                     .hasCauseInstanceOf(PolicyViolationException.class);
         }
     }

@@ -13,10 +13,10 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.client.model.LogSpan;
 import org.tallystick.client.model.Message;
-import org.tallystick.ledger.governance.Access;
-import org.tallystick.ledger.governance.AppSet;
-import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.log.Retention;
 
 /** kafkajs stamps a record that has no timestamp anew at each try. Kafka knows a retry by its numbers alone. */
@@ -77,7 +77,7 @@ class KafkajsRetryTest {
 
     @Test
     void soIsOneOfAnAppThatMayNotReadTheTopic() throws IOException {
-        String topic = writeOnlyTopic();
+        String topic = gatewayRig.writeOnlyTopic(Retention.DEFAULT);
         assertThat(produce(topic, 0, 1_000, "a")).isEqualTo("0");
         assertThat(produce(topic, 0, 2_000, "a")).isEqualTo("0");
         assertThat(produce(topic, 1, 3_000, "b")).isEqualTo("1");
@@ -85,7 +85,7 @@ class KafkajsRetryTest {
 
     @Test
     void andTheNextGatewayRecognisesThatOneToo() throws IOException {
-        String topic = writeOnlyTopic();
+        String topic = gatewayRig.writeOnlyTopic(Retention.DEFAULT);
         produce(topic, 0, 1_000, "a");
 
         gatewayRig.killAndRestartGateway();
@@ -99,15 +99,39 @@ class KafkajsRetryTest {
         assertThat(produce(topic, 1, 5_000, "b")).isEqualTo("1");
     }
 
-    private static String writeOnlyTopic() {
-        String member = gatewayRig.exchange.roster().memberName(0);
-        String topic = gatewayRig.name(member + ".letterbox");
-        gatewayRig
-                .client
-                .createTopic(new CreateTopic(
-                        topic, 1, Retention.DEFAULT, false, 1, new Access(AppSet.of(member), AppSet.NOBODY)))
-                .join();
+    /** The log shows only that the numbers were used, but this gateway has sent nothing else under them. */
+    @Test
+    void aRetryOfATrimmedBatchIsAcknowledgedAndAnotherUnderItsNumbersIsNot() throws IOException {
+        String topic = topicWhoseFirstBatchIsTrimmed();
+
+        assertThat(produce(topic, 0, 2_000, "a")).as("an unknown offset").isEqualTo("-1000000");
+        assertThat(produce(topic, 0, 3_000, "other")).isEqualTo("REQUEST_TIMED_OUT");
+        assertThat(produce(topic, 0, 4_000, "other")).isEqualTo("REQUEST_TIMED_OUT");
+
+        assertThat(spanOf(topic).end().nextOffset()).isOne();
+    }
+
+    /** It cannot know that the trimmed batch was this one, and so never lets the producer past it. */
+    @Test
+    @KnownBug("NEW-KAFKA-15")
+    void theNextGatewayAcknowledgesThatRetryToo() throws IOException {
+        String topic = topicWhoseFirstBatchIsTrimmed();
+
+        gatewayRig.killAndRestartGateway();
+
+        assertThat(produce(topic, 0, 2_000, "a")).as("an unknown offset").isEqualTo("-1000000");
+    }
+
+    private static String topicWhoseFirstBatchIsTrimmed() throws IOException {
+        String topic = gatewayRig.name("brief");
+        gatewayRig.client.createTopic(topic, 1, Retention.SHORTEST).join();
+        produce(topic, 0, 1_000, "a");
+        GatewayRig.until("it was trimmed", () -> spanOf(topic).start().nextOffset() == 1);
         return topic;
+    }
+
+    private static LogSpan spanOf(String topic) {
+        return gatewayRig.client.span(new TopicPartition(topic, 0)).join();
     }
 
     /** Each record has a timestamp of its own. */

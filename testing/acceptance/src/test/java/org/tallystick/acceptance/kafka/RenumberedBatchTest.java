@@ -14,12 +14,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.client.Publisher;
 import org.tallystick.client.model.Content;
+import org.tallystick.client.model.LogSpan;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.faults.ActiveFault;
 import org.tallystick.faults.control.Fault;
-import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.SliceHeader;
 
@@ -46,7 +46,7 @@ class RenumberedBatchTest {
         gatewayRig.close();
     }
 
-    private final String topic = gatewayRig.topic(1);
+    private String topic = gatewayRig.topic(1);
     private String software = "";
 
     @Test
@@ -61,23 +61,69 @@ class RenumberedBatchTest {
 
     /** The log has nothing left to compare the batch with. */
     @Test
-    @KnownBug("NEW-KAFKA-6")
     void norAreTheyOnceTheyAreTrimmed() throws IOException {
-        var brief = new TopicPartition(gatewayRig.name("brief"), 0);
-        gatewayRig.client.createTopic(brief.topic(), 1, Retention.SHORTEST).join();
-        try (var rawKafkaClient = new RawKafkaClient(gatewayRig.port)) {
-            rawKafkaClient.produce(brief.topic(), RawKafkaClient.records(Compression.NONE, 1, 0, 0, "given up"));
-            rawKafkaClient.produce(brief.topic(), RawKafkaClient.records(Compression.NONE, 1, 0, 1, "b"));
-            GatewayRig.until(
-                    "both were trimmed",
-                    () -> gatewayRig.client.span(brief).join().start().nextOffset() == 2);
+        logAndAwaitTrimming("given up", "b");
 
-            rawKafkaClient.produce(brief.topic(), RawKafkaClient.records(Compression.NONE, 1, 1, 0, "b"));
+        assertThat(produce(1, 1, 0, "b")).isEqualTo(REFUSED);
+
+        assertThat(logEnd()).as("records that have been logged").isEqualTo(2);
+        assertThat(produce(1, 2, 0, "new")).isEqualTo("2");
+    }
+
+    /** It cannot tell a new batch from the two that it has never seen, so it refuses as many. */
+    @Test
+    void norByAGatewayThatCameAfterTheyWereTrimmed() throws IOException {
+        logAndAwaitTrimming("a", "b");
+        gatewayRig.killAndRestartGateway();
+
+        assertThat(produce(1, 1, 0, "a")).isEqualTo(REFUSED);
+        assertThat(produce(1, 2, 0, "a")).as("if that answer is lost").isEqualTo(REFUSED);
+        assertThat(produce(1, 3, 0, "b")).isEqualTo(REFUSED);
+        assertThat(produce(1, 4, 0, "b")).as("if that one is lost too").isEqualTo(REFUSED);
+
+        assertThat(logEnd()).as("records that have been logged").isEqualTo(2);
+        assertThat(produce(1, 5, 0, "new")).isEqualTo("2");
+    }
+
+    @Test
+    void whichRefusesNoMoreBatchesThanCanBeInFlight() throws IOException {
+        logAndAwaitTrimming("0", "1", "2", "3", "4", "5", "6", "7");
+        gatewayRig.killAndRestartGateway();
+
+        for (int epoch = 1; epoch <= 5; epoch++) {
+            assertThat(produce(1, epoch, 0, Integer.toString(2 + epoch))).isEqualTo(REFUSED);
         }
 
-        assertThat(gatewayRig.client.span(brief).join().end().nextOffset())
-                .as("records that have been logged")
-                .isEqualTo(2);
+        assertThat(produce(1, 6, 0, "new")).isEqualTo("8");
+    }
+
+    /** Each value is a batch. */
+    private void logAndAwaitTrimming(String... values) throws IOException {
+        topic = gatewayRig.name("brief");
+        gatewayRig.client.createTopic(topic, 1, Retention.SHORTEST).join();
+        software = "apache-kafka-java";
+        for (int sequence = 0; sequence < values.length; sequence++) {
+            assertThat(produce(1, 0, sequence, values[sequence])).isIn(Integer.toString(sequence), "-1");
+        }
+        GatewayRig.until("all were trimmed", () -> span().start().nextOffset() == values.length);
+    }
+
+    private long logEnd() {
+        return span().end().nextOffset();
+    }
+
+    private LogSpan span() {
+        return gatewayRig.client.span(new TopicPartition(topic, 0)).join();
+    }
+
+    @Test
+    void norIsTheFirstBatchOfAnEpochFromAClientThatGivesNoName() throws IOException {
+        assertThat(produce(1, 0, 0, "a", "b")).isEqualTo("0");
+
+        assertThat(produce(1, 1, 0, "a", "b")).isEqualTo(REFUSED);
+        assertThat(produce(1, 2, 0, "b")).isEqualTo(REFUSED);
+
+        assertThat(gatewayRig.log(topic)).map(Message::text).containsExactly("a", "b");
     }
 
     private void renumberAfter(Runnable event) throws IOException {
@@ -166,6 +212,35 @@ class RenumberedBatchTest {
 
         assertThat(outcome).isIn(REFUSED, "1", "2");
         assertThat(gatewayRig.log(topic)).map(Message::text).containsOnlyOnce("b", "c");
+    }
+
+    /**
+     * Slow disks let the gateway die when it has stored the new epoch's run and sent nothing under it. Were it to die earlier or
+     * later, the log would have to be as good.
+     */
+    @Test
+    void theNextGatewayKnowsThatThoseSlicesMayHaveTheNewEpochsNumbers() throws Exception {
+        assertThat(produce(1, 0, 0, "a")).isEqualTo("0");
+        try (Publisher dead = killGatewayAndActAsIt();
+                var rawKafkaClient = new RawKafkaClient(gatewayRig.port)) {
+            assertThat(rawKafkaClient.produce(
+                            gatewayRig.topic(1), RawKafkaClient.records(Compression.NONE, 2, 0, 0, "warm")))
+                    .isEqualTo("0");
+            try (var _ = gatewayRig.exchange.begin(Fault.SLOW_DISK, List.of(0, 1, 2, 3, 4, 5, 6), 400)) {
+                rawKafkaClient.sendBatch(topic, RawKafkaClient.records(Compression.NONE, 1, 1, 0, "b", "c"));
+                Thread.sleep(400);
+                gatewayRig.killAndRestartGateway();
+            }
+            sendLate(dead, "given up", "given up");
+        }
+
+        assertThat(produce(1, 1, 0, "b", "c")).containsOnlyDigits();
+        assertThat(produce(1, 1, 2, "d")).containsOnlyDigits();
+
+        assertThat(gatewayRig.log(topic))
+                .map(Message::text)
+                .filteredOn(text -> !text.equals("given up"))
+                .containsExactly("a", "b", "c", "d");
     }
 
     /** A member can keep the slices that a gateway has sent. This signs the same ones, under the same ID and session. */

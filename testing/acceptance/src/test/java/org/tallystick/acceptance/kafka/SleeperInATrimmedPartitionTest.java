@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import org.apache.kafka.common.compress.Compression;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -32,6 +33,10 @@ class SleeperInATrimmedPartitionTest {
     private TallyProcess gateway;
     private String smallTopic;
     private String briefTopic;
+    private String lastingTopic;
+    private String otherBriefTopic;
+    private String writeOnlyTopic;
+    private String briefWriteOnlyTopic;
 
     /** The IDs live for 30 s at most, so that this is short. The gateways that inherit them remember them for ten minutes more. */
     @BeforeAll
@@ -39,12 +44,22 @@ class SleeperInATrimmedPartitionTest {
         gatewayRig = new GatewayRig(folder);
         smallTopic = topicThatKeeps(new Retention(Retention.DEFAULT.millis(), Limits.MIB));
         briefTopic = topicThatKeeps(new Retention(1_000, Retention.UNLIMITED));
+        lastingTopic = gatewayRig.topic(1);
+        otherBriefTopic = topicThatKeeps(new Retention(1_000, Retention.UNLIMITED));
+        writeOnlyTopic = gatewayRig.writeOnlyTopic(Retention.DEFAULT);
+        briefWriteOnlyTopic = gatewayRig.writeOnlyTopic(new Retention(1_000, Retention.UNLIMITED));
         Path app = gatewayRig.newProfile(0, "sleeper");
         try (var _ = startGateway(app, 15)) {
             assertThat(produce(briefTopic, 0, WAIT_MILLIS)).isEqualTo("0");
+            for (String topic : List.of(lastingTopic, otherBriefTopic, writeOnlyTopic, briefWriteOnlyTopic)) {
+                assertThat(produce(topic, 0, WAIT_MILLIS)).isEqualTo("0");
+            }
         }
         try (var _ = startGateway(app, 600)) {
             assertThat(produce(briefTopic, 1, WAIT_MILLIS)).isEqualTo("1");
+            for (String topic : List.of(lastingTopic, otherBriefTopic)) {
+                assertThat(produce(topic, 1, WAIT_MILLIS)).isEqualTo("1");
+            }
         }
         try (var _ = startGateway(app, 10)) {
             assertThat(produce(smallTopic, 0, WAIT_MILLIS)).isEqualTo("0");
@@ -57,7 +72,9 @@ class SleeperInATrimmedPartitionTest {
             // Others go on publishing, until the ID's row has gone.
             while (Instant.now().isBefore(expiry.plusSeconds(100))) {
                 other.send(OutgoingMessage.of(smallTopic, new byte[100_000])).join();
-                other.send(OutgoingMessage.ofText(briefTopic, "another's")).join();
+                for (String topic : List.of(briefTopic, lastingTopic, otherBriefTopic, briefWriteOnlyTopic)) {
+                    other.send(OutgoingMessage.ofText(topic, "another's")).join();
+                }
                 Thread.sleep(200);
             }
         }
@@ -83,6 +100,36 @@ class SleeperInATrimmedPartitionTest {
         assertThat(produce(briefTopic, 1, 3_000)).isNotEqualTo("OUT_OF_ORDER_SEQUENCE_NUMBER");
 
         assertThat(endOf(briefTopic)).isEqualTo(end);
+    }
+
+    @Test
+    void norIsItUnderANewEpoch() throws IOException {
+        long end = endOf(lastingTopic);
+        long briefEnd = endOf(otherBriefTopic);
+
+        assertThat(beginEpoch(lastingTopic, 1, "message 1")).isEqualTo("UNKNOWN_SERVER_ERROR");
+        assertThat(beginEpoch(otherBriefTopic, 1, "message 1")).isEqualTo("UNKNOWN_SERVER_ERROR");
+
+        assertThat(endOf(lastingTopic)).isEqualTo(end);
+        assertThat(endOf(otherBriefTopic)).isEqualTo(briefEnd);
+        assertThat(beginEpoch(lastingTopic, 2, "new")).isEqualTo(Long.toString(end));
+    }
+
+    /** The members do not tell it how far the partition is trimmed. */
+    @Test
+    void aProducerCarriesOnThoughItsAppMayNotReadTheTopic() throws IOException {
+        assertThat(produce(briefWriteOnlyTopic, 1, WAIT_MILLIS)).containsOnlyDigits();
+
+        assertThat(produce(writeOnlyTopic, 1, (int) GatewayRig.PATIENCE.toMillis()))
+                .as("the first try proves that the ID has expired")
+                .isEqualTo("REQUEST_TIMED_OUT");
+        assertThat(produce(writeOnlyTopic, 1, WAIT_MILLIS)).isEqualTo("1");
+    }
+
+    private String beginEpoch(String topic, int epoch, String value) throws IOException {
+        try (var rawKafkaClient = new RawKafkaClient(port)) {
+            return rawKafkaClient.produce(topic, RawKafkaClient.records(Compression.NONE, 1, epoch, 0, value));
+        }
     }
 
     /** kafkajs, which gives no name, passes the numbers of a batch that it has given up to its next one. No other client does. */

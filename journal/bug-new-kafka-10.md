@@ -1,0 +1,13 @@
+# NEW-KAFKA-10: a kafkajs producer stopped for good at a retry of a trimmed batch, though the gateway knew that batch
+
+**How it showed.** On real processes, a kafkajs producer never got past a record after an outage of 8 s, in a topic that keeps one second. Requests made by hand showed why.
+
+**Cause.** [NEW-KAFKA-2](bug-new-kafka-2.md) answers `REQUEST_TIMED_OUT` whenever anything was sent under the trimmed numbers before, even if that was this very batch.
+
+**Fix.** Where the topic can trim soon, the gateway keeps a hash of such a producer's latest batch, without its timestamps, for as long as nothing else has been sent under its numbers. A retry with that hash is acknowledged.
+
+**What it does not cover.** The next gateway does not have the hash. That is [NEW-KAFKA-15](bug-new-kafka-15.md).
+
+**Test.** `KafkajsRetryTest#aRetryOfATrimmedBatchIsAcknowledgedAndAnotherUnderItsNumbersIsNot`.
+
+**Cost.** Those batches are hashed once more.

@@ -1,0 +1,12 @@
+# NEW-KAFKA-15: after a restart, a kafkajs producer stops at a retry of a trimmed batch
+
+This bug is open. It is what is left of [NEW-KAFKA-10](bug-new-kafka-10.md).
+
+**How it shows.** A batch is logged, the gateway dies before it answers, and the topic trims the batch before the retry reaches the next gateway. Every retry gets `REQUEST_TIMED_OUT` until the producer is restarted. Nothing is lost or doubled.
+A real kafkajs producer stopped after a takeover in a topic that keeps one second, most likely for this reason.
+
+**Cause.** kafkajs passes the numbers of a batch that it has given up to its next one, and the log shows only that the numbers were used. Acknowledging could lose a record ([NEW-KAFKA-2](bug-new-kafka-2.md)).
+
+**What was weighed.** Nothing was built. The gateway would have to store a hash of each such batch in the claim before it sends it. Unlike the timestamps that it stores now, those hashes would decide an acknowledgement, so none could be dropped for room.
+
+**Test.** `KafkajsRetryTest#theNextGatewayAcknowledgesThatRetryToo`, which is marked as expected to fail.
