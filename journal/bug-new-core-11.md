@@ -8,8 +8,8 @@ anchored it in a lost checkpoint. An honest node certified it, in place of the k
 **Fix.** Replicas, `enact`, the repair of a damaged history and the library judge the anchor's certificate as they do the batch's own (`QuorumProof.anchorLeaf`). If the anchor is kept, so is all its history.
 
 **Siblings.** A wiped node that did not know a recovery yet took a batch from after it, under a view from before it. By reading, it would then have held its head for a lost one, for good. It now takes nothing that is anchored in a recovery
-which it does not know. By reading, a subscriber could be misled in the same way, into a false `DIVERGED` or out of a true one. It now goes by the anchor's recovery where a certificate rests on one. That part has no test of its own.
+which it does not know. A subscriber could be misled in the same way, into a false `DIVERGED` or out of a true one. It now goes by the anchor's recovery where a certificate rests on one.
 
-**Tests.** `ForgedViewsTest#aLostBatchDoesNotPassForAnAncestorOfTheBase` and `#aWipedNodeTakesNothingThatIsAnchoredInARecoveryWhichItDoesNotKnow`. Both failed before the fix.
+**Tests.** `ForgedViewsTest#aLostBatchDoesNotPassForAnAncestorOfTheBase` and `#aWipedNodeTakesNothingThatIsAnchoredInARecoveryWhichItDoesNotKnow`. Both failed before the fix. `ReadUnderAForgedViewTest` has the subscriber, and the planted bug `reader-believes-an-anchored-view` is its old rule.
 
 **Cost.** The library checks the retired keys' votes in an anchored certificate twice. No format changed.

@@ -322,15 +322,20 @@ public final class CertifiedLog {
     }
 
     private CertifiedRange certify(Batch batch, int signers) {
-        var bundle = new Bundle(List.of(Leaf.of(view, batch)));
+        return certify(batch, view, 0, signers);
+    }
+
+    /** Signed by so many members, from the first named on. */
+    public CertifiedRange certify(Batch batch, long namedView, int firstSigner, int signers) {
+        var bundle = new Bundle(List.of(Leaf.of(namedView, batch)));
         var envelope = new MerkleTree(List.of(MerkleTree.leafHash(Phase.ATTEST.statement(bundle.id(), LeafSet.ALL))));
         var votes = new ArrayList<SignedVote>();
-        for (int signer = 0; signer < signers; signer++) {
+        for (int signer = firstSigner; signer < firstSigner + signers; signer++) {
             Signature signature =
                     nodeKeys.get(signer).signing().sign(StatementProof.message(roster, 0, signer, 1, envelope.root()));
             votes.add(new SignedVote(LeafSet.ALL, new StatementProof(signer, envelope.path(0), signature)));
         }
         return new CertifiedRange(
-                List.of(batch), new QuorumProof(Phase.ATTEST, Leaf.of(view, batch), bundle.pathOf(0), votes));
+                List.of(batch), new QuorumProof(Phase.ATTEST, Leaf.of(namedView, batch), bundle.pathOf(0), votes));
     }
 }
