@@ -61,9 +61,11 @@ final class RandomRecoveries {
     private void rebuildAStrayedNode() {
         for (SimulatedMachine machine : group.honest()) {
             if (storm.mayLoseDisks() && group.context().checker().holdsLostBatches(machine.member())) {
-                world.record(Milestone.STRAYED_NODE_REBUILT, machine);
+                group.context().checker().excuseIfSilent(machine.member());
                 machine.kill();
-                machine.storage().loseAll();
+                if (machine.storage().wipe()) {
+                    world.record(Milestone.STRAYED_NODE_REBUILT, machine);
+                }
                 machine.start();
             }
         }

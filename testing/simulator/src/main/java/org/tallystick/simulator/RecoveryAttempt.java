@@ -23,8 +23,10 @@ import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.ApprovedRecovery;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.RecoveryPlan;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.simulator.app.SimulatedApp;
 import org.tallystick.simulator.invariant.Invariant;
@@ -131,7 +133,7 @@ final class RecoveryAttempt {
         world.trace("authorities", () -> "plan " + found);
         Set<Integer> losing = context.checker().onRecoveryPlanned(found.bases(), held);
         Invariant.P1_NOTHING_IS_LOST.require(
-                mayLose || losing.isEmpty(),
+                mayLose || (losing.isEmpty() && found.losses().stream().allMatch(this::isOnlyALiarsLock)),
                 () -> "recovery " + number + " loses batches of " + losing + ", and lists " + found.losses());
         if (losing.contains(Catalog.GOVERNANCE_PARTITION)) {
             world.record(Milestone.DECISIONS_LOST, "authorities");
@@ -143,6 +145,17 @@ final class RecoveryAttempt {
         sign(found);
         group.machines().stream().filter(_ -> dice.nextBoolean()).forEach(SimulatedMachine::start);
         return true;
+    }
+
+    /** A liar may show a quorum's PREPAREs that no honest disk has, and withhold what leads to them. No receipt rests on that. */
+    private boolean isOnlyALiarsLock(RecoveryPlan.Loss loss) {
+        return reports.values().stream()
+                .filter(report -> !group.member(report.member()).isHonest())
+                .flatMap(report -> report.claims().stream())
+                .filter(claim -> claim.partition() == loss.partition())
+                .flatMap(claim -> Stream.ofNullable(claim.lock()))
+                .anyMatch(lock -> lock.proof().phase() != Phase.ATTEST
+                        && lock.proof().leaf().height() == loss.provenHeight());
     }
 
     boolean losesDecisions() {

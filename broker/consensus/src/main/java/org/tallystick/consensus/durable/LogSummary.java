@@ -285,9 +285,8 @@ public final class LogSummary implements Encodable {
         var here = new Snapshot(head, totalBytes, history.root(), sequences.size(), sequences.root());
         int expired = expiredMarks(timeMillis - doubtMillis(timeMillis, retention), retention);
         Snapshot trimTo = expired == 0 ? trimPoints.start() : trimPoints.snapshot(expired - 1);
-        // With no record left, the checkpoints in between are of no use either. But everybody replays the governance
-        // log
-        // from its first batch, and recoveries may begin it with checkpoints.
+        // With no record left, the checkpoints in between are of no use either.
+        // But everybody replays the governance log from its first batch, and recoveries may begin it with checkpoints.
         boolean isAllGone = head.partition() != Catalog.GOVERNANCE_PARTITION
                 && trimTo.head().nextOffset() == head.nextOffset();
         return new Checkpoint(here, isAllGone ? here : trimTo, retention, removal);

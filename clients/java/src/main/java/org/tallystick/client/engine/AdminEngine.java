@@ -309,7 +309,7 @@ public final class AdminEngine {
         if (commands == null) {
             commands = newPublisher.get();
         }
-        commands.sendCommand(command).whenComplete((height, error) -> {
+        commands.sendCommand(command).whenComplete((logged, error) -> {
             if (error instanceof ClientException refusal && refusal.isDueTo(Failure.OVER_QUOTA)) {
                 topics.denials.explainQuota(command, refusal, result::completeExceptionally);
                 return;
@@ -319,8 +319,11 @@ public final class AdminEngine {
                 return;
             }
 
-            governance.readUpTo(
-                    height, (catalog, isConfirmed) -> whenRead.accept(catalog, height), result::completeExceptionally);
+            governance.readOwnCommand(
+                    logged.height(),
+                    logged.recovery(),
+                    (catalog, isConfirmed) -> whenRead.accept(catalog, logged.height()),
+                    result::completeExceptionally);
         });
     }
 }

@@ -70,6 +70,7 @@ public final class InvariantChecker {
     private final Map<Digest, BitSet> attesters;
     private final Set<Term> begun = new HashSet<>();
     private final long[] highestCounterSent;
+    private final long[] lastSignedInRecovery;
     private final long[] highestGovernanceSynced;
     private boolean hasHadARecovery;
 
@@ -88,6 +89,7 @@ public final class InvariantChecker {
         this.group = founders.group();
         founders.members().forEach(_ -> synced.add(new SyncedState(messageRecord, RecoveredState.EMPTY)));
         highestCounterSent = new long[founders.size()];
+        lastSignedInRecovery = new long[founders.size()];
         highestGovernanceSynced = new long[founders.size()];
     }
 
@@ -256,6 +258,13 @@ public final class InvariantChecker {
         return synced.get(member).hasAmnesia();
     }
 
+    /** One that has signed nothing since it learned of the last recovery needs no witness of a lost disk. */
+    public void excuseIfSilent(int member) {
+        if (lastSignedInRecovery[member] < plans.lastKey()) {
+            highestCounterSent[member] = 0;
+        }
+    }
+
     public boolean holdsLostBatches(int member) {
         return synced.get(member).holdsLostBatches();
     }
@@ -387,6 +396,7 @@ public final class InvariantChecker {
             case Statement.Progress progress -> {
                 requireSynced(member, disk.counter() >= progress.counter(), statement);
                 highestCounterSent[member] = progress.counter();
+                lastSignedInRecovery[member] = Math.max(lastSignedInRecovery[member], disk.recovery());
             }
             case Statement.AskView ask -> votesOf(ask.partition(), ask.view()).onAsk(member);
         }

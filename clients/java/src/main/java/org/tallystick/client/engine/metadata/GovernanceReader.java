@@ -141,6 +141,20 @@ public final class GovernanceReader implements RouteUser {
                 onFailure);
     }
 
+    /**
+     * Reads up to a command that is logged. What was certified before the command's recovery may be a lost branch of that length,
+     * in which the command would seem to have had no effect. A checkpoint follows every recovery, so the true log gets further.
+     */
+    public void readOwnCommand(long height, long recovery, Outcome outcome, Consumer<ClientException> onFailure) {
+        expect(height);
+        await(
+                catalog -> catalog.head().height() >= height && log.recovery() >= recovery,
+                recovery == 0 ? Assurance.QUORUM : Assurance.NONE,
+                route.requestDeadline(),
+                outcome,
+                onFailure);
+    }
+
     /** Calls {@code outcome} once the goal holds, or there is assurance that it does not. */
     public void await(
             Predicate<Catalog> goal,

@@ -27,6 +27,7 @@ public final class PendingMessage extends OutgoingRecord {
     final CompletableFuture<Receipt> receipt = new CompletableFuture<>();
     long acceptedAtMicros;
     long loggedAtHeight;
+    long loggedInRecovery;
 
     /** Takes it out of the queue that holds it. It returns false if the message is in a slice, and so may be logged. */
     Predicate<PendingMessage> withdrawal = message -> false;

@@ -129,8 +129,10 @@ public final class PublisherEngine {
         return message.receipt;
     }
 
-    /** Completes with the height of the batch that holds it. */
-    public CompletableFuture<Long> sendCommand(Encodable command) {
+    /** The height of the batch that holds a command, and the last recovery before that was certified. */
+    public record LoggedCommand(long height, long recovery) {}
+
+    public CompletableFuture<LoggedCommand> sendCommand(Encodable command) {
         var message = new PendingMessage("", null, null, null, command.encode());
         results.add(message);
         if (stoppedBy != null) {
@@ -138,15 +140,15 @@ public final class PublisherEngine {
         } else {
             sender(0).add(Catalog.GOVERNANCE_PARTITION, message);
         }
-        var height = new CompletableFuture<Long>();
+        var logged = new CompletableFuture<LoggedCommand>();
         message.receipt.whenComplete((none, error) -> {
             if (error == null) {
-                height.complete(message.loggedAtHeight);
+                logged.complete(new LoggedCommand(message.loggedAtHeight, message.loggedInRecovery));
             } else {
-                height.completeExceptionally(error);
+                logged.completeExceptionally(error);
             }
         });
-        return height;
+        return logged;
     }
 
     private Deque<PendingMessage> lookUp(String name) {

@@ -63,6 +63,7 @@ final class SendResults implements Sequencer.Results<PendingMessage> {
             // The governance log is no topic, so a command gets only its height.
             boolean isCommand = logged.batch().partition() == Catalog.GOVERNANCE_PARTITION;
             message.loggedAtHeight = logged.batch().height();
+            message.loggedInRecovery = logged.recovery();
             scheduler.complete(message.receipt, isCommand ? null : topics.receiptFor(logged));
         }
     }

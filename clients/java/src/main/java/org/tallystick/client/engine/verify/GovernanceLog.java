@@ -6,6 +6,7 @@ import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.KeptHead;
 import org.tallystick.ledger.proof.QuorumProof;
+import org.tallystick.ledger.roster.LeaderSchedule;
 
 /** The governance log as far as it has been verified, replayed into a catalog. */
 public final class GovernanceLog {
@@ -28,6 +29,13 @@ public final class GovernanceLog {
 
     public long height() {
         return catalog.head().height();
+    }
+
+    /** The recovery in whose log all that has been read is known to lie, or 0. */
+    public long recovery() {
+        return certified == null
+                ? 0
+                : LeaderSchedule.recoveryOf(certified.anchorLeaf().view());
     }
 
     /** Asks how far the log reaches beyond what has been read. */

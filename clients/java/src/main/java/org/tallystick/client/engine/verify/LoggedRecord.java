@@ -16,6 +16,11 @@ public final class LoggedRecord {
         this.slice = slice;
     }
 
+    /** The number of the last recovery before its batch was certified, or 0. */
+    public long recovery() {
+        return slice.batch().recovery();
+    }
+
     public BatchHeader batch() {
         return slice.batch().header();
     }
