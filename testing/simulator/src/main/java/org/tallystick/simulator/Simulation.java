@@ -166,6 +166,9 @@ public final class Simulation {
             world.record(Milestone.PROGRESS_NOT_OWED, "storm");
             return;
         }
+        if (has(Variant.LOSSES)) {
+            exchange.runUntil(() -> honestMachines().noneMatch(this::holdsLostBatches));
+        }
         if (!awaitAQuorumOfHonestVoters()) {
             world.record(Milestone.PROGRESS_NOT_OWED, "calm");
             return;
@@ -369,6 +372,10 @@ public final class Simulation {
         }
         separateTwins();
         return true;
+    }
+
+    private boolean holdsLostBatches(SimulatedMachine machine) {
+        return exchange.group(machine.group()).context().checker().holdsLostBatches(machine.member());
     }
 
     private boolean recovers() {

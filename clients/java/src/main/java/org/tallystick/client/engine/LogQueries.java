@@ -54,10 +54,13 @@ public final class LogQueries {
     }
 
     public CompletableFuture<LogSpan> span(TopicPartition name) {
-        return in(name, this::span);
+        return in(name, this::extent).thenApply(Extent::span);
     }
 
-    private CompletableFuture<LogSpan> span(Place place) {
+    /** @param heads also knows what the last recovery kept */
+    private record Extent(LogSpan span, ProvenHead heads) {}
+
+    private CompletableFuture<Extent> extent(Place place) {
         var checkpoints = askAll(place, () -> new ProvenCheckpoint(trusted, place.partition(), null));
         return checkpoints.thenCombine(
                 askAll(place, () -> new ProvenHead(trusted, place.partition())), (some, heads) -> {
@@ -68,10 +71,11 @@ public final class LogQueries {
                     ProvenHead end = heads.inquiry();
                     // The two are asked side by side, so the checkpoint may be the newer.
                     var newest = checkpoint.head().height() > end.head().height() ? checkpoint.head() : end.head();
-                    return new LogSpan(
+                    var span = new LogSpan(
                             Position.after(place.name(), checkpoint.trimPoint()),
                             Position.after(place.name(), newest),
                             heads.answers() < trusted.members.quorum());
+                    return new Extent(span, end);
                 });
     }
 
@@ -79,9 +83,10 @@ public final class LogQueries {
     public CompletableFuture<Optional<Receipt>> receiptAt(TopicPartition name, long offset) {
         return in(
                 name,
-                place -> span(place).thenCompose(span -> {
+                place -> extent(place).thenCompose(extent -> {
+                    LogSpan span = extent.span();
                     if (span.holds(offset)) {
-                        return receiptAt(place, offset).thenApply(Optional::of);
+                        return receiptAt(place, offset, extent.heads()).thenApply(Optional::of);
                     }
                     if (span.possiblyStale() && offset >= span.end().nextOffset()) {
                         throw tooFew(place);
@@ -90,8 +95,8 @@ public final class LogQueries {
                 }));
     }
 
-    private CompletableFuture<Receipt> receiptAt(Place place, long offset) {
-        return rangeAt(place, offset).thenApply(range -> topics.receiptFor(range.recordAt(offset)));
+    private CompletableFuture<Receipt> receiptAt(Place place, long offset, ProvenHead heads) {
+        return rangeAt(place, offset, heads).thenApply(range -> topics.receiptFor(range.recordAt(offset)));
     }
 
     /** The proof of the partition's topic and group, under the present keys of group 0. */
@@ -103,14 +108,14 @@ public final class LogQueries {
         });
     }
 
-    private CompletableFuture<VerifiedRange> rangeAt(Place place, long offset) {
+    private CompletableFuture<VerifiedRange> rangeAt(Place place, long offset, ProvenHead heads) {
         return new BatchLookup(
                         scheduler,
                         trusted,
                         routes.main(place.group()),
                         place.partition(),
                         id -> new ToNode.Locate(id, place.partition(), offset),
-                        range -> range.firstBatchHolds(offset))
+                        range -> range.firstBatchHolds(offset) && !heads.disowns(range))
                 .start();
     }
 
@@ -118,13 +123,14 @@ public final class LogQueries {
     public CompletableFuture<Long> offsetAt(TopicPartition name, long timeMillis) {
         return in(
                 name,
-                place -> span(place).thenCompose(span -> {
+                place -> extent(place).thenCompose(extent -> {
+                    LogSpan span = extent.span();
                     if (span.possiblyStale() && span.end().batch().timeMillis() < timeMillis) {
                         // The answer lies at or beyond an end that is not confirmed, and an offset has no mark to say
                         // so.
                         throw tooFew(place);
                     }
-                    var search = new TimeSearch(place, timeMillis, span);
+                    var search = new TimeSearch(place, timeMillis, extent);
                     if (search.low == search.high || span.end().batch().timeMillis() < timeMillis) {
                         return CompletableFuture.completedFuture(search.high);
                     }
@@ -135,7 +141,7 @@ public final class LogQueries {
                                     routes.main(place.group()),
                                     place.partition(),
                                     id -> new ToNode.LocateTime(id, place.partition(), asked),
-                                    range -> true)
+                                    range -> !extent.heads().disowns(range))
                             .start()
                             .thenCompose(claimed -> search.narrow(claimed, true));
                 }));
@@ -145,14 +151,16 @@ public final class LogQueries {
     private final class TimeSearch {
         private final Place place;
         private final long timeMillis;
+        private final ProvenHead heads;
         private long low;
         private long high;
 
-        TimeSearch(Place place, long timeMillis, LogSpan span) {
+        TimeSearch(Place place, long timeMillis, Extent extent) {
             this.place = place;
             this.timeMillis = timeMillis;
-            this.low = span.start().nextOffset();
-            this.high = span.end().nextOffset();
+            this.heads = extent.heads();
+            this.low = extent.span().start().nextOffset();
+            this.high = extent.span().end().nextOffset();
         }
 
         CompletableFuture<Long> narrow(VerifiedRange seen, boolean isClaim) {
@@ -165,7 +173,8 @@ public final class LogQueries {
             }
             return low >= high
                     ? CompletableFuture.completedFuture(low)
-                    : rangeAt(place, isClaim ? high - 1 : (low + high) >>> 1).thenCompose(next -> narrow(next, false));
+                    : rangeAt(place, isClaim ? high - 1 : (low + high) >>> 1, heads)
+                            .thenCompose(next -> narrow(next, false));
         }
     }
 
@@ -209,8 +218,18 @@ public final class LogQueries {
                             long next = latest.nextSequence();
                             return offset < 0
                                     ? CompletableFuture.completedFuture(new LastWrite(next, Optional.empty()))
-                                    : unlessTrimmed(place, offset).thenApply(message -> new LastWrite(next, message));
+                                    : unlessTrimmed(place, offset).thenApply(message -> {
+                                        if (message.isPresent() && !isNumber(next - 1, publisher, message.get())) {
+                                            // It is of a lost branch, and too few members know of the recovery yet.
+                                            throw tooFew(place);
+                                        }
+                                        return new LastWrite(next, message);
+                                    });
                         }));
+    }
+
+    private static boolean isNumber(long sequence, PublisherId publisher, Receipt message) {
+        return message.sequence() == sequence && message.publisher().equals(publisher);
     }
 
     /** For an offset that the log is known to have reached. Empty if it has been trimmed. */
@@ -220,10 +239,10 @@ public final class LogQueries {
 
     /** The offset is proven, so heads that lag behind it are no reason to say that nothing is there. */
     private CompletableFuture<Optional<Receipt>> unlessTrimmed(Place place, long offset) {
-        return span(place)
-                .thenCompose(span -> offset < span.start().nextOffset()
+        return extent(place)
+                .thenCompose(extent -> offset < extent.span().start().nextOffset()
                         ? CompletableFuture.completedFuture(Optional.empty())
-                        : receiptAt(place, offset).thenApply(Optional::of));
+                        : receiptAt(place, offset, extent.heads()).thenApply(Optional::of));
     }
 
     /**

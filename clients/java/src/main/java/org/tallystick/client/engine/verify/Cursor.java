@@ -142,7 +142,7 @@ public final class Cursor {
     /** Starts at the end of the log, if nothing up to there is wanted. Returns whether that is so. */
     public boolean waitAt(ProvenHead end) {
         require(!isLocated());
-        if (wantsNothingUpTo(end.head())) {
+        if (wantsNothingUpTo(end.head()) && !isLost(end.recovery(), end.head())) {
             pin(end.head());
             lastRecovery = end.recovery();
         }
@@ -210,10 +210,14 @@ public final class Cursor {
 
     /** @throws ClientException if a recovery has given up the last batch verified. The new log may never grow long enough to show that. */
     public void checkNothingReadIsLost() {
-        KeptHead kept = known.keptOf(partition);
-        if (kept != null && head != null && height > 0 && kept.givesUp(lastRecovery, height, head.hash())) {
+        if (head != null && isLost(lastRecovery, head)) {
             throw diverged(Position.after(name, head));
         }
+    }
+
+    private boolean isLost(long certifiedInRecovery, ChainHead other) {
+        KeptHead kept = known.keptOf(partition);
+        return kept != null && other.height() > 0 && kept.givesUp(certifiedInRecovery, other.height(), other.hash());
     }
 
     /** True while it has yet to be shown the batch of its saved position, which lies beyond what the last recovery kept. */

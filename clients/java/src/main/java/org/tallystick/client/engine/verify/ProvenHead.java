@@ -54,6 +54,12 @@ public final class ProvenHead implements Inquiry {
         return witnesses.agreed();
     }
 
+    /** True if f + 1 members agree that a recovery gave it up. Its offsets may since hold other messages. */
+    public boolean disowns(VerifiedRange range) {
+        KeptHead kept = kept();
+        return kept != null && kept.givesUp(range.certificate());
+    }
+
     private @Nullable CertifiedHeader newest() {
         return proofs.stream()
                 .filter(proof -> !witnesses.disown(proof))

@@ -7,6 +7,7 @@ import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.SliceProof;
 
 /** Linked batches whose certificate has been checked. */
@@ -24,6 +25,10 @@ public final class VerifiedRange {
     }
 
     /** The number of the last recovery before its certificate, or the anchor on which that rests, was made, or 0. */
+    QuorumProof certificate() {
+        return range.certificate();
+    }
+
     long recovery() {
         return recovery;
     }

@@ -52,6 +52,42 @@ class ReadingAfterALossTest {
         assertThat(app.texts()).containsExactly("next");
     }
 
+    /** A register is read in the same way, at the offset that its last slice proves. */
+    @Test
+    void aMessageThatIsLookedUpByItsOffsetIsThatOfTheNewLog() {
+        exchange.write(FIRST_ID, "lost");
+        CertifiedRange lost = last();
+        exchange.log.recover(FIRST_ID, 1);
+        exchange.write(FIRST_ID, "new");
+        exchange.home().says = message ->
+                message instanceof ToClient.Fetched real ? new ToClient.Fetched(real.id(), FIRST_ID, lost) : message;
+
+        var found = exchange.await(app.engine.queries().receiptAt(FIRST, 1));
+        var logged = exchange.await(app.engine.queries().receiptOfLogged(FIRST, 1));
+
+        assertThat(List.of(found.orElseThrow().chainHash(), logged.orElseThrow().chainHash()))
+                .containsOnly(last().last().hash());
+    }
+
+    @Test
+    void aSubscriberThatStartsBeyondTheEndDoesNotWaitAtALostHead() {
+        exchange.write(FIRST_ID, "lost");
+        exchange.write(FIRST_ID, "lost too");
+        CertifiedHeader lost = CertifiedHeader.of(last(), 0);
+        exchange.log.recover(FIRST_ID, 1);
+        exchange.home().says = message -> message instanceof ToClient.HeadProof head && head.partition() == FIRST_ID
+                ? new ToClient.HeadProof(head.id(), FIRST_ID, lost)
+                : message;
+
+        app.subscriber().seek(FIRST, Start.offset(3));
+        exchange.runFor(3000);
+        exchange.write(FIRST_ID, "first", "second", "wanted");
+        exchange.runFor(30_000);
+
+        assertThat(app.errors).isEmpty();
+        assertThat(app.texts()).containsExactly("wanted");
+    }
+
     @Test
     void theLatestCheckpointIsThatOfTheNewLogToo() {
         exchange.write(FIRST_ID, "lost");
