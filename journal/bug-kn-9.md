@@ -12,6 +12,6 @@ Placement still counts deleted partitions, so that they do not gather in one gro
 
 **Sibling.** [NEW-DISKS-11](bug-new-disks-11.md), for the partitions' IDs.
 
-**Test.** `DeletedTopicsRoomTest`, which tries the catalog's rule. No node was run with more than 50,000 partitions.
+**Test.** `DeletedTopicsRoomTest`, which tries the catalog's rule. Once, four replicas in memory hosted 100,000 partitions with half of them deleted, logged a message in the last, and brought a wiped member up to it. No real node was run at that size, nor any recovery.
 
 **Cost.** Heartbeats, reports and recoveries may list 100,001 partitions in place of 50,001. By calculation the largest survey, after two recoveries, is now 12 MB, and the deleted partitions take up to about 150 MB of heap.

@@ -6,8 +6,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.tallystick.consensus.env.Tuning;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.LockChain;
+import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.knownbugs.KnownBug;
@@ -72,6 +74,51 @@ class SavedUpLocksTest {
                 .mapToLong(lock -> witness.nextOffset(lock.proof().leaf().partition()))
                 .sum();
         assertThat(mebibytes).isLessThanOrEqualTo(135);
+    }
+
+    /** To a voter, an honest leader whose batches find no quorum looks like one that saves up locks. P8 must not pay for that. */
+    @Test
+    void publishingResumesSoonAfterHonestLeadersHaveAbandonedManyBatches() {
+        var four = new MemoryGroup(4, withUncertifiedBytes(256 * Limits.KIB));
+        four.createPartitions(20);
+        four.hosts.forEach(host -> host.sends = message -> !isAVote(message));
+        four.hosts.get(3).sends = message -> !isAVote(message) && !(message instanceof Proposal);
+        for (int round = 0; round < 4; round++) {
+            four.submit(0, 0, 0, partitionsOf(round), new byte[128 * Limits.KIB]);
+            four.runFor(10 * SECOND);
+        }
+        MemoryGroup.Host witness = four.hosts.getFirst();
+        assertThat(witness.heldBytes).isGreaterThan(2L * Limits.MIB);
+        assertThat(witness.nextOffset(1)).isZero();
+
+        four.hosts.forEach(host -> host.sends = _ -> true);
+        four.hosts.get(3).sends = _ -> false;
+        four.submit(0, 0, 0, partitionsOf(4), new byte[1]);
+
+        long took =
+                four.runUntil(() -> partitionsOf(4).stream().allMatch(partition -> witness.nextOffset(partition) == 1));
+        assertThat(took).isLessThan(30 * SECOND);
+    }
+
+    private static boolean isAVote(PeerMessage message) {
+        return message instanceof Envelope envelope
+                && envelope.statements().stream().anyMatch(Statement.Vote.class::isInstance);
+    }
+
+    private static List<Integer> partitionsOf(int round) {
+        return IntStream.rangeClosed(4 * round + 1, 4 * round + 4).boxed().toList();
+    }
+
+    private static Tuning withUncertifiedBytes(long bytes) {
+        Tuning usual = Tuning.DEFAULT;
+        return new Tuning(
+                usual.paceMicros(),
+                usual.heartbeatMicros(),
+                usual.silenceMicros(),
+                usual.minPatienceMicros(),
+                usual.probationMicros(),
+                usual.clockToleranceMillis(),
+                bytes);
     }
 
     private long recordsLoggedByLocksShownAfter(int seconds) {
