@@ -122,6 +122,7 @@ class SlowUplinkTest {
             exchange.runFor(STEP_MILLIS);
         }
 
-        return (double) millis / (messages * MESSAGE_BYTES / bytesAMilli);
+        long neededMillis = (long) messages * MESSAGE_BYTES / bytesAMilli;
+        return (double) millis / neededMillis;
     }
 }
