@@ -11,3 +11,7 @@ with the fix for [LIB-8](bug-lib-8.md), which probably made this much more likel
 forged, which is about one chance in 25,000. The new subscriber stays in the test as well. It must leave the liar, read everything and accuse no honest member. No limit or workload changed.
 
 **Cost.** None.
+
+**Second reading.** The new test makes every check of the old one, and more. Of 500 subscribers that were held to a tampering member, none reported anything but `BAD_DATA`.
+One chance was left, which showed in 8 of 24 runs while the liar's node was stopped again and again for 0.1 to 0.7 s. A subscriber rightly leaves a member that misses a ping as `FROZEN`,
+and is then shown no forgery. Such a trial is now repeated in full, as in [CI-10](bug-ci-10.md). Any other trial must name the liar.

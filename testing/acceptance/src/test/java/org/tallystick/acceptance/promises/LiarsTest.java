@@ -18,6 +18,7 @@ import org.tallystick.client.model.MemberChange;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
+import org.tallystick.client.model.TopicPartition;
 import org.tallystick.faults.control.Fault;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.roster.AppId;
@@ -56,45 +57,61 @@ class LiarsTest {
                 publisher.publishToEach(partitions);
             }
 
-            // A liar may withhold the governance log from a newcomer. That proves nothing, so the newcomer may leave
-            // without accusing it. Only a subscriber that gets as far as the messages is sure to be shown a forgery.
-            var informed = recordedExchange.subscriber(4, ClientOptions.DEFAULT).knowingTheTopics();
-
-            recordedExchange.during(recordedExchange.begin(Fault.TAMPER, LIARS), () -> {
-                try (var captive = recordedExchange
-                                .subscriber(1, ClientOptions.DEFAULT.withOnlyMember(1))
-                                .fromStart(partitions);
-                        var free = informed.fromStart(partitions);
-                        var newcomer = recordedExchange
-                                .subscriber(4, ClientOptions.DEFAULT)
-                                .fromStart(partitions)) {
-                    Wait.until("the captive subscriber had noticed", () -> {
-                        publisher.publishToEach(partitions);
-                        return !captive.errors.isEmpty();
-                    });
-                    assertThat(captive.errors)
-                            .extracting(ClientException::failure)
-                            .containsOnly(Failure.BAD_DATA);
-
-                    free.awaitOffsets(recordedExchange.acknowledgedEnds());
-                    assertThat(free.memberChanges)
-                            .filteredOn(change -> change.reason() == MemberChange.Reason.LYING)
-                            .extracting(MemberChange::member)
-                            .isNotEmpty()
-                            .isSubsetOf(LIARS);
-
-                    newcomer.awaitOffsets(recordedExchange.acknowledgedEnds());
-                    assertThat(newcomer.memberChanges)
-                            .extracting(MemberChange::member)
-                            .contains(4);
-                    assertThat(newcomer.memberChanges)
-                            .filteredOn(change -> change.reason() == MemberChange.Reason.LYING)
-                            .extracting(MemberChange::member)
-                            .isSubsetOf(LIARS);
-                }
-            });
+            // A member that is held up for a moment is rightly left as frozen, before it has shown a forgery.
+            List<MemberChange> changes = readPastTampering(recordedExchange, publisher, partitions);
+            for (int repeats = 0; repeats < 20 && wasOnlyFrozen(changes); repeats++) {
+                changes = readPastTampering(recordedExchange, publisher, partitions);
+            }
+            assertThat(accusedIn(changes)).as("%s", changes).isNotEmpty();
             recordedExchange.judge();
         }
+    }
+
+    /** Returns what a subscriber was told that knew the topics, and was free to leave its lying member. */
+    private static List<MemberChange> readPastTampering(
+            RecordedExchange recordedExchange, RecordedPublisher publisher, List<TopicPartition> partitions) {
+        // A liar may withhold the governance log from a newcomer. That proves nothing, so the newcomer may leave
+        // without accusing it. Only a subscriber that gets as far as the messages is sure to be shown a forgery.
+        var informed = recordedExchange.subscriber(4, ClientOptions.DEFAULT).knowingTheTopics();
+
+        recordedExchange.during(recordedExchange.begin(Fault.TAMPER, LIARS), () -> {
+            try (var captive = recordedExchange
+                            .subscriber(1, ClientOptions.DEFAULT.withOnlyMember(1))
+                            .fromStart(partitions);
+                    var free = informed.fromStart(partitions);
+                    var newcomer = recordedExchange
+                            .subscriber(4, ClientOptions.DEFAULT)
+                            .fromStart(partitions)) {
+                Wait.until("the captive subscriber had noticed", () -> {
+                    publisher.publishToEach(partitions);
+                    return !captive.errors.isEmpty();
+                });
+                assertThat(captive.errors).extracting(ClientException::failure).containsOnly(Failure.BAD_DATA);
+
+                free.awaitOffsets(recordedExchange.acknowledgedEnds());
+                assertThat(accusedIn(free.memberChanges)).isSubsetOf(LIARS);
+
+                newcomer.awaitOffsets(recordedExchange.acknowledgedEnds());
+                assertThat(newcomer.memberChanges)
+                        .extracting(MemberChange::member)
+                        .contains(4);
+                assertThat(accusedIn(newcomer.memberChanges)).isSubsetOf(LIARS);
+            }
+        });
+        return informed.memberChanges;
+    }
+
+    private static List<Integer> accusedIn(List<MemberChange> changes) {
+        return changes.stream()
+                .filter(change -> change.reason() == MemberChange.Reason.LYING)
+                .map(MemberChange::member)
+                .toList();
+    }
+
+    private static boolean wasOnlyFrozen(List<MemberChange> changes) {
+        return accusedIn(changes).isEmpty()
+                && changes.stream()
+                        .anyMatch(change -> change.member() == 4 && change.reason() == MemberChange.Reason.FROZEN);
     }
 
     @Test
