@@ -8,7 +8,7 @@ who passed it on. The new leader was slow, and the replica counted that delay ag
 **Fix.** A replica that is sent a slice for a partition that it does not lead reminds its peers of the view, if that view has no certificate yet. A delay does not count against a leader that has lately
 said that its view is over. The replica complains early about that partition instead, as it does of a leader that owns up to strain. So a liar gains no time by saying it.
 
-**Test.** `MissedViewTest`, which is that seed as a story. Without the fix 36 heartbeats accuse the former leader.
+**Test.** `FormerLeaderTest`, which is that seed as a story. Without the fix 36 heartbeats accuse the former leader.
 
 **Cost.** At most one reminder for each such partition in two answer times.
 

@@ -24,11 +24,11 @@ public final class VerifiedRange {
         return range.batches();
     }
 
-    /** The number of the last recovery before its certificate, or the anchor on which that rests, was made, or 0. */
     QuorumProof certificate() {
         return range.certificate();
     }
 
+    /** The number of the last recovery before its certificate, or the anchor on which that rests, was made, or 0. */
     long recovery() {
         return recovery;
     }

@@ -9,7 +9,7 @@ import org.tallystick.consensus.message.Proposal;
 import org.tallystick.simulator.app.Publication;
 
 /** A member was cut off while an idle partition changed its leader. No certificate tells it so, and it must not accuse the former one. */
-class MissedViewTest extends SevenMemberStory {
+class FormerLeaderTest extends SevenMemberStory {
     @Test
     void theFormerLeaderIsNotAccusedOfItsSuccessorsDelay() {
         Runnable cut = exchange.network().isolate(members(CUSTOMS));
