@@ -7,6 +7,7 @@ import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.SliceProof;
 
 /** Linked batches whose certificate has been checked. */
@@ -21,6 +22,10 @@ public final class VerifiedRange {
 
     public List<Batch> batches() {
         return range.batches();
+    }
+
+    QuorumProof certificate() {
+        return range.certificate();
     }
 
     /** The number of the last recovery before its certificate, or the anchor on which that rests, was made, or 0. */
