@@ -301,6 +301,16 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-kafka-3](bug-new-kafka-3.md) | NEW-KAFKA-3: a consumer that paused a partition on a lost branch was let read on |
 | [bug-new-kafka-4](bug-new-kafka-4.md) | NEW-KAFKA-4: just after a restart, the offsets of a live group could be reset from outside |
 | [bug-new-kafka-5](bug-new-kafka-5.md) | NEW-KAFKA-5: a retry that could not be compared got a final error |
+| [bug-new-kafka-6](bug-new-kafka-6.md) | NEW-KAFKA-6: a renumbered batch was logged twice if its original had been trimmed |
+| [bug-new-kafka-7](bug-new-kafka-7.md) | NEW-KAFKA-7: a renumbered batch was logged twice if its ID had expired, or if it was the first of its epoch |
+| [bug-new-kafka-8](bug-new-kafka-8.md) | NEW-KAFKA-8: the next gateway did not know that a new epoch's numbers might hold the earlier epoch's records |
+| [bug-new-kafka-9](bug-new-kafka-9.md) | NEW-KAFKA-9: idempotent producers stopped in topics that their app may not read |
+| [bug-new-kafka-10](bug-new-kafka-10.md) | NEW-KAFKA-10: a kafkajs producer stopped for good at a retry of a trimmed batch, though the gateway knew that batch |
+| [bug-new-kafka-11](bug-new-kafka-11.md) | NEW-KAFKA-11: a native reader's first save undid a commit that crossed it |
+| [bug-new-kafka-12](bug-new-kafka-12.md) | NEW-KAFKA-12: a dry run approved topics that together exceed their member's limit |
+| [bug-new-kafka-13](bug-new-kafka-13.md) | NEW-KAFKA-13: a producer that was forgotten to make room had its retry logged twice |
+| [bug-new-kafka-14](bug-new-kafka-14.md) | NEW-KAFKA-14: the handover log can drop a run whose batch may still come again |
+| [bug-new-kafka-15](bug-new-kafka-15.md) | NEW-KAFKA-15: after a restart, a kafkajs producer stops at a retry of a trimmed batch |
 | [bug-new-library-1](bug-new-library-1.md) | NEW-LIBRARY-1: `Register.replace` could overwrite a value that `latest` had not shown |
 | [bug-new-library-2](bug-new-library-2.md) | NEW-LIBRARY-2: `proveExtension` called the start of a log expired |
 | [bug-new-library-3](bug-new-library-3.md) | NEW-LIBRARY-3: one member could make an export or an audit last for weeks |
@@ -374,7 +384,9 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 
 | Page | What it records |
 |---|---|
+| [kafka-clients-through-faults](kafka-clients-through-faults.md) | Kafka's clients through outages, takeovers, recoveries and key changes |
 | [the-fourth-reading-of-the-core](the-fourth-reading-of-the-core.md) | The fourth reading of the safety core |
 | [the-promise-check-after-the-fixes](the-promise-check-after-the-fixes.md) | The promise check, after the fixes |
+| [the-tests-fail-without-their-fixes](the-tests-fail-without-their-fixes.md) | The tests fail without their fixes |
 | [two-invariants-that-were-wrong](two-invariants-that-were-wrong.md) | Two of the simulator's checks objected to what the protocol allows |
 | [what-the-fixes-cost](what-the-fixes-cost.md) | What the fixes cost |
