@@ -110,9 +110,7 @@ public final class StoppedReplica {
     }
 
     private boolean knowsOtherGroups() {
-        var catalog = new Catalog(seat.roster());
-        governance.forEach(catalog::apply);
-        return catalog.roster().groups().size() > 1;
+        return Catalog.groupsAfter(seat.roster(), governance) > 1;
     }
 
     private @Nullable PlacementProof lastPlaced() {

@@ -68,6 +68,13 @@ public final class Catalog implements EndedRows.Decisions {
         head = ChainHead.genesis(roster.exchange(), GOVERNANCE_PARTITION);
     }
 
+    /** How many groups the exchange has by the end of this governance log. */
+    public static int groupsAfter(Roster roster, List<Batch> log) {
+        var catalog = new Catalog(roster);
+        log.forEach(catalog::apply);
+        return catalog.roster().groups().size();
+    }
+
     /**
      * Applies the next certified batch, and returns the topics that it places. Only a checkpoint places any. Until then a
      * topic's partition IDs may change, so nobody may host, read or write them (P10).
