@@ -39,9 +39,7 @@ final class RandomRecoveries {
         dice = world.dice();
         backUpSome();
         world.repeat(3 * World.SECOND, storm::isRaging, this::backUpSome);
-        if (mayLose) {
-            world.repeat(World.SECOND, () -> true, this::rebuildAStrayedNode);
-        }
+        world.repeat(World.SECOND, () -> true, this::rebuildAStrayedNode);
     }
 
     private List<SimulatedMachine> members() {
@@ -60,7 +58,7 @@ final class RandomRecoveries {
     /** As the guide tells the operator of a node that holds lost messages. */
     private void rebuildAStrayedNode() {
         for (SimulatedMachine machine : group.honest()) {
-            if (storm.mayLoseDisks() && group.context().checker().holdsLostBatches(machine.member())) {
+            if (storm.mayLoseDisks() && group.context().checker().needsRebuilding(machine.member())) {
                 group.context().checker().excuseIfSilent(machine.member());
                 machine.kill();
                 if (machine.storage().wipe()) {

@@ -166,8 +166,8 @@ public final class Simulation {
             world.record(Milestone.PROGRESS_NOT_OWED, "storm");
             return;
         }
-        if (has(Variant.LOSSES)) {
-            exchange.runUntil(() -> honestMachines().noneMatch(this::holdsLostBatches));
+        if (recovers()) {
+            exchange.runUntil(() -> honestMachines().noneMatch(this::needsRebuilding));
         }
         if (!awaitAQuorumOfHonestVoters()) {
             world.record(Milestone.PROGRESS_NOT_OWED, "calm");
@@ -374,8 +374,8 @@ public final class Simulation {
         return true;
     }
 
-    private boolean holdsLostBatches(SimulatedMachine machine) {
-        return exchange.group(machine.group()).context().checker().holdsLostBatches(machine.member());
+    private boolean needsRebuilding(SimulatedMachine machine) {
+        return exchange.group(machine.group()).context().checker().needsRebuilding(machine.member());
     }
 
     private boolean recovers() {

@@ -177,6 +177,29 @@ class RecoveryTest extends SevenMemberStory {
         exchange.runUntil(() -> reader.texts().size() == 4);
     }
 
+    /** No supply can save those batches, so to ask for one would keep that member from signing for good. */
+    @Test
+    void oneThatStillHoldsThemWhenTheTopicIsLostIsToldToReportFromAnEmptyFolder() throws Exception {
+        Topic fresh = topicOf("fresh", 1);
+        exchange.runUntilCaughtUp(all);
+        members(SHIPPING_LINE, EAST_BANK).forEach(SimulatedMachine::kill);
+        IntStream.range(0, 3).forEach(i -> publishTo(fresh, "rare " + i));
+        exchange.runUntilCaughtUp(members(WEST_BANK, INSURER));
+        wipe(three);
+        var first = new RecoveryRun(exchange, 1).report(all);
+        first.supply(member(INSURER));
+        first.enact(member(CUSTOMS), first.signedBy(all));
+        all.subList(1, 7).forEach(machine -> machine.storage().loseAll());
+
+        var second = new RecoveryRun(exchange, 2).report(all);
+        second.supply(member(CUSTOMS));
+
+        assertThat(second.plan().losses())
+                .extracting(RecoveryPlan.Loss::partition)
+                .contains(fresh.partitionId(0));
+        assertThat(second.plan().strayed()).containsExactly(CUSTOMS);
+    }
+
     @Test
     void anEmptyNodeStaysSilentUntilItHoldsTheBase() throws Exception {
         publishAndWait("acknowledged");

@@ -52,7 +52,7 @@ public final class RecoveryPlanner {
     /**
      * @param losses all of them, of which the plan may list only the first
      * @param unsupplied the members whose reports prove more than the plan keeps
-     * @param strayed the members whose nodes are on a branch that an earlier recovery gave up, and so cannot enact the plan
+     * @param strayed the members whose nodes are on a branch that an earlier recovery gave up, or hold a lost topic, and so cannot enact the plan
      * @param unproven the members whose reports claim more than the plan keeps, on the word of retired keys
      */
     public record Outcome(
@@ -301,6 +301,7 @@ public final class RecoveryPlanner {
         var bases = new ArrayList<RecoveryBases.Base>();
         var losses = new ArrayList<RecoveryPlan.Loss>();
         var unsupplied = new TreeSet<Integer>();
+        var strayed = new TreeSet<Integer>();
         var partitions = new TreeSet<>(holdings.keySet());
         partitions.addAll(receipts.keySet());
         int log = Catalog.GOVERNANCE_PARTITION;
@@ -308,9 +309,8 @@ public final class RecoveryPlanner {
         long namedHeight = 0;
         for (int partition : partitions) {
             List<Holding> all = holdings.getOrDefault(partition, List.of());
-            Candidate best = isOfALostTopic(partition, all, governance.leaf.height())
-                    ? emptyBase(partition)
-                    : baseOf(partition, all);
+            boolean isTopicLost = isOfALostTopic(partition, all, governance.leaf.height());
+            Candidate best = isTopicLost ? emptyBase(partition) : baseOf(partition, all);
             Leaf base = best.leaf;
             requireNoRivalLock(base, all);
             namedHeight = Math.max(namedHeight, best.governanceHeight);
@@ -319,6 +319,10 @@ public final class RecoveryPlanner {
                 Leaf claimed = highestIn(holding, all, best).leaf;
                 if (claimed.outranks(base)) {
                     unsupplied.add(holding.member);
+                    if (isTopicLost) {
+                        // No supply can save it, so its member can sign only once it has reported from an empty folder.
+                        strayed.add(holding.member);
+                    }
                     proven = higher(proven, claimed);
                 }
             }
@@ -347,7 +351,8 @@ public final class RecoveryPlanner {
                 kept.digest(),
                 losses.size(),
                 losses.subList(0, Math.min(losses.size(), RecoveryPlan.MAX_LISTED_LOSSES)));
-        return new Outcome(plan, kept, losses, unsupplied, strayedFrom(kept), unprovenBeyond(kept));
+        strayed.addAll(strayedFrom(kept));
+        return new Outcome(plan, kept, losses, unsupplied, strayed, unprovenBeyond(kept));
     }
 
     /**

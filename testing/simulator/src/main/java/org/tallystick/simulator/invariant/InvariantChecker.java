@@ -218,10 +218,18 @@ public final class InvariantChecker {
     private long heightThatAnyQuorumShows(int asker, int partition) {
         return honestMembers.honest().stream()
                 .filter(member -> member != asker)
-                .map(member -> synced.get(member).partition(partition).certifiedHeight)
+                .map(member -> heightShownBy(member, partition))
                 .sorted()
                 .toList()
                 .get(honestMembers.honestInQuorum() - 2);
+    }
+
+    /** A recovery may give a node the batches of a topic that it does not know yet. It says nothing of those. */
+    private long heightShownBy(int member, int partition) {
+        SyncedState disk = synced.get(member);
+        boolean isUnknown = disk.recovery() > 0
+                && disk.partition(Catalog.GOVERNANCE_PARTITION).certifiedHeight < log.placedAt(partition);
+        return isUnknown ? 0 : disk.partition(partition).certifiedHeight;
     }
 
     /** The member has begun to answer as current, holding these heights. */
@@ -265,8 +273,9 @@ public final class InvariantChecker {
         }
     }
 
-    public boolean holdsLostBatches(int member) {
-        return synced.get(member).holdsLostBatches();
+    /** Once a recovery is over, true if the node holds lost batches, or if rot has taken its enactment. */
+    public boolean needsRebuilding(int member) {
+        return synced.get(member).holdsLostBatches() || synced.get(member).isHalted();
     }
 
     /**

@@ -59,12 +59,14 @@ final class SyncedState {
 
     private long counter;
     private boolean hasAmnesia;
+    private boolean isHalted;
     private RecoveryBases enacted;
 
     SyncedState(MessageRecord messageRecord, RecoveredState recovered) {
         this.messageRecord = messageRecord;
         counter = recovered.counter();
         hasAmnesia = recovered.hasAmnesia();
+        isHalted = recovered.recovery().isHalted();
         enacted = recovered.recovery().enacted();
         recovered.witnessed().forEach(progress -> apply(new JournalRecord.Witnessed(progress)));
         for (RecoveredPartition found : recovered.partitions()) {
@@ -87,6 +89,10 @@ final class SyncedState {
 
     long counter() {
         return counter;
+    }
+
+    boolean isHalted() {
+        return isHalted;
     }
 
     boolean hasAmnesia() {
@@ -178,7 +184,10 @@ final class SyncedState {
             case JournalRecord.Witnessed(var progress) ->
                 witnessed.put(progress.signer(), progress.statement().counter());
             case JournalRecord.Released release -> released.add(release.batchHash());
-            case JournalRecord.RecoveryStatus status -> enacted = status.enacted();
+            case JournalRecord.RecoveryStatus status -> {
+                enacted = status.enacted();
+                isHalted = status.isHalted();
+            }
             case JournalRecord.Amnesia(boolean isPresent) -> hasAmnesia = isPresent;
             case JournalRecord.Starts _, JournalRecord.Skipped _ -> {}
         }

@@ -58,8 +58,11 @@ final class NodeAudit implements NodeObserver {
         long after = batches.getFirst().height() - 1;
         heights.put(certified.partition(), certified.last().height());
         if (after != before) {
+            // Only a node that does not know the recovery may take a lost branch, and that has trim points of its own.
+            boolean isLost = context.messageRecord().isLost(certified.last().hash());
             Invariant.NOTHING_IS_DROPPED_EARLY.require(
-                    after > before && after <= context.messageRecord().trimmedHeights(certified.partition()),
+                    after > before
+                            && (after <= context.messageRecord().trimmedHeights(certified.partition()) || isLost),
                     () -> machine + " announced " + TraceFormat.range(certified) + " after height " + before);
             world.record(Milestone.JUMPED_TO_A_TRIM_POINT, machine);
         }

@@ -73,6 +73,15 @@ public final class GovernanceLog {
         if (kept != null && kept.givesUp(range.certificate())) {
             throw InvalidProofException.outdated("it serves batches that recovery " + kept.recovery() + " gave up");
         }
+        if (height() > 0
+                && range.first().height() == height() + 1
+                && !catalog.head().isFollowedBy(range.first().header())
+                && LeaderSchedule.recoveryOf(range.certificate().leaf().view()) != recovery()) {
+            // One of the two is a lost branch, perhaps the one that has been read. So its server need not be a liar.
+            trusted.verifier().verify(range);
+            throw InvalidProofException.outdated(
+                    "its governance log and the one that was read differ since a recovery");
+        }
         trusted.verifier().verifyAfter(catalog.head(), range);
         certified = range.certificate();
         range.batches().forEach(catalog::apply);

@@ -18,6 +18,7 @@ import org.tallystick.client.model.LogSpan;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.Position;
 import org.tallystick.client.model.Start;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
@@ -86,6 +87,25 @@ class ReadingAfterALossTest {
 
         assertThat(app.errors).isEmpty();
         assertThat(app.texts()).containsExactly("wanted");
+    }
+
+    @Test
+    @KnownBug("NEW-SIM-8")
+    void aLostPositionIsNoticedThoughTheNewLogIsTrimmedAtThatVeryOffset() {
+        exchange.write(FIRST_ID, "lost", "lost too");
+        Position saved = Position.after(FIRST, last().last().head());
+        exchange.log.recover(FIRST_ID, 1);
+        exchange.write(FIRST_ID, "new");
+        exchange.write(FIRST_ID, "newer");
+        exchange.trimEverything(FIRST_ID);
+        exchange.write(FIRST_ID, "next");
+
+        app.subscriber().seek(FIRST, saved);
+        exchange.runFor(3000);
+
+        assertThat(app.errors.size() + app.gaps.size())
+                .as("errors and gaps, before %s", app.texts())
+                .isPositive();
     }
 
     @Test
