@@ -247,6 +247,7 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-net-1](bug-net-1.md) | NET-1: a distant member that missed seconds of a busy partition never caught up, and called itself ready |
 | [bug-net-2](bug-net-2.md) | NET-2: a burst of large messages filled narrow links with copies, and all partitions stopped for minutes |
 | [bug-net-3](bug-net-3.md) | NET-3: a subscriber on a slow line never got past a large message |
+| [bug-net-4](bug-net-4.md) | NET-4: two fault workloads ended with messages unacknowledged, on cores that were too slow for them |
 | [bug-new-client-1](bug-new-client-1.md) | NEW-CLIENT-1: `SavedPositions.resume` undid a save that a handler had made |
 | [bug-new-client-2](bug-new-client-2.md) | NEW-CLIENT-2: a publisher dropped a message if group 0 came back later than the topic's group |
 | [bug-new-client-3](bug-new-client-3.md) | NEW-CLIENT-3: a client took the lost branch of the governance log, and a quorum seemed to confirm it |
@@ -340,6 +341,9 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-sim-4](bug-new-sim-4.md) | NEW-SIM-4: after lost decisions, a topic that had been created was said not to be |
 | [bug-new-sim-5](bug-new-sim-5.md) | NEW-SIM-5: after a loss, a register was read as a lost message, even another publisher's |
 | [bug-new-sim-6](bug-new-sim-6.md) | NEW-SIM-6: a subscriber waited for ever at the head of a lost branch |
+| [bug-new-sim-7](bug-new-sim-7.md) | NEW-SIM-7: a client that had read lost decisions called honest members liars |
+| [bug-new-sim-8](bug-new-sim-8.md) | NEW-SIM-8: a lost position passes unnoticed where the new log is trimmed at its offset |
+| [bug-new-sim-9](bug-new-sim-9.md) | NEW-SIM-9: a member that held a lost topic was told to supply it, and could never sign |
 | [bug-ops-1](bug-ops-1.md) | OPS-1: one member's apps could run a node out of memory by pinging and not reading |
 | [bug-ops-3](bug-ops-3.md) | OPS-3: `tally subscribe --group` skipped messages, and exited 0 |
 | [bug-ops-7](bug-ops-7.md) | OPS-7: "Too few members answered" just after a topic was created |
@@ -385,6 +389,7 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | Page | What it records |
 |---|---|
 | [kafka-clients-through-faults](kafka-clients-through-faults.md) | Kafka's clients through outages, takeovers, recoveries and key changes |
+| [simulating-recoveries](simulating-recoveries.md) | Simulating recoveries, expiring IDs and uneven links |
 | [the-fourth-reading-of-the-core](the-fourth-reading-of-the-core.md) | The fourth reading of the safety core |
 | [the-promise-check-after-the-fixes](the-promise-check-after-the-fixes.md) | The promise check, after the fixes |
 | [the-tests-fail-without-their-fixes](the-tests-fail-without-their-fixes.md) | The tests fail without their fixes |
