@@ -13,7 +13,7 @@ All need a recovery. Expiring IDs, registers and uneven links found nothing with
 | Check | What it now allows | Why |
 |---|---|---|
 | `LOCKED_BATCHES_ARE_KEPT`, `RECOVERY_KEEPS_WHAT_WAS_SYNCED` | A node that knows a recovery drops a lock that outranks or misses the base, and a commit from before. | protocol.md has it do so, under "Enacting". |
-| `P7_CATCH_UP_BEFORE_ANSWERING` | After a recovery, a peer's height counts only once that peer knows the topic. | It can hold imported batches sooner, and says nothing of them. |
+| `P7_CATCH_UP_BEFORE_ANSWERING` | After a recovery, a peer's height counts only once that peer knows the topic. | It can hold imported batches sooner, and says nothing of them. `EmptyQuorumAfterARecoveryTest` shows that nodes which are current but still empty deny no topic. |
 | `NO_FALSE_DATE` | A batch names a governance height that was certified and then lost. | A base may name one. |
 | `NOTHING_IS_DROPPED_EARLY` | A node that does not know the recovery jumps to a lost trim point, and a subscriber is told of such a gap. | The threat model says that it can be fed the lost branch. |
 | `P1_NOTHING_IS_LOST` with `--recoveries` | The plan lists a loss that only a liar's uncertified lock proves. | The guide says that such a batch may never have been acknowledged. In the seed that showed it nobody had attested it, and its three honest holders had lost their disks. |
