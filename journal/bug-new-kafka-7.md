@@ -13,7 +13,7 @@ These are what was left of [CHK-7](bug-chk-7.md).
 **Fix.** It is skipped only if the batch *arrived* after the expiry and nothing was sent in the second half of the ID's life, which the handover log notes. Members forget an expired ID's latest slice and answer 0 for it,
 so the gateway takes its end from the proof of absence. If that proof is trimmed, [NEW-KAFKA-6](bug-new-kafka-6.md) applies. The first batch of an epoch is compared like any other, and a client without a name may cut batches anew, as librdkafka does.
 
-**Tests.** `SleeperInATrimmedPartitionTest#norIsItUnderANewEpoch` and `RenumberedBatchTest#norIsTheFirstBatchOfAnEpochFromAClientThatGivesNoName`. The second way was run once by hand, as it takes a long outage.
+**Tests.** `SleeperInATrimmedPartitionTest#norIsItUnderANewEpoch` and `RenumberedBatchTest#norIsTheFirstBatchOfAnEpochFromAClientThatGivesNoName`. The second way takes a long outage, and was run by hand: it doubled without the fix, and did not with it.
 `GatewayTest#aBatchThatIsSentAgainToANewProcessGetsItsFirstOffset` had expected the third way's double. It now expects the refusal, and goes on with a batch that differs in one record.
 
 **Cost.** A comparison just after an ID's expiry waits up to a minute for the proof.
