@@ -150,6 +150,7 @@ These have no test, and need none:
 | NET-3 | `SlowLineTest` | Edit: parts not noticed | Nothing in five minutes. |
 | GW-8 | `ReceiptsWithTheHomeDownTest`, `HandoverLogTest` | Parent | A look-up waited for the member that was down; the pages were not read in time. |
 | GW-9 | `SleeperInATrimmedPartitionTest` | Old | `REQUEST_TIMED_OUT`. |
+| OPS-8 | `DevKeepsKeysTest` | Old | It founded a new exchange in the folder. |
 | CHK-6 | `RottenIndexTest` | Edit: a failed read is no damage | It was not classed as damage. |
 | NEW-CLIENT-2 | `OutageLongerThanAnIdTest` | Parent | The message failed. |
 | NEW-CLIENT-3 | `LostGovernanceFromAnotherMemberTest` | Reversed | A lost topic was listed. |
@@ -176,5 +177,5 @@ These have no test, and need none:
 
 These pages say that their authors saw the test fail, and it was not tried again: CI-2, OPS-1, SEC-8, NEW-CLIENT-1, NEW-CORE-1 to 4, 7 and 9, NEW-KAFKA-1 and 5, and NEW-OPERATOR-1 and 3.
 
-These have tests on real processes, which were not run without their fixes for lack of cores: OPS-8, GW-1 to GW-5, GW-7, GW-11, GW-14 to GW-16, CHK-7, SEC-1, SEC-6, SEC-10 and REC-5. The same goes for the second tests of LIB-2 and SEC-7.
+These have tests on real processes, which were not run without their fixes for lack of cores: GW-1 to GW-5, GW-7, GW-11, GW-14 to GW-16, CHK-7, SEC-1, SEC-6, SEC-10 and REC-5. The same goes for the second tests of LIB-2 and SEC-7.
 Their first reproducers failed on e44506e5, but most have been shortened since.

@@ -49,6 +49,8 @@ public final class Metrics {
         registry = configure(
                 new PrometheusMeterRegistry(PrometheusConfig.DEFAULT, meters.getPrometheusRegistry(), Clock.SYSTEM),
                 seat);
+        // A node maps no such memory, and the number of series has a budget.
+        registry.config().meterFilter(MeterFilter.deny(id -> "mapped - 'non-volatile memory'".equals(id.getTag("id"))));
         addServing(servingCounters);
         addReplica(healthSampler);
         addProcess();

@@ -79,6 +79,7 @@ class HealthSamplerTest {
                 3));
 
         assertThat(metrics.scrape())
+                .doesNotContain("non-volatile memory")
                 .contains("standing=\"catching_up\"} 1.0", "standing=\"current\"} 0.0")
                 .containsPattern("tallystick_partitions_far_behind\\{.*} 3.0");
         assertThat(healthSampler.whyNotReady(healthSampler.status()))
