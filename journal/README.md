@@ -390,6 +390,7 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 |---|---|
 | [kafka-clients-through-faults](kafka-clients-through-faults.md) | Kafka's clients through outages, takeovers, recoveries and key changes |
 | [simulating-recoveries](simulating-recoveries.md) | Simulating recoveries, expiring IDs and uneven links |
+| [tests-that-fail-by-chance](tests-that-fail-by-chance.md) | Tests that fail by chance |
 | [the-fourth-reading-of-the-core](the-fourth-reading-of-the-core.md) | The fourth reading of the safety core |
 | [the-promise-check-after-the-fixes](the-promise-check-after-the-fixes.md) | The promise check, after the fixes |
 | [the-tests-fail-without-their-fixes](the-tests-fail-without-their-fixes.md) | The tests fail without their fixes |
