@@ -5,7 +5,7 @@
 **What we built.** Five options, which [the guide](../docs/guides/simulator.md#recoveries) describes. Without them a seed means what it did: the first forty sent the same bytes before and after.
 When a plan is made, the checks first require that it keeps all that an honest reporter holds. They then rewind their own record of each log to the base, and go on with every invariant.
 
-**What they found,** in over 4,000 seeds: [NEW-SIM-1](bug-new-sim-1.md), [2](bug-new-sim-2.md), [3](bug-new-sim-3.md), [4](bug-new-sim-4.md), [5](bug-new-sim-5.md), [6](bug-new-sim-6.md), [7](bug-new-sim-7.md), [8](bug-new-sim-8.md) and [9](bug-new-sim-9.md).
+**What they found,** in over 4,000 seeds: [NEW-SIM-1](bug-new-sim-1.md), [2](bug-new-sim-2.md), [3](bug-new-sim-3.md), [4](bug-new-sim-4.md), [5](bug-new-sim-5.md), [6](bug-new-sim-6.md), [7](bug-new-sim-7.md), [8](bug-new-sim-8.md), [9](bug-new-sim-9.md) and [10](bug-new-sim-10.md).
 All need a recovery. Expiring IDs, registers and uneven links found nothing without one.
 
 **Checks that were wrong for these runs,** and why. The first three also apply to the stories of recoveries.
@@ -18,7 +18,7 @@ All need a recovery. Expiring IDs, registers and uneven links found nothing with
 | `NOTHING_IS_DROPPED_EARLY` | A node that does not know the recovery jumps to a lost trim point, and a subscriber is told of such a gap. | The threat model says that it can be fed the lost branch. |
 | `P1_NOTHING_IS_LOST` with `--recoveries` | The plan lists a loss that only a liar's uncertified lock proves. | The guide says that such a batch may never have been acknowledged. In the seed that showed it nobody had attested it, and its three honest holders had lost their disks. |
 | `LIARS_CANNOT_HARM_A_STANDING` | With recoveries it begins only once a quorum of honest members votes. | A liar's node may stay halted. Nobody can lead then, and every leader is accused. |
-| `PROGRESS` with `--expiring-ids` | Two minutes more. | A publisher looks that long for a proof that has been trimmed. |
+| `PROGRESS` with `--expiring-ids` | Two minutes more. A job ends at its first unknown outcome, since each further slice under its expired ID would take two minutes again. | A publisher looks that long for a proof that has been trimmed. |
 | `P6_NO_FALSE_FAILURE` after a loss | `FENCED` for a restarted publisher, and `OUTCOME_UNKNOWN` for one that may have been shown a lost number. | An earlier run with a later clock can have a slice under way above that number. |
 
 **What they do not check.** With `--links`, no check forbids accusations, since a distant leader may be accused. In a partition that has had a loss, a start by time is not checked.

@@ -563,8 +563,11 @@ public final class RecoveryPlanner {
         Candidate base = floor;
         for (Holding holding : all) {
             CertifiedHeader head = holding.claim.head();
-            boolean isHeadHeld =
-                    head == null || !head.certificate().leaf().outranks(floor.leaf) || holding.isHeadSupplied;
+            // A later view may have certified the floor's own batch again.
+            boolean isHeadHeld = head == null
+                    || !head.certificate().leaf().outranks(floor.leaf)
+                    || head.certificate().leaf().batchHash().equals(floor.leaf.batchHash())
+                    || holding.isHeadSupplied;
             base = holding.supplied == null ? base : base.orHigher(Candidate.of(holding.supplied));
             base = isHeadHeld ? highestIn(holding, all, base) : base;
         }

@@ -119,6 +119,9 @@ public final class ExpiringIdApp implements SimulatedApp {
             } else if (reason != Failure.OUTCOME_UNKNOWN
                     || (kind != Kind.IMPATIENT && !hasMetALoss && !audit.hasTrimmed(publication.partition()))) {
                 process.onUnexpected(failure);
+            } else if (kind == Kind.JOB) {
+                // The proof of its ID's expiry is trimmed, so each further slice would take as long.
+                restart();
             }
         }
     }
