@@ -11,6 +11,8 @@ The node still raises its counter above that envelope's. Peers keep only the hig
 
 **Test.** `ReportWithALateClockTest`. Its first test failed before the fix. The second shows that the excused disk is still found to be old when it is restored.
 
-**Cost.** None in speed or format. A peer that holds such an envelope witnesses nothing new of that node until its survey has reached it, as in what remains of FORK-5.
+**Cost.** None in speed or format.
+
+**Second reading.** A start that knows the recovery is never excused. But one that does not know of it can also run after it, and its envelope then hid a vote: see [NEW-DISKS-20](bug-new-disks-20.md).
 
 **Second reading.** By reading only. Whatever a disk signs once it knows the recovery, or under a later key, has a start above the excused ones, so a restored copy is still found out. Nothing was found.

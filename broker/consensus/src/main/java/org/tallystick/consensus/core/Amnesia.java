@@ -83,10 +83,10 @@ public final class Amnesia {
                 eligibility.recovery().enacted());
     }
 
-    /** Returns true if it is its signer's highest counter yet. */
+    /** Returns true if it supersedes all of its signer's so far. */
     boolean witness(Signed<Statement.Progress> progress) {
         Signed<Statement.Progress> last = latest.get(progress.signer());
-        if (last != null && progress.statement().counter() <= last.statement().counter()) {
+        if (last != null && !progress.statement().supersedes(last.statement())) {
             return false;
         }
         if (last != null && last.statement().boot() != progress.statement().boot()) {

@@ -72,7 +72,7 @@ public sealed interface Statement extends Encodable {
     }
 
     /**
-     * Opens every envelope. Peers keep the one with the highest counter, so that they can show a node that its disk is an old one.
+     * Opens every envelope. Peers keep the one that supersedes the others, so that they can show a node that its disk is an old one.
      *
      * @param start the number that the signer's disk has given to this boot, from 1 up. No clock has a part in it
      */
@@ -102,6 +102,16 @@ public sealed interface Statement extends Encodable {
 
         public static long counterAt(int keyEpoch, long wallMillis) {
             return ((long) keyEpoch << RANGE_BITS) + Math.clamp(wallMillis, 0, LATEST_MILLIS) * 1000;
+        }
+
+        /**
+         * The later range of starts comes first, and then the higher counter. A recovery excuses a start that does not know of it,
+         * so that start's envelope must not take the place of a vote in the recovery's views (P7).
+         */
+        public boolean supersedes(Progress other) {
+            long range = start >> STARTS_BITS;
+            long otherRange = other.start >> STARTS_BITS;
+            return range == otherRange ? counter > other.counter : range > otherRange;
         }
 
         public boolean suits(KeyPeriod key) {
