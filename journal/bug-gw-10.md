@@ -6,7 +6,7 @@
 
 **Fix.** The record's certified time is checked, and an older one counts as none.
 
-**Sibling.** If the record is trimmed between the two queries, the client is told to retry, where it was told "none" and skipped to the end. That race has no test.
+**Sibling.** If the record is trimmed between the two queries, the client is told to retry, where it was told "none" and skipped to the end. `TrimDuringALookUpTest` scripts that race, and without the check it got "none".
 
 **Test.** `OffsetsByTimeTest`, on real processes.
 

@@ -1,6 +1,8 @@
 package org.tallystick.gateway.fetch;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.apache.kafka.common.errors.ReplicaNotAvailableException;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
@@ -9,7 +11,9 @@ import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicR
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.LogSpan;
 import org.tallystick.client.model.Position;
+import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.GatewayApp;
@@ -65,19 +69,21 @@ public final class ListOffsetsHandler {
 
     private static CompletableFuture<ListOffsetsPartitionResponse> messageAt(
             TallyClient client, TopicPartition partition, long offset) {
-        return client.receiptAt(partition, offset)
-                .thenCompose(found -> found.map(
-                                receipt -> CompletableFuture.completedFuture(new ListOffsetsPartitionResponse()
-                                        .setOffset(offset)
-                                        .setTimestamp(receipt.timeMillis())))
-                        .orElseGet(() -> client.span(partition).thenApply(span -> {
-                            // "None" makes the caller skip to the end, past the records that are still kept.
-                            if (offset < span.start().nextOffset()
-                                    && span.start().nextOffset() < span.end().nextOffset()) {
-                                throw new ReplicaNotAvailableException("The record has just expired.");
-                            }
-                            return new ListOffsetsPartitionResponse();
-                        })));
+        return messageAt(offset, client.receiptAt(partition, offset), () -> client.span(partition));
+    }
+
+    static CompletableFuture<ListOffsetsPartitionResponse> messageAt(
+            long offset, CompletableFuture<Optional<Receipt>> lookUp, Supplier<CompletableFuture<LogSpan>> spanNow) {
+        return lookUp.thenCompose(found -> found.map(receipt -> CompletableFuture.completedFuture(
+                        new ListOffsetsPartitionResponse().setOffset(offset).setTimestamp(receipt.timeMillis())))
+                .orElseGet(() -> spanNow.get().thenApply(span -> {
+                    // "None" makes the caller skip to the end, past the records that are still kept.
+                    if (offset < span.start().nextOffset()
+                            && span.start().nextOffset() < span.end().nextOffset()) {
+                        throw new ReplicaNotAvailableException("The record has just expired.");
+                    }
+                    return new ListOffsetsPartitionResponse();
+                })));
     }
 
     /** Consumers retry fewer errors than producers do, and all of them retry this one. */
