@@ -295,6 +295,7 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-disks-12](bug-new-disks-12.md) | NEW-DISKS-12: once a group has over 50,000 deleted partitions, the liars' take room for good |
 | [bug-new-disks-13](bug-new-disks-13.md) | NEW-DISKS-13: a deleted topic freed nothing for about 35 s |
 | [bug-new-disks-14](bug-new-disks-14.md) | NEW-DISKS-14: a node started with a heap that liars could fill once its group was full |
+| [bug-new-disks-20](bug-new-disks-20.md) | NEW-DISKS-20: an envelope that a recovery excuses hid a later vote from a restored disk |
 | [bug-new-gateway-1](bug-new-gateway-1.md) | NEW-GATEWAY-1: batches that a recovery had lost could reach a Kafka consumer unmarked |
 | [bug-new-gateway-2](bug-new-gateway-2.md) | NEW-GATEWAY-2: after a restart, a retry with new timestamps is not recognised if the app may not read the topic |
 | [bug-new-kafka-1](bug-new-kafka-1.md) | NEW-KAFKA-1: a renumbered batch could still be logged twice, in three ways |
