@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -498,11 +499,13 @@ public final class Simulation {
                 () -> alone + " does not say that it is cut off");
         Topic topic = traffic.topics().getFirst();
         SubscriberApp reader = exchange.readerOfOnly(alone.member(), topic);
+        // A topic may span groups, and that member's nodes in the others still have their quorums.
+        Predicate<Message> isFromThatNode = message -> topic.groupOf(message.partition()) == alone.group();
         BooleanSupplier hasReadAll = () -> IntStream.range(0, topic.partitionCount())
                 .allMatch(index -> reader.nextOffset(index) >= endOffsetAt(alone, topic.partitionId(index)));
         Invariant.P5_READABLE_WHEN_CUT_OFF.require(
                 exchange.reaches(hasReadAll, SimulatedExchange.PATIENCE_MICROS)
-                        && reader.received().stream().allMatch(Message::possiblyStale),
+                        && reader.received().stream().filter(isFromThatNode).allMatch(Message::possiblyStale),
                 () -> alone + " did not serve all that it holds, or served it as fresh");
         Invariant.P5_NO_ACKNOWLEDGEMENT_WITHOUT_QUORUM.require(
                 !hopeless.isAcknowledged(), () -> alone + " alone acknowledged a message");
