@@ -1,5 +1,6 @@
 package org.tallystick.client.engine.verify;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -75,18 +76,30 @@ class ReadUnderAForgedViewTest {
         assertThatThrownBy(cursor::checkNothingReadIsLost).isInstanceOf(ClientException.class);
     }
 
+    /** A command's effect is looked for only in the log of its own recovery. */
+    @Test
+    void norDoesItPassALostGovernanceLogOffAsTheNewOne() throws InvalidProofException {
+        var governance = new GovernanceLog(trusted);
+
+        governance.append(certifiedInView0(IN_USE, THIEVES));
+
+        assertThat(governance.recovery()).isZero();
+    }
+
     private void readInView0(int firstSigner, int firstSignerOfAnchor) throws InvalidProofException {
+        cursor.onDelivered(certifiedInView0(firstSigner, firstSignerOfAnchor), new Message.Source(0, false));
+    }
+
+    private CertifiedRange certifiedInView0(int firstSigner, int firstSignerOfAnchor) {
         log.of(PARTITION).clear();
         Batch first = log.checkpoint(PARTITION, 0, 1, RowRemoval.NONE).first();
         Batch second = log.checkpoint(PARTITION, 0, 2, RowRemoval.NONE).first();
         var anchor = new Anchor(
                 log.proveHistory(PARTITION, 1, 1),
                 CertifiedCheckpoint.of(log.certify(second, AFTER_RECOVERY_1, firstSignerOfAnchor, 5), 0));
-        cursor.onDelivered(
-                new CertifiedRange(
-                        List.of(first),
-                        log.certify(first, 0, firstSigner, 5).certificate().with(anchor)),
-                new Message.Source(0, false));
+        return new CertifiedRange(
+                List.of(first),
+                log.certify(first, 0, firstSigner, 5).certificate().with(anchor));
     }
 
     private void hear(KeptHead kept) throws InvalidProofException {

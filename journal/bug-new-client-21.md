@@ -1,0 +1,12 @@
+# NEW-CLIENT-21: a made-up anchor passed a lost governance log off as the new one
+
+**How it showed.** In a test, written in a second reading of [NEW-SIM-4](bug-new-sim-4.md). With three leaked retired keys, a liar added an anchor from recovery 1 to a genuine certificate from before it.
+`GovernanceLog` then said that what it had read lay in that recovery's log. By reading, the library would have looked for a command's effect in the lost branch again, and said that it had none.
+
+**Cause.** It believed any anchor's view. One on which the certificate does not rest is checked with the retired keys, so it proves nothing. [NEW-CORE-11](bug-new-core-11.md) had allowed for that only in the subscriber.
+
+**Fix.** It keeps a certificate's anchor only if the certificate rests on it.
+
+**Test.** `ReadUnderAForgedViewTest#norDoesItPassALostGovernanceLogOffAsTheNewOne`, which failed before the fix.
+
+**Cost.** The votes of an anchored range of the governance log are checked twice.
