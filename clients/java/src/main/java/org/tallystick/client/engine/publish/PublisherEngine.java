@@ -228,7 +228,9 @@ public final class PublisherEngine {
         QuorumQuery.run(routes.main(group), latest, answers -> {
             if (answers >= trusted.members.quorum() || stoppedBy != null) {
                 QuorumQuery.setAsideWhatIsLost(routes.main(group), latest, () -> {
-                    sequencer.onLatest(latest);
+                    if (stoppedBy == null) {
+                        sequencer.onLatest(latest, routes.main(group).namedRecovery());
+                    }
                     completeUnlessStopped(result, sequencer.provenNextSequence());
                 });
             } else if (scheduler.now() >= deadlineMicros) {

@@ -4,7 +4,6 @@ import static org.tallystick.client.engine.time.ClientTimings.MAX_PATIENCE_MICRO
 import static org.tallystick.client.engine.time.ClientTimings.QUIET_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
 
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
@@ -69,12 +68,7 @@ public final class QuorumQuery {
 
     /** Call it once a quorum has answered. It asks further only if f + 1 members name a recovery that may have lost the slice. */
     public static void setAsideWhatIsLost(Route route, ProvenLastSlice latest, Runnable whenDone) {
-        int recovery = route.readableLinks().stream()
-                .map(Link::recovery)
-                .sorted(Comparator.reverseOrder())
-                .skip(route.members.maxFaulty())
-                .findFirst()
-                .orElse(0);
+        int recovery = route.namedRecovery();
         if (!latest.isFromBefore(recovery)) {
             whenDone.run();
             return;

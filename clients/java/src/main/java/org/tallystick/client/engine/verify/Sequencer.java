@@ -49,7 +49,7 @@ import org.tallystick.ledger.wire.ToClient;
  * onRefused              in a slice -> failed, once enough members refuse it
  * onGapAfterRecovery     in a slice -> failed, once a quorum says that the numbers before it are lost
  * giveUp, onForbidden    in a slice -> failed, though it may yet be logged
- * onLatest               moves no message, and only learns the log's next number
+ * onLatest               learns the log's next number; in a slice -> failed, if that shows the same loss
  * </pre>
  */
 public final class Sequencer<M extends OutgoingRecord> {
@@ -476,9 +476,16 @@ public final class Sequencer<M extends OutgoingRecord> {
         return true;
     }
 
-    /** Takes the members' answers to the question of how far this ID has come. */
-    public void onLatest(ProvenLastSlice latest) {
+    /**
+     * Takes a quorum's answers to the question of how far this ID has come. What was proven before a recovery yields to them.
+     *
+     * @param recovery the last that f + 1 members have named
+     */
+    public void onLatest(ProvenLastSlice latest, int recovery) {
         if (latest.isOf(publisher, partition)) {
+            if (recovery > provenInRecovery && latest.nextSequence() < provenNextSequence) {
+                startAgainAfterALoss();
+            }
             learn(latest.session(), latest.nextSequence(), latest.recovery());
         }
     }
@@ -571,11 +578,15 @@ public final class Sequencer<M extends OutgoingRecord> {
         if (slice.countRefusal(member, Refusal.SEQUENCE_GAP) < trusted.members.quorum()) {
             return false;
         }
+        startAgainAfterALoss();
+        return true;
+    }
+
+    private void startAgainAfterALoss() {
         giveUp(ClientException.outcomeUnknown(
                 "A recovery has lost earlier messages of this publisher in the partition, though they"
                         + " were acknowledged. Ask the members what it kept. Later messages go on from there"));
         provenNextSequence = 0;
-        return true;
     }
 
     /** The governance log shows that this ID may not publish here. */

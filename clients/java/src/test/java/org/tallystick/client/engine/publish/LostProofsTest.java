@@ -1,6 +1,7 @@
 package org.tallystick.client.engine.publish;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tallystick.client.engine.ScriptedExchange.FIRST;
 import static org.tallystick.client.engine.ScriptedExchange.FIRST_ID;
 import static org.tallystick.client.engine.ScriptedExchange.text;
 
@@ -14,11 +15,15 @@ import org.tallystick.client.engine.ScriptedExchange.App;
 import org.tallystick.client.engine.ScriptedNode;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
+import org.tallystick.knownbugs.KnownBug;
+import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
 
 /** A recovery loses an acknowledged message, whose proof stays valid. Two liars, the home among them, show that and deny the recovery. */
 class LostProofsTest {
@@ -128,6 +133,67 @@ class LostProofsTest {
         assertThat(exchange.await(publisher.send(text("later"))).sequence()).isOne();
         exchange.home().received.stream().map(Submission::slice).forEach(exchange::offer);
         assertThat(exchange.loggedTexts(FIRST_ID)).containsExactly("kept", "another app's", "later");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRunningPublisherThatAsksIsToldTheNumberThatTheKeptLogExpects(boolean amongLiars) {
+        if (amongLiars) {
+            loseTheLastAndDenyIt();
+        } else {
+            loseTheLast();
+        }
+
+        assertThat(exchange.await(publisher.nextSequence(FIRST))).isOne();
+
+        assertThat(exchange.await(publisher.send(text("later"))).sequence()).isOne();
+        exchange.home().received.stream().map(Submission::slice).forEach(exchange::offer);
+        assertThat(exchange.loggedTexts(FIRST_ID)).containsExactly("kept", "another app's", "later");
+    }
+
+    @Test
+    void askingAfterARecoveryThatKeptEverythingFailsNoMessage() {
+        exchange.log.recover(FIRST_ID, 2);
+        exchange.orderingMillis = partition -> 100;
+        var receipt = publisher.send(text("next"));
+
+        assertThat(exchange.await(publisher.nextSequence(FIRST))).isEqualTo(2);
+        assertThat(exchange.await(receipt).sequence()).isEqualTo(2);
+    }
+
+    /** Its slice is the lost one, byte for byte, so the lost proof passes for its own acknowledgement. */
+    @Test
+    @KnownBug("NEW-CLIENT-22")
+    void aProcessThatIsGivenTheSameSessionHasTheLostMessageLoggedToo() {
+        long session = ((ToClient.Logged) lastProof()).proof().header().session();
+        loseTheLastAndDenyIt();
+        app.engine.close();
+        PublisherEngine twin = exchange.secondProcessOf(app, ClientOptions.DEFAULT)
+                .engine
+                .newPublisher(PublisherOptions.DEFAULT.withId(0, PublisherId.NO_EXPIRY, session));
+
+        exchange.await(twin.send(text("lost").withSequence(1)));
+
+        assertThat(exchange.loggedTexts(FIRST_ID)).containsExactly("kept", "another app's", "lost");
+    }
+
+    @Test
+    void aRestartedAppThatDisconnectsWhileAProofIsHeldGoesOnAfterwards() {
+        app.engine.close();
+        App second = exchange.secondProcessOf(app, ClientOptions.DEFAULT);
+        exchange.nodes.forEach(node -> node.hears = request -> request instanceof ToNode.Ping ? null : request);
+        int before = exchange.slicesReceived();
+        var receipt = second.publisher().send(text("new"));
+        exchange.runUntil(() -> exchange.slicesReceived() > before);
+        exchange.runFor(5);
+        second.engine.disconnect();
+        exchange.runFor(30_000);
+        assertThat(receipt).isNotDone();
+        exchange.nodes.forEach(node -> node.hears = request -> request);
+
+        second.engine.reconnect();
+
+        assertThat(exchange.await(receipt).sequence()).isEqualTo(2);
     }
 
     @Test
