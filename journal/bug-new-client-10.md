@@ -18,3 +18,5 @@ A lost checkpoint could also prove a row, which [NEW-CLIENT-7](bug-new-client-7.
 The stories' publisher now holds every such answer against the record of the log, as the random runs' publishers already did.
 
 **Cost.** None.
+
+**Second reading.** By reading only: the new rule changes nothing for sessions that the library draws. A lost proof with a reused session is [NEW-CLIENT-22](bug-new-client-22.md).

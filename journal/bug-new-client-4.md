@@ -20,3 +20,6 @@ A client that may use only one member takes that one's word at once. What is lea
 **Tests.** `PublisherClockCorrectedTest` and `MemberClocksTest`. The method that expected `OUTCOME_UNKNOWN` enshrined the bug. Its successor has the same story, with and without liars, and demands that both messages are logged in order.
 
 **Cost.** The client protocol has one more question, ClockQuery. A client that draws its own IDs makes two more connections before its first message, and waits for them. That takes half a second longer if one of those members is frozen, and 2 s if it reaches fewer than three.
+
+**Second reading.** By reading, partitions that wait for the clocks always have a question or an alarm outstanding, and every question ends with its link. New tests in `MemberClocksTest` disconnect the client at four moments of the wait, let its machine sleep for a day,
+and close it meanwhile. All passed without a change. The test that was replaced has the same story and limits, and demands more.

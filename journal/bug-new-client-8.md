@@ -10,3 +10,5 @@ They are not renumbered, because a liar could have the lost ones logged again an
 **Test.** `LostProofsTest#aPublisherThatIsAheadOfTheLogIsToldSoAndGoesOn`, with and without two liars, and `fourMembersCannotFeignALoss`.
 
 **Cost.** None without a recovery.
+
+**Second reading.** A publisher that asked for `nextSequence` instead of sending was still told the lost number. A test showed that, and it is fixed: [NEW-CLIENT-20](bug-new-client-20.md).

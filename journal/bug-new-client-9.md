@@ -9,3 +9,5 @@
 **Test.** `LostGovernanceFromAnotherMemberTest#aMessageToTheLostTopicFailsAndTheNameIsLookedUpAgain` and `twoLiarsCannotPassAKeptTopicOffAsLost`. No test creates the name again.
 
 **Cost.** After a recovery, a member that refuses a brand-new topic's slice makes the client read the governance log.
+
+**Second reading.** By reading only: a message fails only once a quorum has confirmed the log's end, and messages that wait for the name keep their order. Nothing was found.

@@ -13,3 +13,5 @@ which it does not know. A subscriber could be misled in the same way, into a fal
 **Tests.** `ForgedViewsTest#aLostBatchDoesNotPassForAnAncestorOfTheBase` and `#aWipedNodeTakesNothingThatIsAnchoredInARecoveryWhichItDoesNotKnow`. Both failed before the fix. `ReadUnderAForgedViewTest` has the subscriber, and the planted bug `reader-believes-an-anchored-view` is its old rule.
 
 **Cost.** The library checks the retired keys' votes in an anchored certificate twice. No format changed.
+
+**Second reading.** The library's part was read. `GovernanceLog` still believed an anchor that its certificate does not rest on: [NEW-CLIENT-21](bug-new-client-21.md).

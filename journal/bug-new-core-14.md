@@ -10,3 +10,5 @@ The subscriber delivered it, though five members had told it what was kept. It t
 **Test.** `ReadingAfterALossTest#aLostBatchOfALaterViewIsRefusedThoughItLiesBelowTheBase`, which failed before the fix.
 
 **Cost.** None.
+
+**Second reading.** By reading only: the rule applies only to certificates from before a recovery that is known, and their server is taken for stale and not for a liar. Nothing was found.

@@ -10,3 +10,5 @@ which stopped with `DIVERGED`, though it had read nothing that was lost.
 **Test.** `ReadingAfterALossTest#aBatchOfARecoveryThatWasUndoneDoesNotStopASubscriber`, which failed before the fix.
 
 **Cost.** None.
+
+**Second reading.** By reading only: a batch of the kept log passes the first check, so a true loss is still reported. Nothing was found.

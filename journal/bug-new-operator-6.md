@@ -10,3 +10,5 @@ An application that dealt with each error then waited for ever on the partitions
 **Test.** `PollErrorTest#everyPartitionThatHasStoppedIsReported`. Without the fix, the 65th poll throws nothing.
 
 **Cost.** None.
+
+**Second reading.** By reading only: each error's cost is added and taken off once, and pausing or discarding a partition leaves errors alone. Nothing was found.

@@ -10,3 +10,5 @@ to a producer whose batch is logged but cannot be read back.
 **Test.** `RefusedReadTest`, with scripted members. The command was not run again.
 
 **Cost.** None.
+
+**Second reading.** By reading only: the error's kind is as before, and two liars are too few to change its text. Nothing was found.

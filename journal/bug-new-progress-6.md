@@ -14,3 +14,6 @@ An earlier try had nodes send pongs during a long frame. It failed, because a la
 **Test.** `SlowUplinkTest`. From 150 to 8,000 kbit/s, messages take less than four times what their bytes need, since the hedges still share the line. It has not been run on a real shaped line.
 
 **Cost.** A client that may use only one member, and whose connection goes dead without a sign twice in a row, waits 128 s or more for each megabyte in flight before it makes a third.
+
+**Second reading.** By reading only: a slice that a member drops in silence is sent again, since the pong of the member in use lets the next copy through, and a standby that says nothing is closed as idle. `SlowUplinkTest` keeps its bound.
+The longer wait ends only with a slice of about 20 KB or more. So for a client that sends only smaller ones, the two dead connections under Cost may be any time apart.

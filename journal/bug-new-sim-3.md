@@ -12,3 +12,5 @@ and recovery 2 kept the same lock. The subscriber stood at exactly that batch, a
 **Test.** `KeptBaseTest`. The seed passes on its own commit with this change alone.
 
 **Cost.** None.
+
+**Second reading.** By reading only: the exception is for the base's own hash, and only for a position, never for a certificate. Nothing was found.

@@ -11,3 +11,5 @@ On a lost branch it never does, so it asks all members, learns what was kept and
 **Test.** `CommandAfterLostDecisionsTest`, which got that answer before the fix.
 
 **Cost.** None before the first recovery.
+
+**Second reading.** A made-up anchor still passed the lost branch off as the new log. A test showed that, and it is fixed: [NEW-CLIENT-21](bug-new-client-21.md).

@@ -12,3 +12,5 @@ If fewer know of the recovery, a last write must still have the publisher and th
 **Test.** `ReadingAfterALossTest#aMessageThatIsLookedUpByItsOffsetIsThatOfTheNewLog`, which failed before the fix. The look-up by time and the last check have no test of their own.
 
 **Cost.** None. No question was added.
+
+**Second reading.** By reading only: the offset and the number of a last write come from one proof, so the new check cannot fail without a loss. Nothing was found.

@@ -10,3 +10,5 @@ A liar then showed it the lost head, and it waited there. The new log passed tha
 **Test.** `ReadingAfterALossTest#aSubscriberThatStartsBeyondTheEndDoesNotWaitAtALostHead`, which failed before the fix.
 
 **Cost.** None.
+
+**Second reading.** By reading only: without a recovery the check is never true, and after one the subscriber goes on to ask where its start lies. Nothing was found.

@@ -9,3 +9,5 @@
 **Test.** `GovernanceLogTest`, which fails without the fix.
 
 **Cost.** None.
+
+**Second reading.** By reading only: the milder verdict needs a valid certificate, and the range is refused either way. Nothing was found.

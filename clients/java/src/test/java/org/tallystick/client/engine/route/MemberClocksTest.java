@@ -12,6 +12,7 @@ import org.tallystick.client.engine.ScriptedExchange;
 import org.tallystick.client.engine.ScriptedNode;
 import org.tallystick.client.engine.publish.PublisherEngine;
 import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.ToClient;
@@ -90,6 +91,51 @@ class MemberClocksTest {
 
         assertThat(millisUntil(receipt)).isLessThan(3_100);
         assertThat(exchange.connectionsAccepted()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {100, 700, 2_500, 11_000})
+    void aClientThatDisconnectsWhileItAsksPublishesAfterwards(int afterMillis) {
+        ScriptedExchange.App app = exchange.app();
+        exchange.nodes.forEach(node -> node.hears = request -> request instanceof ToNode.ClockQuery ? null : request);
+        CompletableFuture<?> receipt =
+                app.engine.newPublisher(PublisherOptions.DEFAULT).send(text("first"));
+        exchange.runFor(afterMillis);
+        app.engine.disconnect();
+        exchange.runFor(30_000);
+        assertThat(receipt).isNotDone();
+        exchange.nodes.forEach(node -> node.hears = request -> request);
+
+        app.engine.reconnect();
+
+        assertThat(millisUntil(receipt)).isLessThan(3_100);
+    }
+
+    /** The date moves on while the monotonic clock stands still. */
+    @Test
+    void aMachineThatHasSleptForADayAsksAgain() {
+        ScriptedExchange.App app = exchange.app();
+        PublisherEngine publisher = app.engine.newPublisher(PublisherOptions.DEFAULT);
+        exchange.await(publisher.send(text("before")));
+        app.clockErrorMillis = DAY_MILLIS;
+        misread(DAY_MILLIS, exchange.nodes);
+        exchange.runFor(1);
+
+        assertThat(millisUntil(publisher.send(text("after")))).isLessThan(20);
+    }
+
+    @Test
+    void closingEndsTheWait() {
+        misread(-DAY_MILLIS, exchange.nodes);
+        PublisherEngine publisher = exchange.app().engine.newPublisher(PublisherOptions.DEFAULT);
+        CompletableFuture<?> receipt = publisher.send(text("first"));
+        CompletableFuture<?> flushed = publisher.flush();
+        exchange.runFor(1_000);
+
+        publisher.close();
+
+        assertThat(exchange.failureOf(receipt).failure()).isEqualTo(Failure.CLOSED);
+        exchange.await(flushed);
     }
 
     /** By the app's clock the old ID is over, but the log would still take the slice that was refused under it. */
