@@ -6,6 +6,7 @@ import static org.tallystick.client.engine.ScriptedExchange.FIRST_ID;
 import static org.tallystick.client.engine.ScriptedExchange.text;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -175,6 +176,28 @@ class LostProofsTest {
         exchange.await(twin.send(text("lost").withSequence(1)));
 
         assertThat(exchange.loggedTexts(FIRST_ID)).containsExactly("kept", "another app's", "lost");
+    }
+
+    /** The members answer with the later process's slice, which lies below what the first believes to be logged. */
+    @Test
+    @KnownBug("NEW-CLIENT-23")
+    void aResendOfALostNumberIsAnsweredThoughALaterProcessHasTakenOver() {
+        exchange.runUntil(resendAfterATakeOver()::isDone);
+    }
+
+    @Test
+    void askingForTheNextNumberEndsSuchAResend() {
+        CompletableFuture<Receipt> resend = resendAfterATakeOver();
+
+        assertThat(exchange.await(publisher.nextSequence(FIRST))).isOne();
+        assertThat(exchange.failureOf(resend).failure()).isEqualTo(Failure.OUTCOME_UNKNOWN);
+    }
+
+    private CompletableFuture<Receipt> resendAfterATakeOver() {
+        exchange.log.recover(FIRST_ID, 0);
+        App later = exchange.secondProcessOf(app, ClientOptions.DEFAULT);
+        exchange.await(later.publisher().send(text("taken over")));
+        return publisher.send(text("lost").withSequence(1));
     }
 
     @Test
