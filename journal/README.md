@@ -258,6 +258,10 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-client-8](bug-new-client-8.md) | NEW-CLIENT-8: a publisher whose acknowledged messages a recovery had lost hung without a word |
 | [bug-new-client-9](bug-new-client-9.md) | NEW-CLIENT-9: messages to a topic that a recovery had lost were never answered |
 | [bug-new-client-10](bug-new-client-10.md) | NEW-CLIENT-10: RECEIPT_EXPIRED was said of a message that was never logged, if the app reused a session |
+| [bug-new-client-20](bug-new-client-20.md) | NEW-CLIENT-20: after a loss, `nextSequence` told a running publisher a number that the log had lost |
+| [bug-new-client-21](bug-new-client-21.md) | NEW-CLIENT-21: a made-up anchor passed a lost governance log off as the new one |
+| [bug-new-client-22](bug-new-client-22.md) | NEW-CLIENT-22: a process that reuses a session can be acknowledged by a lost proof |
+| [bug-new-client-23](bug-new-client-23.md) | NEW-CLIENT-23: a replaced process's resend of a lost number is never answered |
 | [bug-new-commands-1](bug-new-commands-1.md) | NEW-COMMANDS-1: a node started with a heap that two liars could fill |
 | [bug-new-commands-2](bug-new-commands-2.md) | NEW-COMMANDS-2: small faults of the commands and the node's process |
 | [bug-new-core-1](bug-new-core-1.md) | NEW-CORE-1: in a following group, a restored backup made another member vote twice |
