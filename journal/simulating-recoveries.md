@@ -21,5 +21,14 @@ All need a recovery. Expiring IDs, registers and uneven links found nothing with
 | `PROGRESS` with `--expiring-ids` | Two minutes more. A job ends at its first unknown outcome, since each further slice under its expired ID would take two minutes again. | A publisher looks that long for a proof that has been trimmed. |
 | `P6_NO_FALSE_FAILURE` after a loss | `FENCED` for a restarted publisher, and `OUTCOME_UNKNOWN` for one that may have been shown a lost number. | An earlier run with a later clock can have a slice under way above that number. |
 
+**The last failing seeds,** all of commit 83f8fe25, and what each turned out to be.
+
+| Seed | It broke | Why |
+|---|---|---|
+| 6200227 | `P5_READABLE_WHEN_CUT_OFF` | The check was wrong. It cuts off one group, and required `possiblyStale` on every message of a topic that lay in two. The member's node in the other group had its quorum, and [the mark](../docs/guides/client.md) speaks of the source. It is now required of every message from the node that is cut off, and the seed passes. |
+| 6200175 | The limit of five million events | Twenty nodes were still in a storm of three minutes, with two recoveries. With a higher limit the same run resumed publishing some 12 s after the storm, and kept every invariant. The limit is unchanged, so a run of that size can fail in this way. |
+| 6200092 | `HONEST_MEMBERS_CAN_RECOVER` | [NEW-SIM-10](bug-new-sim-10.md). It passes with that fix. |
+| 6100251, 6300236 | `PROGRESS` | A job kept its own ID through an outage, and the proof of its expiry was trimmed. Its slice ended with `OUTCOME_UNKNOWN` after the two minutes that [the protocol](../docs/reference/client-protocol.md#when-an-id-has-expired) states, and the messages queued behind it began two minutes of their own. Both pass now that the job ends there. The library is unchanged: it is slow to fail such a job, and claims nothing false. |
+
 **What they do not check.** With `--links`, no check forbids accusations, since a distant leader may be accused. In a partition that has had a loss, a start by time is not checked.
 A read of a register that fails with `UNAVAILABLE` is asked again. Liars forge no claims in their reports. Runs with `--politics`, `--rosters` or several groups end at a plan that loses decisions.
