@@ -30,5 +30,8 @@ All need a recovery. Expiring IDs, registers and uneven links found nothing with
 | 6200092 | `HONEST_MEMBERS_CAN_RECOVER` | [NEW-SIM-10](bug-new-sim-10.md). It passes with that fix. |
 | 6100251, 6300236 | `PROGRESS` | A job kept its own ID through an outage, and the proof of its expiry was trimmed. Its slice ended with `OUTCOME_UNKNOWN` after the two minutes that [the protocol](../docs/reference/client-protocol.md#when-an-id-has-expired) states, and the messages queued behind it began two minutes of their own. Both pass now that the job ends there. The library is unchanged: it is slow to fail such a job, and claims nothing false. |
 
+Some earlier failures were replayed too, each on its own commit. Seeds 4400269 and 4400275 pass with that change to the check of P5 alone. Seeds 5100490, 5500447, 5700037 and 5700169 pass once the case of NEW-SIM-8 is excused.
+In 4100241 the governance log had been trimmed, which is NEW-SIM-2. In 5100129 and 5100328 the simulator wiped strayed nodes after it had counted them towards the calm's quorum, and it now waits for that first.
+
 **What they do not check.** With `--links`, no check forbids accusations, since a distant leader may be accused. In a partition that has had a loss, a start by time is not checked.
 A read of a register that fails with `UNAVAILABLE` is asked again. Liars forge no claims in their reports. Runs with `--politics`, `--rosters` or several groups end at a plan that loses decisions.
