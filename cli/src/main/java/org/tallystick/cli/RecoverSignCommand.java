@@ -145,16 +145,7 @@ final class RecoverSignCommand implements Callable<Integer> {
 
     /** Each member that the plan does without must be named, so that a liar's gap cannot hide an honest member's. */
     private void requireComplete(RecoveryReview review, Roster roster, int signer) {
-        var strayed = new ArrayList<>(review.strayed());
-        strayed.removeIf(member -> member != signer && without.contains(roster.memberName(member)));
-        if (!strayed.isEmpty()) {
-            throw new CommandException(
-                    "Nothing was signed, because the nodes of these hold batches that an earlier"
-                            + " recovery gave up, and could not enact this one: "
-                            + SafeText.memberNames(roster, strayed)
-                            + ". Each must move its data folder aside, keep it, and report again from an empty one. See docs/guides/recovery.md.");
-        }
-        if (review.shortcomings().containsKey(signer)) {
+        if (review.shortcomings().containsKey(signer) && !review.strayed().contains(signer)) {
             throw new CommandException(
                     "Nothing was signed, because the plan lacks what your own node holds. If its report is valid,"
                             + " run `tally recover supply` there. If not, check that your roster is of the latest epoch."
@@ -166,6 +157,7 @@ final class RecoverSignCommand implements Callable<Integer> {
                     + " members, and should have all.");
         }
         var unnamed = new ArrayList<>(review.shortcomings().keySet());
+        unnamed.removeAll(review.strayed());
         unnamed.removeAll(without.stream()
                 .map(name -> ProfileOptions.memberNamed(roster, name))
                 .toList());
@@ -176,6 +168,16 @@ final class RecoverSignCommand implements Callable<Integer> {
                             + ". Ask each for its `tally recover report`, or for `tally recover supply` if it has reported. A report"
                             + " that is not valid mostly comes of an old roster, yours or theirs, or of another number: see docs/guides/recovery.md. Only if"
                             + " theirs cannot be had, add --without " + names.replace(" ", "") + ".");
+        }
+        // Last, since what another member has yet to report or supply may save a topic that seems lost (P1).
+        var strayed = new ArrayList<>(review.strayed());
+        strayed.removeIf(member -> member != signer && without.contains(roster.memberName(member)));
+        if (!strayed.isEmpty()) {
+            throw new CommandException(
+                    "Nothing was signed, because the nodes of these hold batches that an earlier"
+                            + " recovery gave up, and could not enact this one: "
+                            + SafeText.memberNames(roster, strayed)
+                            + ". Each must move its data folder aside, keep it, and report again from an empty one. See docs/guides/recovery.md.");
         }
     }
 

@@ -200,6 +200,26 @@ class RecoveryTest extends SevenMemberStory {
         assertThat(second.plan().strayed()).containsExactly(CUSTOMS);
     }
 
+    /** A supply saves this topic, so to send its holders to an empty folder would lose acknowledged messages (P1). */
+    @Test
+    void butNotOneThatHasYetToSupplyTheTopicsCreation() throws Exception {
+        members(SHIPPING_LINE, EAST_BANK).forEach(SimulatedMachine::kill);
+        var created = new ArrayList<Topic>();
+        exchange.createTopic("fresh", 1, CUSTOMS, created::add);
+        exchange.runUntil(() -> !created.isEmpty());
+        exchange.runUntilCaughtUp(three);
+        publishTo(created.getFirst(), "rare");
+        exchange.runUntilCaughtUp(members(WEST_BANK, INSURER));
+        wipe(three);
+        var run = new RecoveryRun(exchange, 1).report(all);
+
+        assertThat(run.plan().unsupplied()).containsExactly(WEST_BANK, INSURER);
+        assertThat(run.plan().strayed()).isEmpty();
+
+        run.supply(member(INSURER));
+        assertThat(run.plan().losses()).isEmpty();
+    }
+
     @Test
     void anEmptyNodeStaysSilentUntilItHoldsTheBase() throws Exception {
         publishAndWait("acknowledged");

@@ -302,6 +302,8 @@ public final class RecoveryPlanner {
         var losses = new ArrayList<RecoveryPlan.Loss>();
         var unsupplied = new TreeSet<Integer>();
         var strayed = new TreeSet<Integer>();
+        // These may yet supply the creation of a topic that seems lost. The governance log comes first.
+        var withMoreGovernance = new TreeSet<Integer>();
         var partitions = new TreeSet<>(holdings.keySet());
         partitions.addAll(receipts.keySet());
         int log = Catalog.GOVERNANCE_PARTITION;
@@ -319,8 +321,10 @@ public final class RecoveryPlanner {
                 Leaf claimed = highestIn(holding, all, best).leaf;
                 if (claimed.outranks(base)) {
                     unsupplied.add(holding.member);
-                    if (isTopicLost) {
-                        // No supply can save it, so its member can sign only once it has reported from an empty folder.
+                    if (partition == log) {
+                        withMoreGovernance.add(holding.member);
+                    } else if (isTopicLost && !withMoreGovernance.contains(holding.member)) {
+                        // No supply of its own can save it, so it can sign only with a report from an empty folder.
                         strayed.add(holding.member);
                     }
                     proven = higher(proven, claimed);
