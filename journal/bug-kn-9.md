@@ -15,3 +15,6 @@ Placement still counts deleted partitions, so that they do not gather in one gro
 **Test.** `DeletedTopicsRoomTest`, which tries the catalog's rule. Once, four replicas in memory hosted 100,000 partitions with half of them deleted, logged a message in the last, and brought a wiped member up to it. No real node was run at that size, nor any recovery.
 
 **Cost.** Heartbeats, reports and recoveries may list 100,001 partitions in place of 50,001. By calculation the largest survey, after two recoveries, is now 12 MB, and the deleted partitions take up to about 150 MB of heap.
+
+**Second reading.** By reading only: heartbeats, status replies, reports and bases all take the new bound, and the largest survey fits a frame of 32 MiB. It is larger than the 8 MiB that may wait for a peer, so it is sent, but votes for that peer are dropped until
+part of it has left. The TypeScript verifier has no copy of the rules of placement.

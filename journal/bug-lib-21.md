@@ -13,3 +13,4 @@
 
 **Second reading.** The test passed without the fix. Since [NEW-PUBLISHING-1](bug-new-publishing-1.md), its two commands no longer shared a batch. The scripted leader now puts them in one, and the test checks that.
 It also tries the access lists and the checking of signatures each alone. No fault was found in the fix.
+Another reader compared the two tests: the new one has every assertion of the old.

@@ -11,3 +11,5 @@ To rebuild it is the guide's only remedy, and the liar could spoil each attempt.
 `ForgottenPlacementTest` used the same trick, so its liar now waits 4 s. Both of its planted bugs are still caught.
 
 **Cost.** None.
+
+**Second reading.** By reading only: a peer's ranges reach the governance log by one path, which the wait guards. `ForgottenPlacementTest` has the same assertions, and its liar's range is still taken after the wait. No fault was found.

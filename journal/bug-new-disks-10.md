@@ -10,3 +10,5 @@ A block whose entry in the index is damaged no longer keeps the file in use eith
 **Test.** `RepairOfAnotherBranchTest#norFromAFileWithOtherBlocksWhateverRoomIsLeftOrWhenThePowerFails`, which also cuts the power at every step of the start. The damaged entry has no test.
 
 **Cost.** A node that has lost part of its journal, and whose disk is really full, does not start until it is given room.
+
+**Second reading.** By reading only: the copies are durable before the file is set aside, and the marker of the loss outlasts both. The order of the renames is [NEW-DISKS-22](bug-new-disks-22.md).

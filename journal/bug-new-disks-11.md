@@ -9,3 +9,5 @@
 **Test.** `DeletedTopicsRoomTest#inManyGroupsLiarsCannotTakeTheOthersPartitionIds`.
 
 **Cost.** Beyond 40 groups, one of seven members needs a quorum to have more than 285,680 partitions.
+
+**Second reading.** By reading only: 40 groups' founding shares add up to no more than the 2,000,000 IDs, and the TypeScript verifier has no copy of the rule. No fault was found.

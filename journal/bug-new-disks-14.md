@@ -9,3 +9,6 @@
 **Test.** `HeapLimitTest#soDoesTheSmallestHeapThatANodeStartsWith`. Its other test now takes the machine that the guide asks for, 12 GiB, and counts open blocks too. `NameNotYetKnownTest` expects the new figure in the error.
 
 **Cost.** A machine of 8 GiB needs the waiver, and a quorum that lowers the limit `partitions`.
+
+**Second reading.** With the node's Java options, `-Xmx6g` and a machine of 12 GiB gave heaps of 6.44 and 7.73 GB, so both remedies in the error work. By reading, exchanges that are founded on one machine carry the waiver, and the service and container files set no limit on memory.
+`HeapLimitTest` asks for more than it did.

@@ -10,3 +10,5 @@ If the batches lay in kept segments, the start then deleted those as orphans, al
 **Tests.** `PassingReadFailureTest#aRebuildOfTheIndexKeepsEveryFile`, with failures from each of a start's first 60 reads, and `#aFileThatIsSetAsideKeepsItsSegments`. No real device was made to fail.
 
 **Cost.** A start that finds a damaged directory must be able to create an empty file. The segments take room until the operator deletes them.
+
+**Second reading.** A power cut between the renames still deleted the segments: see [NEW-DISKS-22](bug-new-disks-22.md).

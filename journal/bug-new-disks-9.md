@@ -9,3 +9,5 @@
 **Test.** `PassingReadFailureTest#aMoveDoesNotPutBytesThatWereMisreadInPlaceOfGoodOnes`.
 
 **Cost.** One more checksum of what is moved. A block that is really damaged moves as an empty one.
+
+**Second reading.** By reading only: a block that reads wrongly once is copied as an empty one, and then read again, so its original stays. No fault was found.

@@ -14,3 +14,4 @@ means that all files are valid. A name that began with `-` and held line feeds p
 **Cost.** A stray file named like an option must be renamed before that option can be used in its folder.
 
 **Second reading.** A file named `--` was still taken for the end of the options, so `verify` exited 0 without having read it. It is now refused too (`RivalsFilesTest#norIsOneThatIsNamedLikeTheEndOfTheOptionsPassedOver`).
+Another reader went through that change, by reading only: whatever follows the first `--` is taken for a file, and that `--` is refused if it is one. No fault was found.

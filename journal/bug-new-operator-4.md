@@ -13,3 +13,6 @@ We did not make that folder writable for the node, since it holds the roster and
 
 **Cost.** Under the shipped service a report takes one command as root, and the mark must be deleted by hand after the recovery. A new machine, with nothing of the old but its keys, still cannot know of the report:
 see [FORK-3](bug-fork-3.md).
+
+**Second reading.** By reading only: the node is halted before the mark is set, and the report is written after. A mark that is missing, lower or unreadable stops the report, and one that is left after the recovery does not stop the folder that enacted it.
+The two new tests ask for all that the old one did, but for the report that was the bug. No fault was found.

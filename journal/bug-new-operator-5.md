@@ -13,3 +13,5 @@ two honest nodes behind in their own partitions, and must not thereby put them o
 **Tests.** `HealthSamplerTest#aNodeThatIsFarBehindIsNotShownAsCurrent` and `MaintenanceTextTest`, which fail if the replica's standing is shown as it is. `FarBehindTest` covers the count.
 
 **Cost.** One more counter in a status report. That took the series to the limit that `OperationsTest` sets, so three of the JVM's, which were always 0, are no longer shown. `TallystickPartitionsLeaderless` is left to the other nodes while this one is far behind.
+
+**Second reading.** By reading only: the table, the metric and the alert go by the same count, which takes more than f peers, so liars' word alone cannot raise it. No fault was found.

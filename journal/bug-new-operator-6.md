@@ -10,3 +10,6 @@ An application that dealt with each error then waited for ever on the partitions
 **Test.** `PollErrorTest#everyPartitionThatHasStoppedIsReported`. Without the fix, the 65th poll throws nothing.
 
 **Cost.** None.
+
+**Second reading.** By reading only: an error's cost is given back when it is thrown, and neither a seek nor a pause removes one. The engine is paused at once unless other calls wait for its thread. If they do, and over 32,768 partitions' errors are handed over in that one turn,
+the rest would still be dropped. That was not tried.

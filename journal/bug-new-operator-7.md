@@ -10,3 +10,5 @@ to a producer whose batch is logged but cannot be read back.
 **Test.** `RefusedReadTest`, with scripted members. The command was not run again.
 
 **Cost.** None.
+
+**Second reading.** By reading only: a member counts once in a round, two liars cannot bring the new words about, and only the text of an error that was already thrown has changed. No fault was found.

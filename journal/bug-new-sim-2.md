@@ -11,3 +11,5 @@ By reading, a recovery that loses the whole governance log and then fills it wit
 **Test.** `RecoveryOfAnEmptyGovernanceLogTest`, which failed with that crash before the fix. The simulator now also checks every checkpoint of that log.
 
 **Cost.** None.
+
+**Second reading.** By reading only: the governance log has no topic, so its retention is unlimited, and no other rule trims it. No fault was found.

@@ -10,3 +10,5 @@ The next plan said that this member "proves batches that it has not supplied". I
 **Test.** `RecoveryTest#oneThatStillHoldsThemWhenTheTopicIsLostIsToldToReportFromAnEmptyFolder`, which fails without the fix.
 
 **Cost.** The plan that is then signed lists that loss only if a receipt shows it. The message still speaks of an earlier recovery, and the guide names this case beside it.
+
+**Second reading.** A topic also counts as lost while its creation has yet to be supplied, and its holders were then sent to an empty folder: see [NEW-DISKS-21](bug-new-disks-21.md).

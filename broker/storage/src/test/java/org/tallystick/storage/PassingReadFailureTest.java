@@ -129,6 +129,39 @@ class PassingReadFailureTest {
         assertThat(testStore.files("set-aside-")).contains("set-aside-" + file, "set-aside-" + segment);
     }
 
+    /** A start deletes the segments that have no file. */
+    @Test
+    void alsoIfThePowerFailsMeanwhile() throws IOException {
+        List<List<JournalRecord>> script = longJournal();
+        boolean isCutShort = true;
+        for (int steps = 0; isCutShort; steps++) {
+            withKeptSegments(script).close();
+            String file = testStore.files("history-").stream()
+                    .filter(name -> name.endsWith(".0"))
+                    .map(segment -> segment.substring(0, segment.length() - 2))
+                    .findFirst()
+                    .orElseThrow();
+            List<String> all = testStore.files(file);
+            testStore.disk.flipBit(file, testStore.disk.size(file) - 1);
+            testStore.index.clear();
+
+            testStore.testPower.cutAfter(steps);
+            try {
+                testStore.start();
+                isCutShort = false;
+            } catch (TestPower.Cut expected) {
+                // The next start goes on from there.
+            }
+            testStore.testPower.restore();
+            testStore.losePower();
+            testStore.start();
+
+            assertThat(testStore.files("set-aside-"))
+                    .as("after a cut at step %d", steps)
+                    .containsAll(all.stream().map(name -> "set-aside-" + name).toList());
+        }
+    }
+
     /** A bad cable or controller can also bring wrong bytes once, with no error. */
     @Test
     void aMoveDoesNotPutBytesThatWereMisreadInPlaceOfGoodOnes() throws IOException {

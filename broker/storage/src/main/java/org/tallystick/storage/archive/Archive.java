@@ -130,7 +130,8 @@ public final class Archive {
         for (int segment = 0; disk.exists(KeptSegments.name(number, segment)); segment++) {
             files.add(KeptSegments.name(number, segment));
         }
-        for (String file : files) {
+        // The file goes last, since a start after a power cut would delete the segments that it had left behind.
+        for (String file : files.reversed()) {
             if (disk.exists(file)) {
                 disk.rename(file, JournalRepair.SET_ASIDE_PREFIX + file);
                 disk.syncFolder();
