@@ -12,3 +12,5 @@ to a producer whose batch is logged but cannot be read back.
 **Cost.** None.
 
 **Second reading.** By reading only: a member counts once in a round, two liars cannot bring the new words about, and only the text of an error that was already thrown has changed. No fault was found.
+
+**Third reading.** By reading only: the error's kind is as before, and two liars are too few to change its text. Nothing was found.
