@@ -13,3 +13,6 @@ To make up on the heap, a pass replaces each open block as it goes, where it use
 
 **Cost.** By calculation, open blocks of 128 rows in 50,000 partitions take 1.35 GB of heap, where the most was 1.1 GB during a pass. Each state file then has as much, so passes are slower.
 Honest publishers' rows add up to 168 bytes each, which the sizing guide's 500 bytes a row cover.
+
+**Second reading.** By reading, a block is swapped early only if it holds all that it replaces, a jump meanwhile drops it, and the journal stays until the state file is durable.
+With every block swapped early, `#aCrashAnywhereInAPassLosesNoOpenBlock` failed, as it should. The test of each block's bound is as strict as the new rule. No fault was found.
