@@ -10,3 +10,7 @@ proposed a rival of the second. The member prepared it. By reading, that vote, t
 **Test.** `ForgedViewsTest#aMemberThatIsBehindPreparesNothingBelowTheAnchor`, with and without a restart. The planted bug `votes-below-an-anchor` is the old rule.
 
 **Cost.** Where a partition still lacks its rekey checkpoint, thieves of three older keys can add a made-up anchor to a true certificate. The replica that takes it then prepares nothing there until the next view.
+
+**Second reading.** A test gave a member a made-up anchor at height 2^60, and then made every batch need its vote. The partition went on, with and without a restart (`ForgedViewsTest#aMadeUpAnchorFarAheadCostsNoMoreThanAView`).
+That cost also falls on a member that is merely behind, though the others have the rekey checkpoint. By reading, abstaining signs nothing, so it can give no evidence, and each way by which a running replica takes an anchored certificate leads to it.
+`enact` was another way: see [NEW-CORE-23](bug-new-core-23.md).

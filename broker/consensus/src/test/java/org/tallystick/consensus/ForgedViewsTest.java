@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.RecoveryBases;
@@ -32,6 +33,8 @@ import org.tallystick.ledger.proof.Phase;
 class ForgedViewsTest {
     private static final RecoveryBases KEPT_NOTHING = new RecoveryBases(1, List.of());
     private static final int VICTIM = 5;
+    private static final int OTHER_LIAR = 6;
+    private static final long FAR_AHEAD = 1L << 60;
 
     private final LeakedKeys rig = new LeakedKeys();
     private final MemoryExchange exchange = rig.exchange;
@@ -135,6 +138,54 @@ class ForgedViewsTest {
         exchange.runFor(SECOND / 10);
 
         assertThat(rig.node(VICTIM).journal()).doesNotContain(new JournalRecord.Prepared(Leaf.of(view, rival)));
+    }
+
+    /** A stored certificate is a lock, from which a restart would start its view. Enacting does not abstain up to the anchor (P1). */
+    @Test
+    void aNodeThatEnactsLateStoresNothingFromThatRecoverysOwnViews() throws InvalidProofException {
+        RecoveryPlanner.Outcome outcome =
+                rig.planner(1, RecoveryBases.NONE, Map.of()).plan();
+        rig.restartEmptyAfter(outcome.bases());
+        rig.publish(0);
+        rig.publish(1);
+        exchange.start(GROUP, LYING_LEADER, rig.node(LYING_LEADER).journal());
+        exchange.runFor(2 * SECOND);
+        rig.retireThreeKeys();
+        long view = rig.log().getLast().certificate().leaf().view();
+        assertThat(view).isGreaterThan(rig.log().get(1).certificate().leaf().view());
+
+        assertThat(enactedOnAnEmptyDisk(outcome, List.of(rig.firstBatchIn(view))))
+                .isEmpty();
+    }
+
+    /** The member abstains for the rest of that view. The liars then fall silent, so that every batch needs its vote (P8). */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMadeUpAnchorFarAheadCostsNoMoreThanAView(boolean restarts) {
+        rig.publish(0);
+        rig.retireThreeKeys();
+        exchange.network = (from, to, sent) -> from.seat.groupId() != GROUP || to != VICTIM;
+        rig.publish(1);
+        CertifiedRange missed = rig.log().getLast();
+        exchange.rotate(GROUP, OTHER_LIAR);
+        exchange.runUntil(() -> rig.log().getLast().last().header().epoch() == exchange.roster.epoch());
+
+        rig.show(VICTIM, rig.withAMadeUpAnchor(missed, FAR_AHEAD));
+        exchange.network = (_, _, _) -> true;
+        exchange.runFor(SECOND);
+        assertThat(rig.node(VICTIM).journal())
+                .anyMatch(record ->
+                        record instanceof JournalRecord.Prepared(Leaf leaf) && leaf.height() == FAR_AHEAD + 1);
+        if (restarts) {
+            exchange.start(GROUP, VICTIM, rig.node(VICTIM).journal());
+            exchange.runFor(2 * SECOND);
+        }
+        // The leader goes on proposing, so only the stall can end its view.
+        exchange.network = (from, to, sent) -> from.seat.groupId() != GROUP
+                || !(sent instanceof Envelope)
+                || (from.member != LYING_LEADER && from.member != OTHER_LIAR);
+
+        rig.publish(2);
     }
 
     private void writeALogAfterRecovery1() {

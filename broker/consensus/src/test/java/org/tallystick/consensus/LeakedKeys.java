@@ -22,13 +22,16 @@ import org.tallystick.consensus.recovery.RecoveryImport;
 import org.tallystick.consensus.recovery.RecoveryPlanner;
 import org.tallystick.consensus.recovery.StoppedReplica;
 import org.tallystick.consensus.recovery.SuppliedRange;
+import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.InclusionProof;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.ApprovedRecovery;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.log.Snapshot;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.Anchor;
 import org.tallystick.ledger.proof.Bundle;
@@ -152,6 +155,19 @@ final class LeakedKeys {
                 size,
                 (level, i) -> level == 0 ? batches.get((int) i).hash() : null);
         var anchor = new Anchor(path, CertifiedCheckpoint.of(checkpoint, 0));
+        return new CertifiedRange(range.batches(), range.certificate().with(anchor));
+    }
+
+    /** In a checkpoint that never was, after a history of so many batches, which the thieves certify in the range's own view. */
+    CertifiedRange withAMadeUpAnchor(CertifiedRange range, long size) {
+        Digest any = range.last().hash();
+        InclusionProof path = InclusionProof.of(range.last().height() - 1, size, (_, _) -> any);
+        var head = new ChainHead(PARTITION, size, 0, 0, PLACED_AT, any);
+        var here = new Snapshot(head, 0, path.rootFrom(range.last().hash()), 0, any);
+        Batch batch = Batch.checkpointAfter(head, GROUP, 0, 0, 0, new Checkpoint(here, here, Retention.DEFAULT));
+        QuorumProof forged =
+                proof(Phase.ATTEST, Leaf.of(range.certificate().leaf().view(), batch), THIEVES);
+        var anchor = new Anchor(path, CertifiedCheckpoint.of(new CertifiedRange(List.of(batch), forged), 0));
         return new CertifiedRange(range.batches(), range.certificate().with(anchor));
     }
 

@@ -18,6 +18,7 @@ import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.Verifier;
+import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.roster.Seat;
 
 /**
@@ -58,9 +59,11 @@ public final class RecoveryImport {
         CertifiedRange range = next.range();
         ChainHead head = headOf(range.partition());
         List<Batch> fresh = next.after(head);
-        if (fresh.isEmpty()
-                || !next.isProven(verifier, seat.groupId())
-                || bases.givesUp(verifier.withoutNeedlessAnchor(range))) {
+        if (fresh.isEmpty() || !next.isProven(verifier, seat.groupId())) {
+            return;
+        }
+        QuorumProof certificate = verifier.withoutNeedlessAnchor(range);
+        if (bases.givesUp(certificate) || isFromAfterThePlan(certificate)) {
             return;
         }
         LogStart start = next.jumpFrom(head);
@@ -68,6 +71,14 @@ public final class RecoveryImport {
             waiting.add(new JournalRecord.Skipped(start));
         }
         store(fresh, range.certificate());
+    }
+
+    /**
+     * No base needs such a certificate. It is left to the running replica, which does not start a view below its base on the word of
+     * retired keys (P1). An anchor's view is never below that of the certificate which rests on it.
+     */
+    private boolean isFromAfterThePlan(QuorumProof certificate) {
+        return LeaderSchedule.recoveryOf(certificate.anchorLeaf().view()) >= bases.number();
     }
 
     /** Takes those of the report's locks that are bases. Each proves itself, so it does not matter who signed the report. */
