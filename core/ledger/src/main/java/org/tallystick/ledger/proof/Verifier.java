@@ -253,11 +253,17 @@ public final class Verifier {
      * enough for it.
      */
     public QuorumProof withoutNeedlessAnchor(CertifiedRange verified) throws InvalidProofException {
-        QuorumProof proof = verified.certificate();
+        return withoutNeedlessAnchor(verified.last().header(), verified.certificate());
+    }
+
+    public QuorumProof withoutNeedlessAnchor(CertifiedHeader verified) throws InvalidProofException {
+        return withoutNeedlessAnchor(verified.chain().get(verified.chain().size() - 1), verified.certificate());
+    }
+
+    private QuorumProof withoutNeedlessAnchor(BatchHeader header, QuorumProof proof) throws InvalidProofException {
         if (proof.anchor() == null) {
             return proof;
         }
-        BatchHeader header = verified.last().header();
         SignatureChecks.Age age = signatureChecks.verifyQuorum(header.group(), proof, header.epoch());
         return standsAlone(header, proof, age) ? proof.bare() : proof;
     }

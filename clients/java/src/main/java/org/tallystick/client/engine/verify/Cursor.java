@@ -323,7 +323,7 @@ public final class Cursor {
             return Optional.empty();
         }
         verifyIsKept(proof.batch().certificate());
-        long recovery = proof.batch().recovery();
+        long recovery = trusted.recoveryOf(proof.batch());
         InvalidProofException.check(recovery >= lastRecovery, "its checkpoint is one that a recovery has given up");
         if (head != null && recovery > lastRecovery && contradicts(trim, head)) {
             throw diverged(Position.after(name, head));

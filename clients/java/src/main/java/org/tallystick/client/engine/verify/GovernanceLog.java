@@ -12,7 +12,7 @@ import org.tallystick.ledger.roster.LeaderSchedule;
 public final class GovernanceLog {
     private final TrustedRoster trusted;
     private final Catalog catalog;
-    /** The certificate of the last range. */
+    /** The certificate of the last range, with its anchor only if it rests on that, since any other may be made up. */
     private @Nullable QuorumProof certified;
     /** What f + 1 members of group 0 have said that its last recovery kept. */
     private @Nullable KeptHead kept;
@@ -83,7 +83,7 @@ public final class GovernanceLog {
                     "its governance log and the one that was read differ since a recovery");
         }
         trusted.verifier().verifyAfter(catalog.head(), range);
-        certified = range.certificate();
+        certified = trusted.verifier().withoutNeedlessAnchor(range);
         range.batches().forEach(catalog::apply);
         trusted.learnGroups(catalog.roster());
         catalog.placements().learn(range);

@@ -11,9 +11,11 @@ import org.tallystick.ledger.evidence.LeafVotes;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.ProofCache;
+import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.Verifier;
 import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.roster.Roster;
@@ -106,10 +108,18 @@ public final class TrustedRoster {
         return new VerifiedRange(range, recoveryOf(range));
     }
 
-    /** The recovery in whose log a verified range is. A certificate that rests on an anchor does not prove its own view. */
+    /** The recovery in whose log a verified range is. */
     long recoveryOf(CertifiedRange verified) throws InvalidProofException {
-        return LeaderSchedule.recoveryOf(
-                verifier.withoutNeedlessAnchor(verified).anchorLeaf().view());
+        return recoveryOf(verifier.withoutNeedlessAnchor(verified));
+    }
+
+    long recoveryOf(CertifiedHeader verified) throws InvalidProofException {
+        return recoveryOf(verifier.withoutNeedlessAnchor(verified));
+    }
+
+    /** A certificate that rests on an anchor does not prove its own view. */
+    private static long recoveryOf(QuorumProof certificate) {
+        return LeaderSchedule.recoveryOf(certificate.anchorLeaf().view());
     }
 
     /** What two sets of votes for one height prove against their signers, if anything. */

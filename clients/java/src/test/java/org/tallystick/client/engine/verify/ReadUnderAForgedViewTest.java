@@ -1,5 +1,6 @@
 package org.tallystick.client.engine.verify;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -75,18 +76,54 @@ class ReadUnderAForgedViewTest {
         assertThatThrownBy(cursor::checkNothingReadIsLost).isInstanceOf(ClientException.class);
     }
 
-    private void readInView0(int firstSigner, int firstSignerOfAnchor) throws InvalidProofException {
+    /** The library would look there for the effect of a command that was logged after the recovery, and say that it had none. */
+    @Test
+    void norDoesItPassALostGovernanceLogOffAsTheNewOne() throws InvalidProofException {
+        var governance = new GovernanceLog(trusted);
+        governance.append(inView0(IN_USE, THIEVES));
+
+        assertThat(governance.recovery()).isZero();
+    }
+
+    @Test
+    void butAnAnchorOnWhichTheCertificateRestsDoesShowTheRecovery() throws InvalidProofException {
+        var governance = new GovernanceLog(trusted);
+        governance.append(inView0(THIEVES, IN_USE));
+
+        assertThat(governance.recovery()).isOne();
+    }
+
+    @Test
+    void aTrimPointFromAfterTheRecoveryIsNotTakenForALostOne() throws InvalidProofException {
         log.of(PARTITION).clear();
-        Batch first = log.checkpoint(PARTITION, 0, 1, RowRemoval.NONE).first();
-        Batch second = log.checkpoint(PARTITION, 0, 2, RowRemoval.NONE).first();
+        log.checkpoint(PARTITION, 0, 1, RowRemoval.NONE);
+        Batch trim = log.checkpoint(PARTITION, 1, 2, RowRemoval.NONE).first();
+        cursor.onTrimmed(CertifiedCheckpoint.of(anchoredInView0(trim, THIEVES, IN_USE), 0), 0);
+        hear(new KeptHead(1, List.of(new Leaf(PARTITION, 0, 0, OTHER))));
+
+        assertThatCode(cursor::checkNothingReadIsLost).doesNotThrowAnyException();
+    }
+
+    private void readInView0(int firstSigner, int firstSignerOfAnchor) throws InvalidProofException {
+        cursor.onDelivered(inView0(firstSigner, firstSignerOfAnchor), new Message.Source(0, false));
+    }
+
+    private CertifiedRange inView0(int firstSigner, int firstSignerOfAnchor) {
+        log.of(PARTITION).clear();
+        return anchoredInView0(
+                log.checkpoint(PARTITION, 0, 1, RowRemoval.NONE).first(), firstSigner, firstSignerOfAnchor);
+    }
+
+    /** The log's last batch, anchored in a further checkpoint from after recovery 1. */
+    private CertifiedRange anchoredInView0(Batch last, int firstSigner, int firstSignerOfAnchor) {
+        Batch next =
+                log.checkpoint(PARTITION, 0, last.height() + 1, RowRemoval.NONE).first();
         var anchor = new Anchor(
-                log.proveHistory(PARTITION, 1, 1),
-                CertifiedCheckpoint.of(log.certify(second, AFTER_RECOVERY_1, firstSignerOfAnchor, 5), 0));
-        cursor.onDelivered(
-                new CertifiedRange(
-                        List.of(first),
-                        log.certify(first, 0, firstSigner, 5).certificate().with(anchor)),
-                new Message.Source(0, false));
+                log.proveHistory(PARTITION, last.height(), last.height()),
+                CertifiedCheckpoint.of(log.certify(next, AFTER_RECOVERY_1, firstSignerOfAnchor, 5), 0));
+        return new CertifiedRange(
+                List.of(last),
+                log.certify(last, 0, firstSigner, 5).certificate().with(anchor));
     }
 
     private void hear(KeptHead kept) throws InvalidProofException {
