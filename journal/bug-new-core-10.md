@@ -12,3 +12,5 @@ true first batch again, in view 0. The plan's base was the liar's head. By readi
 **Test.** `ForgedViewsTest#noBaseLiesBehindACertificateThatAnEarlierRecoveryGaveUp`, which failed before the fix. The case after it enacts an honest member's anchored log.
 
 **Cost.** None.
+
+**Second reading.** By reading, `Way` was compared with what `enact` refuses, for anchors, doubted heights and earlier recoveries. No base was found that the plan keeps and `enact` cannot reach.

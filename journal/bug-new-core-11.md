@@ -13,3 +13,5 @@ which it does not know. A subscriber could be misled in the same way, into a fal
 **Tests.** `ForgedViewsTest#aLostBatchDoesNotPassForAnAncestorOfTheBase` and `#aWipedNodeTakesNothingThatIsAnchoredInARecoveryWhichItDoesNotKnow`. Both failed before the fix. `ReadUnderAForgedViewTest` has the subscriber, and the planted bug `reader-believes-an-anchored-view` is its old rule.
 
 **Cost.** The library checks the retired keys' votes in an anchored certificate twice. No format changed.
+
+**Second reading.** Tests found two places in the library that still misdated a proof: see [NEW-CORE-24](bug-new-core-24.md) and [NEW-CORE-25](bug-new-core-25.md). By reading, before the first recovery the new checks refuse only a made-up anchor, and so only a liar's range.

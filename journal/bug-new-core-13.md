@@ -10,3 +10,5 @@ then certified the lost, shorter rival.
 **Test.** `DoubtedBaseTest`, which failed before the fix.
 
 **Cost.** The cost of NEW-CORE-8 now falls on any recovery whose base is a lock from before the last change of one of its keys.
+
+**Second reading.** By reading, no reporter's proven head that leads to the base lies at a doubted height, and the base's own certificate can cover all those heights in one range. Nothing was found.

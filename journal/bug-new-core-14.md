@@ -10,3 +10,5 @@ The subscriber delivered it, though five members had told it what was kept. It t
 **Test.** `ReadingAfterALossTest#aLostBatchOfALaterViewIsRefusedThoughItLiesBelowTheBase`, which failed before the fix.
 
 **Cost.** None.
+
+**Second reading.** By reading, the library's rule was compared with the replica's, along the whole line of bases. No certificate was found that a node which knows the recovery serves and the library refuses.

@@ -10,3 +10,5 @@ which stopped with `DIVERGED`, though it had read nothing that was lost.
 **Test.** `ReadingAfterALossTest#aBatchOfARecoveryThatWasUndoneDoesNotStopASubscriber`, which failed before the fix.
 
 **Cost.** None.
+
+**Second reading.** By reading, the first check can only refuse a range, so it does no harm that it precedes the signatures. Nothing was found.

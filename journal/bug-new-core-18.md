@@ -10,3 +10,5 @@ supplied nothing. The plan kept nothing, and named only the liar. It takes no le
 **Test.** `LockWithARetiredKeyTest#aHeadThatIsNeverSuppliedDoesNotRuleItOut`, which failed before the fix.
 
 **Cost.** None.
+
+**Second reading.** By reading, a lock that now counts must still have more than f keys in use, and is doubted if it becomes the base. Nothing was found.

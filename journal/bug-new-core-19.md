@@ -9,3 +9,5 @@
 **Test.** `LockWithARetiredKeyTest#aReceiptThatContradictsItShowsALoss` and `#andTellsItFromTheTrueLock`. Both failed before the fix.
 
 **Cost.** None.
+
+**Second reading.** By reading, a receipt refutes only a lock of its own recovery's views, and one whose view may be forged refutes none. Nothing was found.

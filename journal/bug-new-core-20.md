@@ -10,3 +10,5 @@ That was longer than the new log had been at the change, so there was a plan. By
 **Test.** `LostChangeOnAnotherBranchTest`, which failed before the fix.
 
 **Cost.** None.
+
+**Second reading.** By reading, every governance batch after a change is of the new epoch, so the check refuses no true log. Nothing was found.

@@ -11,3 +11,5 @@ To rebuild it is the guide's only remedy, and the liar could spoil each attempt.
 `ForgottenPlacementTest` used the same trick, so its liar now waits 4 s. Both of its planted bugs are still caught.
 
 **Cost.** None.
+
+**Second reading.** By reading, the wait ends after 30 heartbeats whatever anybody sends, so it cannot keep a node from its peers for good. Nothing was found.

@@ -19,3 +19,5 @@ If decisions are lost all the same, a node logs that a certified batch contradic
 **Cost.** A report has one byte more. One more step and one more kind of file in a recovery of group 0. Each member stops one node of another group for it. An empty node that cannot reach the parent group waits 3 s.
 
 **Second reading.** A test showed that a change of the roster after such a loss made the other group's kept messages fail to verify: see [NEW-CORE-6](bug-new-core-6.md).
+
+A further reading looked at a report's word that there are other groups. A liar can use it to have `sign` ask for copies that nobody has, and the authorities must then do without them. It does not change the plan.
