@@ -258,6 +258,10 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-client-8](bug-new-client-8.md) | NEW-CLIENT-8: a publisher whose acknowledged messages a recovery had lost hung without a word |
 | [bug-new-client-9](bug-new-client-9.md) | NEW-CLIENT-9: messages to a topic that a recovery had lost were never answered |
 | [bug-new-client-10](bug-new-client-10.md) | NEW-CLIENT-10: RECEIPT_EXPIRED was said of a message that was never logged, if the app reused a session |
+| [bug-new-client-20](bug-new-client-20.md) | NEW-CLIENT-20: after a loss, `nextSequence` told a running publisher a number that the log had lost |
+| [bug-new-client-21](bug-new-client-21.md) | NEW-CLIENT-21: a made-up anchor passed a lost governance log off as the new one |
+| [bug-new-client-22](bug-new-client-22.md) | NEW-CLIENT-22: a process that reuses a session can be acknowledged by a lost proof |
+| [bug-new-client-23](bug-new-client-23.md) | NEW-CLIENT-23: a replaced process's resend of a lost number is never answered |
 | [bug-new-commands-1](bug-new-commands-1.md) | NEW-COMMANDS-1: a node started with a heap that two liars could fill |
 | [bug-new-commands-2](bug-new-commands-2.md) | NEW-COMMANDS-2: small faults of the commands and the node's process |
 | [bug-new-core-1](bug-new-core-1.md) | NEW-CORE-1: in a following group, a restored backup made another member vote twice |
@@ -295,6 +299,7 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-disks-12](bug-new-disks-12.md) | NEW-DISKS-12: once a group has over 50,000 deleted partitions, the liars' take room for good |
 | [bug-new-disks-13](bug-new-disks-13.md) | NEW-DISKS-13: a deleted topic freed nothing for about 35 s |
 | [bug-new-disks-14](bug-new-disks-14.md) | NEW-DISKS-14: a node started with a heap that liars could fill once its group was full |
+| [bug-new-disks-20](bug-new-disks-20.md) | NEW-DISKS-20: an envelope that a recovery excuses hid a later vote from a restored disk |
 | [bug-new-gateway-1](bug-new-gateway-1.md) | NEW-GATEWAY-1: batches that a recovery had lost could reach a Kafka consumer unmarked |
 | [bug-new-gateway-2](bug-new-gateway-2.md) | NEW-GATEWAY-2: after a restart, a retry with new timestamps is not recognised if the app may not read the topic |
 | [bug-new-kafka-1](bug-new-kafka-1.md) | NEW-KAFKA-1: a renumbered batch could still be logged twice, in three ways |
@@ -344,6 +349,7 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-sim-7](bug-new-sim-7.md) | NEW-SIM-7: a client that had read lost decisions called honest members liars |
 | [bug-new-sim-8](bug-new-sim-8.md) | NEW-SIM-8: a lost position passes unnoticed where the new log is trimmed at its offset |
 | [bug-new-sim-9](bug-new-sim-9.md) | NEW-SIM-9: a member that held a lost topic was told to supply it, and could never sign |
+| [bug-new-sim-10](bug-new-sim-10.md) | NEW-SIM-10: a member whose head had been certified twice could not sign a recovery |
 | [bug-ops-1](bug-ops-1.md) | OPS-1: one member's apps could run a node out of memory by pinging and not reading |
 | [bug-ops-3](bug-ops-3.md) | OPS-3: `tally subscribe --group` skipped messages, and exited 0 |
 | [bug-ops-7](bug-ops-7.md) | OPS-7: "Too few members answered" just after a topic was created |

@@ -14,4 +14,5 @@ which it does not know. A subscriber could be misled in the same way, into a fal
 
 **Cost.** The library checks the retired keys' votes in an anchored certificate twice. No format changed.
 
-**Second reading.** Tests found two places in the library that still misdated a proof: see [NEW-CORE-24](bug-new-core-24.md) and [NEW-CORE-25](bug-new-core-25.md). By reading, before the first recovery the new checks refuse only a made-up anchor, and so only a liar's range.
+**Second reading.** The library's part was read. `GovernanceLog` still believed an anchor that its certificate does not rest on: [NEW-CLIENT-21](bug-new-client-21.md).
+A test also found that a subscriber misdated a trim point: [NEW-CORE-25](bug-new-core-25.md). By reading, before the first recovery the new checks refuse only a made-up anchor, and so only a liar's range.

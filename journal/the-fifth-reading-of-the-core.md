@@ -5,12 +5,12 @@ It found no fork, no lost batch, no evidence against an honest member and no las
 
 ## What was found
 
-Each was shown by a test before it was fixed. All three are siblings that those fixes had missed.
+Each was shown by a test before it was fixed. All three are siblings that those fixes had missed. The second was also found by a reader of the library, and one commit names it NEW-CORE-24.
 
 | Bug | What went wrong | It takes | State |
 |---|---|---|---|
 | [NEW-CORE-23](bug-new-core-23.md) | `enact` stored a lock with a forged view. | One recovery, enacted late, and three leaked keys | fixed |
-| [NEW-CORE-24](bug-new-core-24.md) | The library took a lost governance log for the new one. | A loss of governance, three leaked keys | fixed |
+| [NEW-CLIENT-21](bug-new-client-21.md) | The library took a lost governance log for the new one. | A loss of governance, three leaked keys | fixed |
 | [NEW-CORE-25](bug-new-core-25.md) | A subscriber stopped with a false `DIVERGED`. | One recovery, three leaked keys | fixed |
 
 One suspicion was tested and proved false: a made-up anchor far ahead does not halt a partition. See [NEW-CORE-12](bug-new-core-12.md).
@@ -21,6 +21,7 @@ A verifier that is still in that epoch, and hears the thieves first, then has th
 ## What was read
 
 The fixes of NEW-CORE-10 to 15 and 18 to 21, each of whose pages now says what was tried, with `Partition`, `Certification`, `ViewChanges`, `Ordering`, `Amnesia`, `Chain`, `Sequences`, `Inspector`, `CatchUp`, `StripeFetcher`, `LockExchange` and `consensus.recovery`.
+Also the fixes of [NEW-DISKS-20](bug-new-disks-20.md) and [NEW-SIM-10](bug-new-sim-10.md).
 
 Of what the fourth reading left out, these were read once, and nothing was found:
 
@@ -35,4 +36,4 @@ Of what the fourth reading left out, these were read once, and nothing was found
 ## What was not read
 
 The pacemaker and the rest of `consensus.health`, rate quotas and relay windows, the decoders of peers' and clients' messages, the store, the transport's framing, TLS and budgets, and the JavaScript verifier's evidence, roster file and reader.
-Whether a flush can be torn between an anchored certificate and the record that abstains was not checked. No fresh simulator seed and no test on real processes was run, and the model still knows nothing of anchors.
+No fresh simulator seed and no test on real processes was run, and the model still knows nothing of anchors.

@@ -12,7 +12,7 @@ import org.tallystick.ledger.roster.LeaderSchedule;
 public final class GovernanceLog {
     private final TrustedRoster trusted;
     private final Catalog catalog;
-    /** The certificate of the last range, with its anchor only if it rests on that, since any other may be made up. */
+    /** The certificate of the last range, with its anchor only if it rests on that. Any other may be made up. */
     private @Nullable QuorumProof certified;
     /** What f + 1 members of group 0 have said that its last recovery kept. */
     private @Nullable KeptHead kept;
