@@ -15,3 +15,4 @@ which it does not know. A subscriber could be misled in the same way, into a fal
 **Cost.** The library checks the retired keys' votes in an anchored certificate twice. No format changed.
 
 **Second reading.** The library's part was read. `GovernanceLog` still believed an anchor that its certificate does not rest on: [NEW-CLIENT-21](bug-new-client-21.md).
+A test also found that a subscriber misdated a trim point: [NEW-CORE-25](bug-new-core-25.md). By reading, before the first recovery the new checks refuse only a made-up anchor, and so only a liar's range.

@@ -10,3 +10,6 @@ members that had missed the recovery, and signed an envelope. Started again from
 **Test.** `ReturningDiskTest#andIfAStartThatNeverHeardOfTheRecoveryHasSignedSince`. It failed before the fix, and passed with NEW-SIM-1's excuse taken out.
 
 **Cost.** None. No message or record has changed its form.
+
+**Second reading.** By reading only. The replica alone compares counters, and the store keeps the last that it is given, so the two agree. A retired key's starts all lie below those of the next key (`Progress.suits`), so it cannot hide a later key's envelope.
+Nobody else can sign a node's envelope, and a high start under a misused key is one that the disk lacks, which brings amnesia. Nothing was found.
