@@ -378,6 +378,7 @@ public final class Replica {
             lanes.step();
         }
         boolean wasCutOff = peers.standing() == Standing.CUT_OFF;
+        proposer.countWhatAwaitsRoom();
         strain.setHeldUp(requestTimers.heldUpMicros());
         requestTimers.measureLeaders();
         peers.update(core.amnesia().remembersItsVotes());

@@ -107,6 +107,16 @@ public final class Proposer {
         return ready.isEmpty() || !canPropose() ? Long.MAX_VALUE : Math.max(env.now(), bucket.nextAt());
     }
 
+    /**
+     * A leader whose window is full owns up to all that waits for it, inherited or not. A liar may show the others an inherited slice
+     * only now, and they cannot see what holds it up.
+     */
+    public void countWhatAwaitsRoom() {
+        if (!core.hasRoomToPropose(windowBytes)) {
+            ready.stream().filter(Partition::mayPropose).forEach(requests::includeInherited);
+        }
+    }
+
     private boolean hasRecordsToPropose(Partition partition) {
         return backlogs.of(partition).drainedAt != partition.chain.rewinds()
                 && !backlogs.of(partition).queues.isEmpty()

@@ -441,6 +441,10 @@ public final class Requests {
         return waiting.of(leader);
     }
 
+    void includeInherited(Partition partition) {
+        backlogs.of(partition).queues.values().forEach(waiting::includeInherited);
+    }
+
     /** True if nothing but the leader keeps its first slice out of the log. */
     boolean isLoggable(PublisherQueue queue) {
         return !isExcused(queue) && !isHopeless(queue);

@@ -31,7 +31,7 @@ final class WaitingSlices {
         }
     }
 
-    /** For a leader that shows a slice to all. It is new to them, so they count it, and the leader must own up to what holds it up. */
+    /** For a leader whose slice may be new to the others. They count it then, so the leader must own up to what holds it up. */
     void includeInherited(PublisherQueue queue) {
         if (!of(queue.partition.leader()).contains(queue)) {
             count(queue, queue.since);

@@ -1,0 +1,75 @@
+package org.tallystick.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.tallystick.consensus.env.Tuning;
+import org.tallystick.consensus.message.Heartbeat;
+import org.tallystick.consensus.message.Proposal;
+import org.tallystick.consensus.message.Relay;
+import org.tallystick.consensus.message.Statement;
+import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.Submission;
+
+/** One batch of an honest leader is stuck and fills its window, as a checkpoint can be if clocks are apart and liars abstain. */
+class HeldUpLeaderTest {
+    private static final long MILLISECOND = 1_000;
+    private static final int MEMBERS = 7;
+    private static final int LIAR = 1;
+    private static final int LEADER = 2;
+    private static final int STUCK = 2;
+
+    /** The liar leads it in view 0, and the honest leader in view 1. */
+    private static final int HANDED_OVER = 1;
+
+    private final MemoryGroup group = new MemoryGroup(MEMBERS, withAWindowOfOneKib());
+    private final MemoryGroup.Host liar = group.hosts.get(LIAR);
+    private final MemoryGroup.Host leader = group.hosts.get(LEADER);
+    private long accused;
+
+    private static Tuning withAWindowOfOneKib() {
+        Tuning real = Tuning.DEFAULT;
+        return new Tuning(
+                real.paceMicros(),
+                real.heartbeatMicros(),
+                real.silenceMicros(),
+                real.minPatienceMicros(),
+                real.probationMicros(),
+                real.clockToleranceMillis(),
+                4 * Limits.KIB);
+    }
+
+    /** The slice is new to the others, so they count it against the leader, for whom it is inherited work. */
+    @Test
+    void aLiarCannotHandOverAPartitionAndThenHaveItsNewLeaderAccusedOverAnOldSlice() {
+        group.createPartitions(MEMBERS);
+        group.runFor(2_000 * MILLISECOND);
+        group.hosts
+                .subList(LEADER, MEMBERS)
+                .forEach(honest -> honest.sends = message -> {
+                    accused |=
+                            message instanceof Heartbeat beat ? beat.opinion().accused() : 0;
+                    return true;
+                });
+        liar.sends = message -> !(message instanceof Proposal);
+        leader.reaches = (_, message) -> !(message instanceof Proposal proposal
+                && proposal.entries().getFirst().batch().partition() == STUCK);
+        leader.submit(group.firstSlices(LEADER, STUCK, IntStream.of(0), new byte[2 * Limits.KIB]));
+        group.runFor(5 * MILLISECOND);
+
+        List<Submission> old = group.firstSlices(LIAR, HANDED_OVER, IntStream.of(0), new byte[1]);
+        liar.deliver(LEADER, new Relay(old));
+        group.runFor(2 * MILLISECOND);
+        liar.lie(new Statement.AskView(HANDED_OVER, 1, false));
+        group.runFor(10 * MILLISECOND);
+        assertThat(leader.replica.views()).containsEntry(HANDED_OVER, 1L);
+        IntStream.range(LEADER + 1, MEMBERS).forEach(member -> liar.deliver(member, new Relay(old)));
+        group.runFor(450 * MILLISECOND);
+
+        assertThat(accused).isZero();
+        assertThat(leader.height(STUCK)).isZero();
+        group.runUntil(() -> leader.height(HANDED_OVER) > 0);
+    }
+}
