@@ -4,9 +4,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.core.Rounds;
+import org.tallystick.consensus.env.Timings;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Proposal;
+import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.simulator.invariant.Invariant;
 import org.tallystick.simulator.machine.SimulatedMachine;
@@ -29,12 +33,15 @@ final class StandingAudit {
     /** From the last heartbeat before a timeout until the heartbeat that tells of it. */
     private static final long ACCUSATION_DELAY_MICROS = 500 * World.MILLISECOND;
 
-    private record Proposed(SimulatedMachine leader, int partition, long view, long height, long atMicros) {
+    /** What each batch takes of its leader's window beyond its own size. */
+    private static final int OVERHEAD_BYTES = 512;
+
+    private record Proposed(SimulatedMachine leader, long view, Batch batch, long atMicros) {
         /** True once its leader can no longer be timed out for it. */
         boolean isOver() {
             return !leader.isRunning()
-                    || leader.height(partition) >= height
-                    || leader.views().getOrDefault(partition, 0L) > view;
+                    || leader.height(batch.partition()) >= batch.height()
+                    || leader.views().getOrDefault(batch.partition(), 0L) > view;
         }
     }
 
@@ -46,6 +53,12 @@ final class StandingAudit {
 
     /** When each leader last had an uncertified proposal from the time of the accidents. Its timeout may outlast the settling. */
     private final Map<SimulatedMachine, Long> leftoverSeenAtMicros = new HashMap<>();
+
+    /** When each leader last had a full window, and owned up to it. */
+    private final Map<SimulatedMachine, Long> backlogSeenAtMicros = new HashMap<>();
+
+    /** When each leader last had a proposal that liars may be behind: one that was stuck, or that held work of their apps. */
+    private final Map<SimulatedMachine, Long> hindranceSeenAtMicros = new HashMap<>();
 
     private List<SimulatedMachine> running = List.of();
     private long restartsAndEpochs;
@@ -67,12 +80,7 @@ final class StandingAudit {
     private void noteProposal(SimulatedMachine from, PeerMessage message) {
         if (from.isHonest() && message instanceof Proposal proposal) {
             for (Proposal.Entry entry : proposal.entries()) {
-                uncertified.add(new Proposed(
-                        from,
-                        entry.batch().partition(),
-                        entry.view(),
-                        entry.batch().height(),
-                        world.nowMicros()));
+                uncertified.add(new Proposed(from, entry.view(), entry.batch(), world.nowMicros()));
             }
         }
     }
@@ -82,6 +90,21 @@ final class StandingAudit {
         uncertified.stream()
                 .filter(batch -> batch.atMicros() <= changedAtMicros)
                 .forEach(batch -> leftoverSeenAtMicros.put(batch.leader(), world.nowMicros()));
+    }
+
+    private void noteBacklog(SimulatedMachine leader, Heartbeat heartbeat) {
+        long bytes = 0;
+        for (Proposed proposed : uncertified) {
+            if (world.nowMicros() - proposed.atMicros() > Timings.LEADER_STALL_MICROS
+                    || !group.context().checker().apps().isAllHonestWork(proposed.batch())) {
+                hindranceSeenAtMicros.put(proposed.leader(), world.nowMicros());
+            }
+            bytes += proposed.leader().equals(leader) ? proposed.batch().sizeBytes() + OVERHEAD_BYTES : 0;
+        }
+        if (bytes > Rounds.windowBytes(group.context().tuning().uncertifiedBytes())
+                && heartbeat.opinion().strainMicros() >= Timings.LEADER_STALL_MICROS) {
+            backlogSeenAtMicros.put(leader, world.nowMicros());
+        }
     }
 
     private void look() {
@@ -111,20 +134,26 @@ final class StandingAudit {
         }
         // Not in look(), whose gaps are random, and now and then longer than an accusation takes.
         noteLeftovers();
+        noteBacklog(from, heartbeat);
         long accused = heartbeat.opinion().accused();
         Long before = accusedBy.put(from, accused);
         long newlyAccused = before == null ? 0 : accused & ~before;
         for (SimulatedMachine other : newlyAccused == 0 ? List.<SimulatedMachine>of() : group.honest()) {
             Invariant.LIARS_CANNOT_HARM_A_STANDING.require(
                     (newlyAccused >> other.member() & 1) == 0
-                            || hasLeftover(other)
+                            || isRecent(leftoverSeenAtMicros.get(other))
+                            || isSlowByItself(other)
                             || !(hasLongVoted(from) && hasLongVoted(other) && isSettled()),
                     () -> from + " accuses " + other);
         }
     }
 
-    private boolean hasLeftover(SimulatedMachine leader) {
-        Long seenAtMicros = leftoverSeenAtMicros.get(leader);
+    /** True if honest apps have given it more work than its window passes in time. To accuse it of that is to tell the truth. */
+    private boolean isSlowByItself(SimulatedMachine leader) {
+        return isRecent(backlogSeenAtMicros.get(leader)) && !isRecent(hindranceSeenAtMicros.get(leader));
+    }
+
+    private boolean isRecent(@Nullable Long seenAtMicros) {
         return seenAtMicros != null && world.nowMicros() - seenAtMicros <= ACCUSATION_DELAY_MICROS;
     }
 

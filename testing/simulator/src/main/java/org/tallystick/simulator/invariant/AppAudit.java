@@ -72,6 +72,12 @@ public final class AppAudit {
         sent.putIfAbsent(text, new Sent(sent.size(), world.nowMicros()));
     }
 
+    public boolean isAllHonestWork(Batch batch) {
+        return batch.slices().stream()
+                .allMatch(
+                        slice -> honestApps.contains(slice.header().publisher().app()));
+    }
+
     void onVote(int member) {
         lastVoteMicros[member] = world.nowMicros();
     }
