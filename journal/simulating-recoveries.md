@@ -23,3 +23,16 @@ All need a recovery. Expiring IDs, registers and uneven links found nothing with
 
 **What they do not check.** With `--links`, no check forbids accusations, since a distant leader may be accused. In a partition that has had a loss, a start by time is not checked.
 A read of a register that fails with `UNAVAILABLE` is asked again. Liars forge no claims in their reports. Runs with `--politics`, `--rosters` or several groups end at a plan that loses decisions.
+
+**Second reading.** We read every change to the checks against the protocol, the recovery guide and the threat model. None hid lost data or a wrong answer. Four allowed more than their reasons do, and are now narrower:
+
+- A commit at height 0 could be lost in any run. Only a recovery writes one, so only a node that knows a recovery may lose it. This was the one check that had become weaker in runs with none of the new options.
+- A certificate on a lost branch was spared `P1_CERTIFIED_MEANS_DURABLE`. It needs its quorum of commits like any other.
+- A node on a lost branch could jump to any height. It may now jump only as far as a lost checkpoint has trimmed.
+- After a loss, any publisher with an outbox could be `FENCED`. Now only one may whose clock is behind that of an earlier run, which is the reason in the table.
+
+The rules for locks and commits are those of "Enacting", and `OUTCOME_UNKNOWN` after a loss is in the threat model. The two minutes are in client-protocol.md. The rule for catching up we judged by reading alone.
+We traced seeds 4400037 and 4500085 on 7f80ff4a, in which an honest leader was accused after a recovery. In both, honest members were still unfit, no quorum was voting, and the slices had waited for seconds.
+In that state a replica counts every late slice against its leader, even one that owns up to strain. It takes more than f members that do not vote, so the check may wait for honest voters.
+Two excuses are left that are weaknesses of the product: [NEW-SIM-8](bug-new-sim-8.md), and a look-up that races a trim, which can fail with `UNAVAILABLE` at its timeout though the exchange is well. We did not try the latter.
+With the narrower checks we ran `SeedsTest`, five classes of recovery stories, seed 29 with `--losses` and seed 7100020 with `--losses --rosters`, and no wider search.

@@ -173,7 +173,7 @@ public final class PublisherApp implements SimulatedApp {
             restart();
             return;
         }
-        if (failure.failure() == Failure.FENCED && hasMetALoss && keepsAnOutbox) {
+        if (failure.failure() == Failure.FENCED && hasMetALoss && keepsAnOutbox && isBehindAnEarlierRun) {
             // A run with a later clock had gone on from a lost number, and its next slice has now found its place.
             restart();
             return;

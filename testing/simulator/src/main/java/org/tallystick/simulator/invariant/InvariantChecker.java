@@ -318,6 +318,11 @@ public final class InvariantChecker {
 
     public void onCertified(int member, CertifiedRange range) {
         Batch last = range.last();
+        int commits = attesters.getOrDefault(last.hash(), new BitSet()).cardinality();
+        Invariant.P1_CERTIFIED_MEANS_DURABLE.require(
+                honestMembers.isQuorumWithLiars(commits),
+                () -> honestMembers.nameOf(member) + " certified " + TraceFormat.batch(last) + " on " + commits
+                        + " honest commits");
         if (isGivenUp(range.certificate().leaf())) {
             Invariant.LOST_BATCHES_STAY_LOST.require(
                     !honestMembers.isHonest(member) || synced.get(member).recovery() < plans.lastKey(),
@@ -326,11 +331,6 @@ public final class InvariantChecker {
             messageRecord.addLost(range);
             return;
         }
-        int commits = attesters.getOrDefault(last.hash(), new BitSet()).cardinality();
-        Invariant.P1_CERTIFIED_MEANS_DURABLE.require(
-                honestMembers.isQuorumWithLiars(commits),
-                () -> honestMembers.nameOf(member) + " certified " + TraceFormat.batch(last) + " on " + commits
-                        + " honest commits");
         for (Batch fresh : log.onCertified(member, range)) {
             apps.onCertified(fresh);
             retention.onCertified(fresh);

@@ -232,6 +232,11 @@ final class SyncedState {
                         || messageRecord.isLost(leaf.batchHash()));
     }
 
+    /** A recovery has a replica put its certified head in the place of its last commit, and that head may be the empty log. */
+    private boolean isForgottenCommit(Leaf committed) {
+        return recovery() > 0 && committed.height() == 0;
+    }
+
     /** Names something that this state holds and a later one lacks. */
     Optional<String> firstLossIn(SyncedState later) {
         if (later.counter < counter) {
@@ -245,7 +250,7 @@ final class SyncedState {
                     || !reaches(after.prepared, before.prepared)
                     || (stillCounts(before.lock) && !reaches(after.lock, before.lock))
                     || (before.committed != null
-                            && before.committed.height() > 0
+                            && !isForgottenCommit(before.committed)
                             && stillCounts(before.committed)
                             && !later.hasCommitted(before.committed))) {
                 return Optional.of("a vote, lock, view or batch of partition " + entry.getKey() + ": it had " + before

@@ -62,7 +62,11 @@ final class NodeAudit implements NodeObserver {
             boolean isLost = context.messageRecord().isLost(certified.last().hash());
             Invariant.NOTHING_IS_DROPPED_EARLY.require(
                     after > before
-                            && (after <= context.messageRecord().trimmedHeights(certified.partition()) || isLost),
+                            && (after <= context.messageRecord().trimmedHeights(certified.partition())
+                                    || (isLost
+                                            && after
+                                                    <= context.messageRecord()
+                                                            .lostTrimmedHeights(certified.partition()))),
                     () -> machine + " announced " + TraceFormat.range(certified) + " after height " + before);
             world.record(Milestone.JUMPED_TO_A_TRIM_POINT, machine);
         }

@@ -228,6 +228,15 @@ public final class MessageRecord {
         return trimPoint(partition, Long.MAX_VALUE).map(ChainHead::height).orElse(0L);
     }
 
+    /** The most that any checkpoint which a recovery gave up has trimmed. */
+    public long lostTrimmedHeights(int partition) {
+        return lostBatches(partition).stream()
+                .flatMap(batch -> Stream.ofNullable(batch.checkpoint()))
+                .mapToLong(checkpoint -> checkpoint.start().height())
+                .max()
+                .orElse(0);
+    }
+
     /** The partitions with a certified batch. */
     public List<Integer> partitions() {
         return List.copyOf(certified.keySet());
