@@ -343,6 +343,7 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-progress-10](bug-new-progress-10.md) | NEW-PROGRESS-10: liars could depose an honest leader with requests for a checkpoint |
 | [bug-new-progress-11](bug-new-progress-11.md) | NEW-PROGRESS-11: with links cut, the p99 is about 15 ms higher than before the fixes, and misses its target |
 | [bug-new-progress-12](bug-new-progress-12.md) | NEW-PROGRESS-12: a member that had missed a view change accused the former leader |
+| [bug-new-progress-13](bug-new-progress-13.md) | NEW-PROGRESS-13: a liar could have a leader accused over a slice that it had inherited |
 | [bug-new-publishing-1](bug-new-publishing-1.md) | NEW-PUBLISHING-1: two governance commands of one client could share a slice |
 | [bug-new-sim-1](bug-new-sim-1.md) | NEW-SIM-1: a recovery did not excuse a node whose clock had been ahead |
 | [bug-new-sim-2](bug-new-sim-2.md) | NEW-SIM-2: recoveries could trim the governance log, and every empty node then crashed |
@@ -398,6 +399,7 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 
 | Page | What it records |
 |---|---|
+| [a-leader-that-was-slow-by-itself](a-leader-that-was-slow-by-itself.md) | The simulator objected to an accusation that was true |
 | [kafka-clients-through-faults](kafka-clients-through-faults.md) | Kafka's clients through outages, takeovers, recoveries and key changes |
 | [simulating-recoveries](simulating-recoveries.md) | Simulating recoveries, expiring IDs and uneven links |
 | [tests-that-fail-by-chance](tests-that-fail-by-chance.md) | Tests that fail by chance |
