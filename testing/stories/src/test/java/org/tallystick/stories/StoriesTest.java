@@ -3,16 +3,13 @@ package org.tallystick.stories;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.function.Predicate;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.stories.rig.Playback;
 
-/** The stories that meet their targets, or all but one. Each has a method, so that a planted bug can name it. */
+/** The stories that meet their targets. Each has a method, so that a planted bug can name it. */
 @Tag("slow")
 @Execution(ExecutionMode.CONCURRENT)
 class StoriesTest {
@@ -28,26 +25,12 @@ class StoriesTest {
 
     @Test
     void spam() {
-        missesOnlyItsP99AndByATenthAtMost("spam");
-    }
-
-    /** It lies at its limit, and the collectors' pauses decide on which side. See journal/bug-new-progress-9.md. */
-    @Test
-    @KnownBug("NEW-PROGRESS-9")
-    void spamRaisesTheP99ByHalfAtMost() {
-        meets("spam", reading -> reading.text().contains("worst p99"));
+        meetsItsTargets("spam");
     }
 
     @Test
     void cut() {
-        missesOnlyItsP99AndByATenthAtMost("cut");
-    }
-
-    /** The fixes have cost it about 15 ms. See journal/bug-new-progress-11.md. */
-    @Test
-    @KnownBug("NEW-PROGRESS-11")
-    void cutLinksTripleTheP99AtMost() {
-        meets("cut", reading -> reading.text().contains("worst p99"));
+        meetsItsTargets("cut");
     }
 
     @Test
@@ -98,19 +81,6 @@ class StoriesTest {
 
     private static void meetsItsTargets(String name) {
         meets(name, _ -> true);
-    }
-
-    /** A target that is marked as a known bug guards against nothing, so this keeps the miss from growing. */
-    private static void missesOnlyItsP99AndByATenthAtMost(String name) {
-        Story story = Stories.named(name).orElseThrow();
-        Pattern p99 = Pattern.compile("worst p99 .*: ([0-9]+), at most ([0-9]+)");
-
-        assertThat(story.judge(story.play())).isNotEmpty().allMatch(reading -> {
-            Matcher figures = p99.matcher(reading.text());
-            return reading.isMet()
-                    || (figures.matches()
-                            && Integer.parseInt(figures.group(1)) <= 1.1 * Integer.parseInt(figures.group(2)));
-        });
     }
 
     private static void meets(String name, Predicate<Target.Reading> isHeld) {
