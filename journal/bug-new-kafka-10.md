@@ -11,3 +11,6 @@
 **Test.** `KafkajsRetryTest#aRetryOfATrimmedBatchIsAcknowledgedAndAnotherUnderItsNumbersIsNot`.
 
 **Cost.** Those batches are hashed once more.
+
+**Second reading.** By reading, the hash is dropped whenever other records are sent under its numbers. The test could fail by chance, with the batch's true offset, if the gateway's member had not trimmed yet. It now waits for every member.
+The expected failure of NEW-KAFKA-15 cannot pass by chance, as such a member would give that offset too.

@@ -9,3 +9,5 @@
 **Tests.** `BookmarksTest`, and `FencedReaderTest#andOneWhoseFirstSaveCrossesACommit` on real processes, which passes whichever comes first.
 
 **Cost.** A native reader's register has 8 more bytes for each partition. The groups' tables are as they were.
+
+**Second reading.** By reading: a second reader whose copy is stale, saved starts, two commits in one write, and a register that has expired. No commit was undone.

@@ -9,3 +9,5 @@
 **Test.** `CrowdOfProducersTest`.
 
 **Cost.** An app can have 100,000 such pairs in any 15 minutes, or one for each 16 KiB of heap, and further ones wait. After a restart the pairs of the last 30 minutes count.
+
+**Second reading.** By reading: a busy or an inherited pair at the head of the table only delays newcomers, and a waiting one that is forgotten has sent nothing. The test counts pairs, and depends on no timing.

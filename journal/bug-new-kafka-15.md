@@ -9,4 +9,8 @@ A real kafkajs producer stopped after a takeover in a topic that keeps one secon
 
 **What was weighed.** Nothing was built. The gateway would have to store a hash of each such batch in the claim before it sends it. Unlike the timestamps that it stores now, those hashes would decide an acknowledgement, so none could be dropped for room.
 
+**Second reading.** A second design was worked through, and not built either. A note of each producer's latest hash could be dropped for room, since a missing hash only gives today's timeout. But it must be certified before every batch
+from a client without a name, in any topic that is limited by bytes. Each write of the claim repeats up to 200 entries and all notes, and is kept for 30 days against the member's `retained-bytes`. At 30 batches a second and 8 KB a write
+that is 620 GB, and a member at that limit can publish nothing. It would need a small register of its own that the claim fences.
+
 **Test.** `KafkajsRetryTest#theNextGatewayAcknowledgesThatRetryToo`, which is marked as expected to fail.

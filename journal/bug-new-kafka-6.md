@@ -15,3 +15,6 @@ The real clients were run too: see [Kafka's clients through faults](kafka-client
 
 **Cost.** In such a topic, a producer that raises its epoch soon after a gateway's restart can have up to five new batches fail in each partition. The checksums take 4 bytes for each record, and for each app at most a thirty-second of the heap.
 Every comparison asks a quorum how far the partition is trimmed.
+
+**Second reading.** By reading: batches that are cut anew, lost errors, checksums that lose their room, and a retention that is shortened later. No double was found within five batches in flight.
+The tests could fail by chance, as a span shows the member that has trimmed first, and a new record can be trimmed before its receipt arrives. They now wait for every member, and check the log's end where the offset is unknown.

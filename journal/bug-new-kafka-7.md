@@ -17,3 +17,6 @@ so the gateway takes its end from the proof of absence. If that proof is trimmed
 `GatewayTest#aBatchThatIsSentAgainToANewProcessGetsItsFirstOffset` had expected the third way's double. It now expects the refusal, and goes on with a batch that differs in one record.
 
 **Cost.** A comparison just after an ID's expiry waits up to a minute for the proof.
+
+**Second reading.** By reading: an ID that has expired by the gateway's clock alone, and one that never logged anything. Neither lets a batch through uncompared. The changed `GatewayTest` still shows that a retry after a restart gets the offset
+of its own producer and epoch, and still checks the whole log.

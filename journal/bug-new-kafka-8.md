@@ -10,3 +10,5 @@ The third gateway called the first batch out of order, at which librdkafka stops
 **Test.** `RenumberedBatchTest#theNextGatewayKnowsThatThoseSlicesMayHaveTheNewEpochsNumbers`. It needs slow disks to show the bug, and passes whatever the timing. The case with trimming has no test.
 
 **Cost.** That first batch takes one more write of the claim. An entry of the handover log has one more byte.
+
+**Second reading.** By reading, the test was followed for a gateway that dies before it stores the run, before it sends, while its slice races the kept ones, and after that is logged. Each gives the log that it expects.

@@ -10,3 +10,5 @@ And in a partition whose certified time was ahead, no producer could write at al
 **Tests.** `SleeperInATrimmedPartitionTest#aProducerCarriesOnThoughItsAppMayNotReadTheTopic` and `GatewayClocksSetBackTest#soDoesOneWhoseAppMayNotReadTheTopic`.
 
 **Cost.** None. `ClientException` has two more accessors for that proof.
+
+**Second reading.** By reading only: assuming the most trimming ends a run only for a batch that was not sent late, and otherwise only refuses more. Nothing was found.

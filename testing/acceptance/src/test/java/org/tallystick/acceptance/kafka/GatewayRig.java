@@ -215,6 +215,19 @@ final class GatewayRig implements AutoCloseable {
         return messages;
     }
 
+    /** In partition 0. A span shows the member that is furthest, while the gateway may be using one that still has the records. */
+    void awaitTrimmedByAll(String topic, long upToOffset) {
+        var partition = new TopicPartition(topic, 0);
+        for (int member = 0; member < 7; member++) {
+            try (TallyClient its = TallyClient.connect(
+                    profile, ClientOptions.DEFAULT.withRequestTimeout(PATIENCE).withOnlyMember(member))) {
+                until(
+                        "member " + member + " had trimmed",
+                        () -> its.span(partition).join().start().nextOffset() == upToOffset);
+            }
+        }
+    }
+
     static List<String> messages(int from, int to) {
         return IntStream.range(from, to).mapToObj(n -> "message " + n).toList();
     }

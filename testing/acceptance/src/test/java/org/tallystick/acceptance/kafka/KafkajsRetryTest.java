@@ -127,6 +127,7 @@ class KafkajsRetryTest {
         gatewayRig.client.createTopic(topic, 1, Retention.SHORTEST).join();
         produce(topic, 0, 1_000, "a");
         GatewayRig.until("it was trimmed", () -> spanOf(topic).start().nextOffset() == 1);
+        gatewayRig.awaitTrimmedByAll(topic, 1);
         return topic;
     }
 

@@ -67,7 +67,7 @@ class RenumberedBatchTest {
         assertThat(produce(1, 1, 0, "b")).isEqualTo(REFUSED);
 
         assertThat(logEnd()).as("records that have been logged").isEqualTo(2);
-        assertThat(produce(1, 2, 0, "new")).isEqualTo("2");
+        assertLoggedAt(2, produce(1, 2, 0, "new"));
     }
 
     /** It cannot tell a new batch from the two that it has never seen, so it refuses as many. */
@@ -82,7 +82,7 @@ class RenumberedBatchTest {
         assertThat(produce(1, 4, 0, "b")).as("if that one is lost too").isEqualTo(REFUSED);
 
         assertThat(logEnd()).as("records that have been logged").isEqualTo(2);
-        assertThat(produce(1, 5, 0, "new")).isEqualTo("2");
+        assertLoggedAt(2, produce(1, 5, 0, "new"));
     }
 
     @Test
@@ -94,7 +94,7 @@ class RenumberedBatchTest {
             assertThat(produce(1, epoch, 0, Integer.toString(2 + epoch))).isEqualTo(REFUSED);
         }
 
-        assertThat(produce(1, 6, 0, "new")).isEqualTo("8");
+        assertLoggedAt(8, produce(1, 6, 0, "new"));
     }
 
     /** Each value is a batch. */
@@ -106,6 +106,13 @@ class RenumberedBatchTest {
             assertThat(produce(1, 0, sequence, values[sequence])).isIn(Integer.toString(sequence), "-1");
         }
         GatewayRig.until("all were trimmed", () -> span().start().nextOffset() == values.length);
+        gatewayRig.awaitTrimmedByAll(topic, values.length);
+    }
+
+    /** A record that is trimmed before its receipt arrives is acknowledged without an offset, so the log must show that. */
+    private void assertLoggedAt(long offset, String outcome) {
+        assertThat(outcome).isIn(Long.toString(offset), "-1");
+        assertThat(logEnd()).as("records that have been logged").isEqualTo(offset + 1);
     }
 
     private long logEnd() {
