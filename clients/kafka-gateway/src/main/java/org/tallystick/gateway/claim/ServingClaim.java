@@ -273,7 +273,7 @@ public final class ServingClaim {
                                 if (holder.process != process && holder.process != Holder.UNKNOWN.process) {
                                     throw replacedBy(holder);
                                 }
-                                return write(last);
+                                return write(last).exceptionallyCompose(error -> stopIfLost(error, found, held));
                             },
                             thread);
         }
@@ -292,6 +292,21 @@ public final class ServingClaim {
                             return DONE;
                         },
                         thread);
+    }
+
+    /**
+     * P8: a quorum has shown fewer writes than were certified, and says that the next one skips numbers. So no write of this process
+     * can ever succeed. Nor may it go on from what was kept, since its runs and tables are ahead of the log too.
+     */
+    private CompletableFuture<Void> stopIfLost(Throwable error, Version found, Version held) {
+        return CompletableFuture.failedFuture(
+                found.writes() < held.writes() && KafkaErrors.is(Failure.SEQUENCE_GAP, error)
+                        ? new ServedElsewhereException(
+                                "A recovery has lost what this gateway had stored for "
+                                        + app.name()
+                                        + ", so it has stopped serving that app. Acknowledged messages and commits may be"
+                                        + " lost too: see `tally recover list`. Restart the gateway, and then its idempotent producers.")
+                        : error);
     }
 
     private CompletableFuture<Void> write(Version last) {
