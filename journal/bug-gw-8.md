@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Second reading.** By reading only: the pages keep their order, and a page that cannot be read fails the takeover, which is tried again. The bound on their number can drop a run that is still needed: see [NEW-KAFKA-14](bug-new-kafka-14.md).
+**Second reading.** By reading only: the pages keep their order, and a page that cannot be read fails the takeover, which is tried again. The bound on their number could drop a run that was still needed: see [NEW-KAFKA-14](bug-new-kafka-14.md).

@@ -27,7 +27,7 @@ import org.tallystick.ledger.log.Limits;
  * many there are. The claim's thread does all the work.
  */
 public final class HandoverLog {
-    /** An entry is kept until its time has passed, or this many have followed it. */
+    /** An entry is kept until its time has passed, or this many have followed it. What must last longer is appended again. */
     public static final int MAX_ENTRIES = 200_000;
 
     /** The values that every write repeats. With the most entries that a write can have, they still fit the register. */
@@ -44,6 +44,7 @@ public final class HandoverLog {
 
     private static final int ENTRIES_PER_PAGE = 200;
     private static final int MAX_ENTRIES_PER_WRITE = 2000;
+    private static final int MAX_ENTRY_BYTES_PER_WRITE = 600 * Limits.KIB;
 
     /** A member that does not answer costs each read a wait, and there may be a thousand. This many are still no flood. */
     private static final int PAGES_AT_ONCE = 16;
@@ -164,8 +165,10 @@ public final class HandoverLog {
         pages.subList(0, Math.max(0, pages.size() - MAX_ENTRIES / ENTRIES_PER_PAGE))
                 .clear();
         newest.removeIf(entry -> entry.keepUntilMillis < now);
-        while (!unwritten.isEmpty() && newest.size() < MAX_ENTRIES_PER_WRITE) {
+        int bytes = newest.stream().mapToInt(entry -> entry.bytes.length).sum();
+        while (!unwritten.isEmpty() && newest.size() < MAX_ENTRIES_PER_WRITE && bytes < MAX_ENTRY_BYTES_PER_WRITE) {
             Unwritten next = unwritten.remove();
+            bytes += next.entry.bytes.length;
             newest.add(next.entry);
             beingWritten.add(next.written);
         }

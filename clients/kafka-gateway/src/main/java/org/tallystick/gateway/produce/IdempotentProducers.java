@@ -1,7 +1,6 @@
 package org.tallystick.gateway.produce;
 
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,15 +21,13 @@ import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.claim.HandoverLog;
 import org.tallystick.gateway.claim.HandoverLog.Note;
 import org.tallystick.gateway.claim.ServingClaim;
+import org.tallystick.gateway.produce.StoredRuns.Pair;
 import org.tallystick.gateway.wire.ClientSoftware;
 import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.KafkaErrors;
-import org.tallystick.ledger.codec.ByteReader;
-import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Limits;
-import org.tallystick.ledger.roster.Names;
 
 /** One app's idempotent producers, and their {@link SequenceRun}s in the handover log. Any thread may call it, and the claim's does the work. */
 final class IdempotentProducers implements ProducerState.Runs {
@@ -40,27 +37,23 @@ final class IdempotentProducers implements ProducerState.Runs {
 
     private static final long RECENT_BATCHES_BYTES = Runtime.getRuntime().maxMemory() / 32;
 
-    private record Key(long producerId, TopicPartition partition) {}
-
-    private record Place(SharedIds.Id id, TopicPartition partition) {}
-
     private final GatewayApp app;
     private final ServingClaim claim;
     private final Executor thread;
     private final Duration idle;
     private final SharedIds ids;
+    private final StoredRuns stored;
     private final Doubts doubts;
     private final TriedStamps stamps;
     private final RecentBatches.Room room = new RecentBatches.Room(RECENT_BATCHES_BYTES);
 
     /** The one that was used the longest ago comes first. */
-    private final Map<Key, ProducerState> states = new LinkedHashMap<>(16, 0.75f, true);
+    private final Map<Pair, ProducerState> states = new LinkedHashMap<>(16, 0.75f, true);
 
     /** Those for which there is no room yet. Nothing of theirs has been sent, but their next batch must not pass for their first. */
-    private final SequencedMap<Key, ProducerState> waiting = new LinkedHashMap<>(16, 0.75f, true);
+    private final SequencedMap<Pair, ProducerState> waiting = new LinkedHashMap<>(16, 0.75f, true);
 
     private CompletableFuture<Void> inherited = CompletableFuture.failedFuture(new IllegalStateException());
-    private long runCount;
 
     IdempotentProducers(GatewayApp app, ServingClaim claim, Executor thread, Duration idle) {
         this.app = app;
@@ -68,6 +61,7 @@ final class IdempotentProducers implements ProducerState.Runs {
         this.thread = thread;
         this.idle = idle;
         this.ids = new SharedIds(app, claim, thread, idle);
+        this.stored = new StoredRuns(claim.handover()::append, ids::forgottenAtMillis);
         this.doubts = new Doubts(thread, idle);
         this.stamps = new TriedStamps(idle);
     }
@@ -89,11 +83,12 @@ final class IdempotentProducers implements ProducerState.Runs {
                             }
                             CompletableFuture<Void> loaded = inherited;
                             forgetIdle();
-                            var key = new Key(batch.producerId(), partition);
+                            var key = new Pair(batch.producerId(), partition);
                             boolean hasRoom = states.size() < MAX_STATES || states.containsKey(key);
                             ProducerState state = hasRoom ? stateOf(key) : waitingStateOf(key);
                             CompletableFuture<Topic> ready = hasRoom
-                                    ? allowed.thenCompose(topic -> loaded.thenApply(_ -> topic))
+                                    ? allowed.thenCompose(
+                                            topic -> loaded.thenApplyAsync(_ -> unlessOverfull(topic), thread))
                                     : CompletableFuture.failedFuture(noRoom());
                             CompletableFuture<List<Receipt>> outcome =
                                     state.publish(batch, ready).exceptionallyCompose(this::failAsTheHolder);
@@ -133,21 +128,29 @@ final class IdempotentProducers implements ProducerState.Runs {
         });
     }
 
-    private ProducerState stateOf(Key key) {
+    /** P4: further runs would push inherited ones out of the handover log, so they wait until enough of those are past their time. */
+    private Topic unlessOverfull(Topic topic) {
+        if (stored.isOverfull()) {
+            throw noRoom();
+        }
+        return topic;
+    }
+
+    private ProducerState stateOf(Pair key) {
         return states.computeIfAbsent(
                 key, _ -> Objects.requireNonNullElseGet(waiting.remove(key), () -> newState(key)));
     }
 
-    private ProducerState waitingStateOf(Key key) {
+    private ProducerState waitingStateOf(Pair key) {
         if (waiting.size() > MAX_STATES / 4) {
-            Key oldest = waiting.pollFirstEntry().getKey();
-            doubts.forget(oldest.producerId, oldest.partition);
+            Pair oldest = waiting.pollFirstEntry().getKey();
+            doubts.forget(oldest.producerId(), oldest.partition());
         }
         return waiting.computeIfAbsent(key, this::newState);
     }
 
-    private ProducerState newState(Key key) {
-        return new ProducerState(key.producerId, key.partition, ids, this, thread);
+    private ProducerState newState(Pair key) {
+        return new ProducerState(key.producerId(), key.partition(), ids, this, thread);
     }
 
     private NotEnoughReplicasException noRoom() {
@@ -164,6 +167,7 @@ final class IdempotentProducers implements ProducerState.Runs {
             ProducerState state = oldestFirst.next();
             if (states.size() < MAX_STATES ? state.isForgotten(idleSinceMillis) : state.isIdle(idleSinceMillis)) {
                 oldestFirst.remove();
+                stored.forget(new Pair(state.producerId, state.partition));
                 doubts.forget(state.producerId, state.partition);
             } else {
                 return;
@@ -173,16 +177,7 @@ final class IdempotentProducers implements ProducerState.Runs {
 
     @Override
     public CompletableFuture<Void> store(ProducerState producer, SequenceRun run, long lateUpTo) {
-        runCount++;
-        var out = new ByteWriter().i64(producer.producerId).u16(producer.epoch());
-        out.string(producer.partition.topic()).u32(producer.partition.partition());
-        out.i64(run.id.instance())
-                .i64(run.id.expiresAtMillis())
-                .i64(run.firstPosition)
-                .i64(run.firstSequence)
-                .i64(lateUpTo)
-                .bool(run.isContested());
-        return claim.handover().append(out.toArray(), ids.forgottenAtMillis(run.id));
+        return stored.store(new Pair(producer.producerId, producer.partition), producer.epoch(), run, lateUpTo);
     }
 
     /** Of the clients that are tested, only kafkajs stamps a retry anew, and it gives no name. */
@@ -205,44 +200,9 @@ final class IdempotentProducers implements ProducerState.Runs {
 
     private void inherit() {
         stamps.inherit(claim.handover().note(Note.STAMPS));
-        var holders = new HashMap<Place, SequenceRun>();
-        for (byte[] entry : claim.handover().takeInherited()) {
-            var in = new ByteReader(entry);
-            long producerId = in.i64();
-            short epoch = (short) in.u16();
-            var partition = new TopicPartition(in.string(Names.MAX_LENGTH), in.u32());
-            var run = new SequenceRun(new SharedIds.Id(in.u64(), in.u64()), in.u64(), in.u64(), false);
-            long lateUpTo = in.i64();
-            run.setContested(in.bool());
-            ProducerState state = stateOf(new Key(producerId, partition));
-            SequenceRun holder = holders.get(new Place(run.id, partition));
-            if (holder != null
-                    && (lateUpTo > 0 || holder.isContested())
-                    && state.isLastRun(holder)
-                    && epoch == state.epoch()
-                    && holder.firstSequence == run.firstSequence) {
-                holder.inheritLate(lateUpTo);
-                holder.setContested(run.isContested());
-                continue;
-            }
-            run.inheritLate(lateUpTo);
-            state.inherit(epoch, run);
-            // An ID is passed on only when all before is acknowledged, so the earlier run ends just where this one
-            // begins.
-            SequenceRun earlier = holders.put(new Place(run.id, partition), run);
-            if (earlier != null) {
-                earlier.endAt(earlier.firstPosition + run.firstSequence - earlier.firstSequence);
-            }
+        for (StoredRuns.Inherited one : stored.inherit(claim.handover().takeInherited())) {
+            ProducerState state = stateOf(one.key());
+            one.runs().forEach(run -> state.inherit(one.epoch(), run));
         }
-    }
-
-    @Override
-    public long count() {
-        return runCount;
-    }
-
-    @Override
-    public boolean isFarBack(long runNumber) {
-        return runCount - runNumber > HandoverLog.MAX_ENTRIES / 2;
     }
 }

@@ -27,7 +27,7 @@ import org.tallystick.ledger.log.Records;
 /** One idempotent producer in one partition. Its thread does all. */
 final class ProducerState {
     /** A producer has up to five batches in flight, each of which may have a run of its own. */
-    private static final int RUNS_KEPT = 6;
+    static final int RUNS_KEPT = 6;
 
     /** Kafka's numbers have 31 bits, and a successor finds a batch's position from the start of its run. */
     private static final long MAX_RUN_RECORDS = 1 << 29;
@@ -47,11 +47,6 @@ final class ProducerState {
         List<Long> storedStamps(TopicPartition partition, IncomingBatch batch);
 
         RecentBatches.Room room();
-
-        /** Whether it is so far back in the handover log that it may soon be dropped. */
-        boolean isFarBack(long runNumber);
-
-        long count();
     }
 
     /** @param hash of its records without their timestamps */
@@ -95,7 +90,6 @@ final class ProducerState {
     /** Of the batch whose turn it is. */
     private long arrivedAtMillis;
 
-    private long lastRunNumber;
     private short epoch = -1;
 
     /** The first position that has not been sent, or has failed. No run begins beyond it, so no batch overtakes another. */
@@ -147,10 +141,6 @@ final class ProducerState {
 
     private boolean isForgotten(SequenceRun run) {
         return System.currentTimeMillis() > ids.forgottenAtMillis(run.id);
-    }
-
-    boolean isLastRun(SequenceRun run) {
-        return !runs.isEmpty() && runs.getLast().equals(run);
     }
 
     /** Takes a run of an earlier gateway. They come oldest first. */
@@ -343,9 +333,7 @@ final class ProducerState {
                 return stored.store(this, run, lateUpTo).thenRun(() -> run.onStoredAsLate(lateUpTo));
             }
         }
-        boolean isOld = ids.isPastHalfLife(run.id)
-                || stored.isFarBack(lastRunNumber)
-                || position - run.firstPosition > MAX_RUN_RECORDS;
+        boolean isOld = ids.isPastHalfLife(run.id) || position - run.firstPosition > MAX_RUN_RECORDS;
         return run.isEnding() || (run.isOpen() && run.isCertain() && isOld) ? run.end() : null;
     }
 
@@ -363,7 +351,6 @@ final class ProducerState {
                             earlierEpoch = null;
                             return beginRun(position, batch, index);
                         }
-                        lastRunNumber = stored.count();
                         return stored.store(this, sequel.get(), 0).thenCompose(_ -> {
                             add(sequel.get());
                             return sendFrom(position, batch, index);
@@ -371,7 +358,6 @@ final class ProducerState {
                     });
         }
         return ids.beginRun(partition, position, runs.isEmpty(), run -> {
-            lastRunNumber = stored.count();
             return stored.store(this, run, 0).thenApply(_ -> {
                 add(run);
                 return sendUnder(run, position, batch, index, batch.contents().size());

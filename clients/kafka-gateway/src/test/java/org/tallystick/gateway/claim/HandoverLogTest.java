@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallystick.gateway.wire.ServedElsewhereException;
-import org.tallystick.knownbugs.KnownBug;
+import org.tallystick.ledger.log.Limits;
 
 class HandoverLogTest {
     /** Its batch would otherwise stay charged to its user for good. */
@@ -22,14 +22,13 @@ class HandoverLogTest {
         assertThat(log.append(new byte[1], Long.MAX_VALUE)).isCompletedExceptionally();
     }
 
-    /** The successor would take a retry of a batch under that run for a new batch. */
+    /** That what is needed for longer is appended again is for {@code StoredRunsTest} to show. */
     @Test
-    @KnownBug("NEW-KAFKA-14")
-    void aRunReachesTheSuccessorHoweverManyHaveFollowedItInItsTime() {
+    void anEntryReachesTheSuccessorUntilTheMostThatAreKeptHaveFollowedIt() {
         var writes = new ArrayList<byte[]>();
         var first = new HandoverLog(_ -> new CompletableFuture<>(), () -> {});
         var _ = first.append(new byte[] {1}, Long.MAX_VALUE);
-        for (int n = 1; n <= HandoverLog.MAX_ENTRIES + 1_000; n++) {
+        for (int n = 1; n <= HandoverLog.MAX_ENTRIES; n++) {
             var _ = first.append(new byte[0], Long.MAX_VALUE);
             if (n % 200 == 0) {
                 writes.add(first.encode());
@@ -42,6 +41,21 @@ class HandoverLogTest {
         second.restore(writes.getLast(), Runnable::run).join();
 
         assertThat(second.takeInherited().getFirst()).containsExactly(1);
+    }
+
+    @Test
+    void aWriteOfTheLargestEntriesAndNotesFitsTheRegister() {
+        var log = new HandoverLog(_ -> new CompletableFuture<>(), () -> {});
+        for (HandoverLog.Note note : HandoverLog.Note.values()) {
+            var _ = log.setNote(note, new byte[note.maxBytes]);
+        }
+        for (int n = 0; n < 2_000; n++) {
+            var _ = log.append(new byte[Limits.KIB], Long.MAX_VALUE);
+        }
+
+        assertThat(log.encode().length)
+                .as("with room for the list of pages and the holder")
+                .isLessThan(Limits.MIB - 32 * Limits.KIB);
     }
 
     @Test
