@@ -319,8 +319,9 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-kafka-11](bug-new-kafka-11.md) | NEW-KAFKA-11: a native reader's first save undid a commit that crossed it |
 | [bug-new-kafka-12](bug-new-kafka-12.md) | NEW-KAFKA-12: a dry run approved topics that together exceed their member's limit |
 | [bug-new-kafka-13](bug-new-kafka-13.md) | NEW-KAFKA-13: a producer that was forgotten to make room had its retry logged twice |
-| [bug-new-kafka-14](bug-new-kafka-14.md) | NEW-KAFKA-14: the handover log can drop a run whose batch may still come again |
+| [bug-new-kafka-14](bug-new-kafka-14.md) | NEW-KAFKA-14: the handover log dropped a run whose batch could still come again |
 | [bug-new-kafka-15](bug-new-kafka-15.md) | NEW-KAFKA-15: after a restart, a kafkajs producer stops at a retry of a trimmed batch |
+| [bug-new-kafka-16](bug-new-kafka-16.md) | NEW-KAFKA-16: after a recovery with a loss, a gateway held its idempotent producers up without a word |
 | [bug-new-library-1](bug-new-library-1.md) | NEW-LIBRARY-1: `Register.replace` could overwrite a value that `latest` had not shown |
 | [bug-new-library-2](bug-new-library-2.md) | NEW-LIBRARY-2: `proveExtension` called the start of a log expired |
 | [bug-new-library-3](bug-new-library-3.md) | NEW-LIBRARY-3: one member could make an export or an audit last for weeks |
