@@ -286,6 +286,8 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-core-20](bug-new-core-20.md) | NEW-CORE-20: a lost branch of the governance log passed for one that has the roster's last change |
 | [bug-new-core-21](bug-new-core-21.md) | NEW-CORE-21: a liar could put a rebuilt node back on the lost branch of the governance log, every time |
 | [bug-new-core-22](bug-new-core-22.md) | NEW-CORE-22: a liar can lead another group's running nodes onto a lost branch of the governance log (open) |
+| [bug-new-core-23](bug-new-core-23.md) | NEW-CORE-23: a node that enacted late stored a certificate with a forged view, and did not abstain |
+| [bug-new-core-25](bug-new-core-25.md) | NEW-CORE-25: a trim point under a forged view stopped a subscriber with a false `DIVERGED` |
 | [bug-new-disks-1](bug-new-disks-1.md) | NEW-DISKS-1: two failed reads at a start made a node forget its last votes, and not know it |
 | [bug-new-disks-2](bug-new-disks-2.md) | NEW-DISKS-2: two failed reads made an archive pass or a move destroy a good copy |
 | [bug-new-disks-4](bug-new-disks-4.md) | NEW-DISKS-4: the scrub skipped the journal's frames |
@@ -300,6 +302,8 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-disks-13](bug-new-disks-13.md) | NEW-DISKS-13: a deleted topic freed nothing for about 35 s |
 | [bug-new-disks-14](bug-new-disks-14.md) | NEW-DISKS-14: a node started with a heap that liars could fill once its group was full |
 | [bug-new-disks-20](bug-new-disks-20.md) | NEW-DISKS-20: an envelope that a recovery excuses hid a later vote from a restored disk |
+| [bug-new-disks-21](bug-new-disks-21.md) | NEW-DISKS-21: `sign` sent the only holders of a topic to an empty folder, where a supply would have saved it |
+| [bug-new-disks-22](bug-new-disks-22.md) | NEW-DISKS-22: a power cut while a history file was set aside deleted its segments |
 | [bug-new-gateway-1](bug-new-gateway-1.md) | NEW-GATEWAY-1: batches that a recovery had lost could reach a Kafka consumer unmarked |
 | [bug-new-gateway-2](bug-new-gateway-2.md) | NEW-GATEWAY-2: after a restart, a retry with new timestamps is not recognised if the app may not read the topic |
 | [bug-new-kafka-1](bug-new-kafka-1.md) | NEW-KAFKA-1: a renumbered batch could still be logged twice, in three ways |
@@ -315,8 +319,9 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-kafka-11](bug-new-kafka-11.md) | NEW-KAFKA-11: a native reader's first save undid a commit that crossed it |
 | [bug-new-kafka-12](bug-new-kafka-12.md) | NEW-KAFKA-12: a dry run approved topics that together exceed their member's limit |
 | [bug-new-kafka-13](bug-new-kafka-13.md) | NEW-KAFKA-13: a producer that was forgotten to make room had its retry logged twice |
-| [bug-new-kafka-14](bug-new-kafka-14.md) | NEW-KAFKA-14: the handover log can drop a run whose batch may still come again |
+| [bug-new-kafka-14](bug-new-kafka-14.md) | NEW-KAFKA-14: the handover log dropped a run whose batch could still come again |
 | [bug-new-kafka-15](bug-new-kafka-15.md) | NEW-KAFKA-15: after a restart, a kafkajs producer stops at a retry of a trimmed batch |
+| [bug-new-kafka-16](bug-new-kafka-16.md) | NEW-KAFKA-16: after a recovery with a loss, a gateway held its idempotent producers up without a word |
 | [bug-new-library-1](bug-new-library-1.md) | NEW-LIBRARY-1: `Register.replace` could overwrite a value that `latest` had not shown |
 | [bug-new-library-2](bug-new-library-2.md) | NEW-LIBRARY-2: `proveExtension` called the start of a log expired |
 | [bug-new-library-3](bug-new-library-3.md) | NEW-LIBRARY-3: one member could make an export or an audit last for weeks |
@@ -339,6 +344,7 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-progress-10](bug-new-progress-10.md) | NEW-PROGRESS-10: liars could depose an honest leader with requests for a checkpoint |
 | [bug-new-progress-11](bug-new-progress-11.md) | NEW-PROGRESS-11: with links cut, the p99 is about 15 ms higher than before the fixes, and misses its target |
 | [bug-new-progress-12](bug-new-progress-12.md) | NEW-PROGRESS-12: a member that had missed a view change accused the former leader |
+| [bug-new-progress-13](bug-new-progress-13.md) | NEW-PROGRESS-13: a liar could have a leader accused over a slice that it had inherited |
 | [bug-new-publishing-1](bug-new-publishing-1.md) | NEW-PUBLISHING-1: two governance commands of one client could share a slice |
 | [bug-new-sim-1](bug-new-sim-1.md) | NEW-SIM-1: a recovery did not excuse a node whose clock had been ahead |
 | [bug-new-sim-2](bug-new-sim-2.md) | NEW-SIM-2: recoveries could trim the governance log, and every empty node then crashed |
@@ -394,9 +400,11 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 
 | Page | What it records |
 |---|---|
+| [a-leader-that-was-slow-by-itself](a-leader-that-was-slow-by-itself.md) | The simulator objected to an accusation that was true |
 | [kafka-clients-through-faults](kafka-clients-through-faults.md) | Kafka's clients through outages, takeovers, recoveries and key changes |
 | [simulating-recoveries](simulating-recoveries.md) | Simulating recoveries, expiring IDs and uneven links |
 | [tests-that-fail-by-chance](tests-that-fail-by-chance.md) | Tests that fail by chance |
+| [the-fifth-reading-of-the-core](the-fifth-reading-of-the-core.md) | The fifth reading of the safety core |
 | [the-fourth-reading-of-the-core](the-fourth-reading-of-the-core.md) | The fourth reading of the safety core |
 | [the-promise-check-after-the-fixes](the-promise-check-after-the-fixes.md) | The promise check, after the fixes |
 | [the-tests-fail-without-their-fixes](the-tests-fail-without-their-fixes.md) | The tests fail without their fixes |

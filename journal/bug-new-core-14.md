@@ -12,3 +12,4 @@ The subscriber delivered it, though five members had told it what was kept. It t
 **Cost.** None.
 
 **Second reading.** By reading only: the rule applies only to certificates from before a recovery that is known, and their server is taken for stale and not for a liar. Nothing was found.
+By reading, the library's rule was compared with the replica's, along the whole line of bases. No certificate was found that a node which knows the recovery serves and the library refuses.

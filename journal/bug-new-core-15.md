@@ -12,3 +12,4 @@ which stopped with `DIVERGED`, though it had read nothing that was lost.
 **Cost.** None.
 
 **Second reading.** By reading only: a batch of the kept log passes the first check, so a true loss is still reported. Nothing was found.
+By reading, the first check can only refuse a range, so it does no harm that it precedes the signatures. Nothing was found.

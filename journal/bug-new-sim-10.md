@@ -10,3 +10,5 @@ It had nothing to supply, and a member cannot leave itself out. By reading, that
 **Test.** `HeadCertifiedTwiceTest`, which failed before the fix. The seed passes on its own commit with this change alone.
 
 **Cost.** None.
+
+**Second reading.** By reading only. Such a head stands alone and is of the floor's recovery, so its view is true, and a lock that it outranks was abandoned. The floor's holders cover the base by their height, and the member's lock brings its own batches. Nothing was found.
