@@ -2,7 +2,7 @@
 
 This is open. It is a matter of speed, and breaks none of P1 to P10.
 
-**How it shows.** The story `cut` allows a p99 of three times that of the calm. It met that at e44506e5 with three of four seeds, and now meets it with none.
+**How it shows.** The story `cut` allows a p99 of three times that of the calm. It met that at e44506e5 with three of four seeds, and after the first fixes with none.
 
 | Code | p99 in ms with seeds 1, 2, 3 and so on | Mean |
 |---|---|---|
@@ -17,4 +17,7 @@ in large replies from others, and those probably now wait longer for their next 
 
 **Why it is open.** With the old cap the test's own seed passes, but three of six seeds still miss, and one liar could again hold the replica's thread. So the fix stays.
 
-**Test.** `StoriesTest#cutLinksTripleTheP99AtMost`, which is marked as a known bug. Its limit, workload and seed are unchanged, and `cut` still holds the story to its other targets, and to a miss of a tenth at most.
+**Later.** Other fixes changed the messages, and seeds 1 to 6 then gave 145, 499, 172, 212, 190 and 187 ms, against limits of 190, 197, 175, 205, 201 and 176. So three of six miss.
+The 499 ms is not explained. It is the same without the fix for [NEW-PROGRESS-12](bug-new-progress-12.md).
+
+**Test.** `StoriesTest#cut` again holds the story to all its targets, with the limit, workload and seed that it always had. `cutWithAnotherSeed` plays seed 2, and is marked as a known bug.

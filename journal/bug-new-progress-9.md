@@ -13,4 +13,6 @@ The median stayed at about 42 ms in all of them, so those differences are chance
 
 With the old cap on an inbox's debt it was 88 and 86 ms with seeds 1 and 3, so the fix for CON-2 may have a part, as in [NEW-PROGRESS-11](bug-new-progress-11.md).
 
-**Test.** `StoriesTest#spamRaisesTheP99ByHalfAtMost`, which is marked as a known bug. Its limit, workload and seed are unchanged, and `spam` still holds the story to its other targets, and to a miss of a tenth at most.
+**Later.** Other fixes changed the messages, and seeds 1 to 4 then gave 90, 87, 101 and 87 ms, against limits of 95, 101, 92 and 98. Nothing was done about the cause, so that is chance too.
+
+**Test.** `StoriesTest#spam` again holds the story to all its targets, with the limit, workload and seed that it always had. `spamWithAnotherSeed` plays seed 3, and is marked as a known bug.

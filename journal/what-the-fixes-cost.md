@@ -25,10 +25,15 @@ in one run that shared its cores. With cores of its own the longest wait was 56 
 - A following group speaks up to 200 ms later in a new topic ([KN-3](bug-kn-3.md)).
 - After a recovery that loses a revocation, the credentials concerned can start no new ID in the partitions that acted on it ([FORK-6](bug-fork-6.md)).
 - `/ready` needs a member to spare ([OPS-10](bug-ops-10.md)), and a node refuses too small a heap ([NEW-COMMANDS-1](bug-new-commands-1.md)).
+- A default publisher asks three members for their clocks before its first message ([NEW-CLIENT-4](bug-new-client-4.md)). A restarted named ID, or a resend by number, needs f + 1 members in reach ([NEW-CLIENT-7](bug-new-client-7.md)).
+- In a topic that trims quickly, a gateway that has just restarted may refuse up to five new batches of a producer in each partition ([NEW-KAFKA-6](bug-new-kafka-6.md)).
+- A node needs 6.4 GB of heap unless it is told otherwise ([NEW-DISKS-14](bug-new-disks-14.md)), and a report for a recovery needs a mark beside the configuration ([NEW-OPERATOR-4](bug-new-operator-4.md)).
+
+The speed of these last fixes, which came after ce7be557, has not been measured.
 
 ## Formats
 
-The data folder, checkpoints and so receipts, heartbeats, recovery reports, three answers to clients and the gateway's claim have all changed. Nothing that e44506e5 wrote can be read, and old and new nodes cannot run together.
+The data folder, checkpoints and so receipts, heartbeats, recovery reports, three answers to clients, saved positions and the gateway's claim have all changed, and clients have one more question. Nothing that e44506e5 wrote can be read, and old and new nodes cannot run together.
 
 ## Seeds
 

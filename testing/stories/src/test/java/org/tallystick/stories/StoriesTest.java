@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.stories.rig.Playback;
 
 /** The stories that meet their targets. Each has a method, so that a planted bug can name it. */
@@ -31,6 +32,20 @@ class StoriesTest {
     @Test
     void cut() {
         meetsItsTargets("cut");
+    }
+
+    /** The story's own seed meets the target by chance. */
+    @Test
+    @KnownBug("NEW-PROGRESS-9")
+    void spamWithAnotherSeed() {
+        meets(Stories.named("spam").orElseThrow().withSeed(3), _ -> true);
+    }
+
+    /** The same holds here. */
+    @Test
+    @KnownBug("NEW-PROGRESS-11")
+    void cutWithAnotherSeed() {
+        meets(Stories.named("cut").orElseThrow().withSeed(2), _ -> true);
     }
 
     @Test
@@ -84,11 +99,14 @@ class StoriesTest {
     }
 
     private static void meets(String name, Predicate<Target.Reading> isHeld) {
-        Story story = Stories.named(name).orElseThrow();
+        meets(Stories.named(name).orElseThrow(), isHeld);
+    }
+
+    private static void meets(Story story, Predicate<Target.Reading> isHeld) {
         Playback playback = story.play();
 
         assertThat(story.judge(playback))
-                .as(() -> "./tally story " + name + "\n" + StoryTable.of(playback, Target.WINDOW_SECONDS, false))
+                .as(() -> "./tally story " + story.name() + "\n" + StoryTable.of(playback, Target.WINDOW_SECONDS, false))
                 .filteredOn(isHeld)
                 .isNotEmpty()
                 .allMatch(Target.Reading::isMet);
