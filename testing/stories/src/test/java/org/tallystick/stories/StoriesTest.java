@@ -106,7 +106,8 @@ class StoriesTest {
         Playback playback = story.play();
 
         assertThat(story.judge(playback))
-                .as(() -> "./tally story " + story.name() + "\n" + StoryTable.of(playback, Target.WINDOW_SECONDS, false))
+                .as(() ->
+                        "./tally story " + story.name() + "\n" + StoryTable.of(playback, Target.WINDOW_SECONDS, false))
                 .filteredOn(isHeld)
                 .isNotEmpty()
                 .allMatch(Target.Reading::isMet);
