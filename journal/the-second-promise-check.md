@@ -3,10 +3,10 @@
 This repeats [the first check](the-promise-check-after-the-fixes.md) of the same 116 promises, after further fixes, and adds the faults that it lacked. The harness is kept outside this repository. It starts every node as a process of its own,
 records all that clients send and get back while nodes fail under load, and judges the record with a checker that uses no code of the project. Whoever ran it wrote none of the fixes.
 
-**In 23 finished runs, with 2,621,566 acknowledged messages, 9,645,729 deliveries, 15,699,936 messages read back from single members and 214 killed nodes, no acknowledged message was doubled, altered or reordered,
+**In 36 finished runs, with 4,014,631 acknowledged messages, 18,698,429 deliveries, 24,234,025 messages read back from single members and 366 killed nodes, no acknowledged message was doubled, altered or reordered,
 and none was lost but those that `loss` gives up on purpose. P8 is still broken in one known way.** Of the promises, 62 held, 44 held in the part that was checked, 1 is broken and 9 were not checked.
 
-The last change to the product is in 6a06e9e8. There was not time to run all 33 scenarios on it, so the table gives each run's commit. 2 ran on that commit. These ran only on earlier ones: `overload`, `outages`, `expiry`, `recovery`, `dates`, `renumber`, `amnesia`, `forgetful`, `groups`, `four`, `ten`, `loss`, `coup`, `relentless`, `distant`, `brim`, `siege`, `foreign`, `contracts`. These have not run yet, so their verdicts below are those of the first check: `starve`, `liars`, `crashes`, `disks`, `network`, `governs`, `hiccups`, `clocks`, `full`, `blackout`, `brief`, `selftest`.
+The last change to the product is in 6a06e9e8. There was not time to run all 33 scenarios on it, so the table gives each run's commit. 15 ran on that commit. These ran only on earlier ones: `overload`, `outages`, `expiry`, `dates`, `renumber`, `amnesia`, `forgetful`, `groups`, `four`, `ten`, `loss`, `coup`, `relentless`, `distant`, `brim`, `siege`, `foreign`, `contracts`.
 
 ## What was added to the harness
 
@@ -36,7 +36,7 @@ Every run is listed in order, each with a new seed and eight cores, and none was
 
 | Commit | Scenario | Seed | Acknowledged | Wait | Faults | Verdict |
 |---|---|---|---|---|---|---|
-| 9eaaaac1 | `loss` | 52178 | 32,807 | 5 s | nodes killed 14, freezes 1, empty disks 2, old disks 5, recoveries 1 | Held |
+| 9eaaaac1 | `loss` | 52178 | 32,807 | 5 s | nodes killed 14, freezes 1, empty disks 2, old disks 5, recoveries 1 | **Failed** by reading its record: C6 (see below) |
 | 9eaaaac1 | `groups` | 67714 | 88,644 | 28 s | nodes killed 32, empty disks 8, old disks 2, recoveries 2, gateways killed 6, `equivocate` 84,769, `tamper` 1,304, `stale` 11,734 | Held |
 | 9eaaaac1 | `coup` | 68681 | 34,385 | 10 s | nodes killed 13, empty disks 1, old disks 2, recoveries 1, gateways killed 1, `equivocate` 39,423, `tamper` 1,552, `stale` 22,614, `withhold_votes` 5,490 | Held |
 | 9eaaaac1 | `brim` | 72650 | 62,764 | 6 s | nodes killed 7, low disks 1, stops for a full or failed disk 9, gateways killed 4 | Held |
@@ -59,6 +59,19 @@ Every run is listed in order, each with a new seed and eight cores, and none was
 | 8923d70b | `amnesia` | 55209 | 138,865 | 4 s | nodes killed 12, freezes 1, empty disks 4, old disks 2, key changes 3, gateways killed 11, `equivocate` 163,312 | Held |
 | 6a06e9e8 | `narrow` | 72453 | 7,126 | 51 s | nodes killed 1, freezes 1, empty disks 1, bursts 2 | Held |
 | 6a06e9e8 | `commands` | 61378 | 63,474 | 9 s | nodes killed 21, freezes 3, key changes 3, `equivocate` 271,659, `tamper` 532 | Held |
+| 6a06e9e8 | `disks` | 75174 | 224,680 | 13 s | nodes killed 26, freezes 1, empty disks 3, old disks 3, damaged files 10, gateways killed 9 | Held |
+| 6a06e9e8 | `liars` | 69665 | 200,890 | 13 s | nodes killed 17, freezes 2, network cuts 2, gateways killed 8, `drag` 2,484, `censor` 2,052, `equivocate` 90,244, `spam` 381,204, `tamper` 71,137, `stale` 3,594, `partial_tags` 6,110, `strip_tags` 1,766, `forge` 1,720,922, `feign_trouble` 2, `withhold_votes` 26,688 | Held |
+| 6a06e9e8 | `crashes` | 67059 | 157,324 | 11 s | nodes killed 31, freezes 4, gateways killed 6 | Held |
+| 6a06e9e8 | `governs` | 72406 | 102,723 | 17 s | nodes killed 9, empty disks 2, key changes 3, gateways killed 6, `equivocate` 94,156 | Held |
+| 6a06e9e8 | `network` | 81590 | 186,018 | 7 s | freezes 1, network cuts 9, wrong clocks 3, gateways killed 7 | Held |
+| 6a06e9e8 | `hiccups` | 54901 | 163,226 | 5 s | freezes 12, network cuts 13, restarts 7, gateways killed 7, `slow_disk` 44 | Held |
+| 6a06e9e8 | `blackout` | 76629 | 24,733 |  | nodes killed 28 | Held |
+| 6a06e9e8 | `starve` | 61873 | 106,980 | 3 s | nodes killed 7, freezes 1, overloads 1, `censor` 5,200, `equivocate` 28,610, `tamper` 5,970 | Held |
+| 6a06e9e8 | `clocks` | 56288 | 44,039 | 40 s | nodes killed 7, empty disks 2, wrong clocks 1, gateways killed 2 | Held |
+| 6a06e9e8 | `full` | 64263 | 53,619 | 3 s | nodes killed 2, low disks 3, gateways killed 3 | Held |
+| 6a06e9e8 | `brief` | 57275 | 729 |  | nodes killed 1 | Held |
+| 6a06e9e8 | `selftest` | 81556 | 16,947 | 4 s |  | Held, and all 20 errors that were planted in its record were caught |
+| 6a06e9e8 | `recovery` | 61333 | 111,157 | 9 s | nodes killed 24, empty disks 2, old disks 4, recoveries 2, gateways killed 5 | Held |
 
 The project's own storms ran once each, and two of its workloads are in [NET-4](bug-net-4.md).
 
