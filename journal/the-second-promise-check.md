@@ -3,10 +3,10 @@
 This repeats [the first check](the-promise-check-after-the-fixes.md) of the same 116 promises, after further fixes, and adds the faults that it lacked. The harness is kept outside this repository. It starts every node as a process of its own,
 records all that clients send and get back while nodes fail under load, and judges the record with a checker that uses no code of the project. Whoever ran it wrote none of the fixes.
 
-**In 36 finished runs, with 4,014,631 acknowledged messages, 18,698,429 deliveries, 24,234,025 messages read back from single members and 366 killed nodes, no acknowledged message was doubled, altered or reordered,
+**In 41 finished runs, with 4,111,019 acknowledged messages, 19,090,794 deliveries, 24,773,481 messages read back from single members and 407 killed nodes, no acknowledged message was doubled, altered or reordered,
 and none was lost but those that `loss` gives up on purpose. P8 is still broken in one known way.** Of the promises, 62 held, 44 held in the part that was checked, 1 is broken and 9 were not checked.
 
-The last change to the product is in 6a06e9e8. There was not time to run all 33 scenarios on it, so the table gives each run's commit. 15 ran on that commit. These ran only on earlier ones: `overload`, `outages`, `expiry`, `dates`, `renumber`, `amnesia`, `forgetful`, `groups`, `four`, `ten`, `loss`, `coup`, `relentless`, `distant`, `brim`, `siege`, `foreign`, `contracts`.
+The last change to the product is in 6a06e9e8. There was not time to run all 33 scenarios on it, so the table gives each run's commit. 20 ran on that commit. These ran only on earlier ones: `overload`, `outages`, `expiry`, `amnesia`, `forgetful`, `groups`, `four`, `ten`, `relentless`, `distant`, `brim`, `siege`, `contracts`.
 
 ## What was added to the harness
 
@@ -72,6 +72,11 @@ Every run is listed in order, each with a new seed and eight cores, and none was
 | 6a06e9e8 | `brief` | 57275 | 729 |  | nodes killed 1 | Held |
 | 6a06e9e8 | `selftest` | 81556 | 16,947 | 4 s |  | Held, and all 20 errors that were planted in its record were caught |
 | 6a06e9e8 | `recovery` | 61333 | 111,157 | 9 s | nodes killed 24, empty disks 2, old disks 4, recoveries 2, gateways killed 5 | Held |
+| 6a06e9e8 | `foreign` | 80773 | 18,751 | 9 s | nodes killed 14, freezes 2, empty disks 3, recoveries 1, key changes 1, gateways killed 4, `equivocate` 96,174, `tamper` 374 | Held |
+| 6a06e9e8 | `loss` | 62445 | 39,491 | 5 s | nodes killed 14, freezes 1, empty disks 2, old disks 5, recoveries 1 | Held |
+| 6a06e9e8 | `renumber` | 66828 |  |  |  | Held |
+| 6a06e9e8 | `dates` | 71864 | 3,917 |  | wrong clocks 1 | **Failed:** `P8_NOT_RESUMED(jobs:long)=1` |
+| 6a06e9e8 | `coup` | 79640 | 34,229 | 16 s | nodes killed 13, empty disks 1, old disks 2, recoveries 1, gateways killed 1, `equivocate` 40,413, `tamper` 2,355, `stale` 23,453, `withhold_votes` 5,064 | Held |
 
 The project's own storms ran once each, and two of its workloads are in [NET-4](bug-net-4.md).
 
