@@ -409,6 +409,7 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [the-fifth-reading-of-the-core](the-fifth-reading-of-the-core.md) | The fifth reading of the safety core |
 | [the-fourth-reading-of-the-core](the-fourth-reading-of-the-core.md) | The fourth reading of the safety core |
 | [the-promise-check-after-the-fixes](the-promise-check-after-the-fixes.md) | The promise check, after the fixes |
+| [the-second-promise-check](the-second-promise-check.md) | The second promise check |
 | [the-tests-fail-without-their-fixes](the-tests-fail-without-their-fixes.md) | The tests fail without their fixes |
 | [two-invariants-that-were-wrong](two-invariants-that-were-wrong.md) | Two of the simulator's checks objected to what the protocol allows |
 | [what-the-fixes-cost](what-the-fixes-cost.md) | What the fixes cost |
