@@ -358,6 +358,7 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-sim-9](bug-new-sim-9.md) | NEW-SIM-9: a member that held a lost topic was told to supply it, and could never sign |
 | [bug-new-sim-10](bug-new-sim-10.md) | NEW-SIM-10: a member whose head had been certified twice could not sign a recovery |
 | [bug-new-sim-11](bug-new-sim-11.md) | NEW-SIM-11: questions that wait through a long outage keep a node busy |
+| [bug-new-sim-12](bug-new-sim-12.md) | NEW-SIM-12: a node refused a recovery while the roster was changing |
 | [bug-ops-1](bug-ops-1.md) | OPS-1: one member's apps could run a node out of memory by pinging and not reading |
 | [bug-ops-3](bug-ops-3.md) | OPS-3: `tally subscribe --group` skipped messages, and exited 0 |
 | [bug-ops-7](bug-ops-7.md) | OPS-7: "Too few members answered" just after a topic was created |
