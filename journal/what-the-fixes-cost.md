@@ -39,13 +39,13 @@ The data folder, checkpoints and so receipts, heartbeats, recovery reports, thre
 
 On the code of ce7be557, 550 fresh seeds passed and none failed: 9100001 to 9100250 plain, and a hundred each from 9200001 with `--rosters --politics`, from 9300001 with `--groups 2`, and from 9400001 with `--amnesia --rosters`.
 
-On 617b77c9, which has the last change to the product, 4,800 fresh seeds ran and six failed. None of the six broke a check of safety.
+On 617b77c9, which has the last change to the product, 4,850 fresh seeds ran and six failed. None of the six broke a check of safety.
 
 | First seed | Seeds | Options | Failures |
 |---|---|---|---|
 | 8100000 | 3,000 | | two of [NEW-PROGRESS-14](bug-new-progress-14.md), and two of [NEW-SIM-11](bug-new-sim-11.md) |
 | 8200000 | 1,000 | `--rosters --politics --expiring-ids --registers --links --clocks-apart` | none |
-| 8300000 | 300 | `--groups 2 --recoveries --amnesia --rosters` | [NEW-SIM-12](bug-new-sim-12.md) |
+| 8300000 | 350 | `--groups 2 --recoveries --amnesia --rosters` | [NEW-SIM-12](bug-new-sim-12.md) |
 | 8400000 | 500 | `--losses --registers --expiring-ids` | one, probably NEW-SIM-11 |
 
 On 4b91ed6e, a few fixes earlier, 3,000 plain seeds and 1,110 with such options had all passed.
