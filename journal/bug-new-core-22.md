@@ -1,16 +1,19 @@
-# NEW-CORE-22: a liar can lead another group's running nodes onto a lost branch of the governance log (open)
+# NEW-CORE-22: a liar could lead another group's running nodes onto a lost branch of the governance log
 
 **How it showed.** In a test, written after reading the fix of [REC-5](bug-rec-5.md). A recovery of group 0 lost a decision that no other group had, and whose certificate a liar had kept. The liar then sent it to a running node of another group, before the new log
-had reached that height. The node applied it, and could take no later decision. So it learns of no new topic, revocation or limit, until its operator rebuilds it. Its log says so.
+had reached that height. The node applied it, and could take no later decision until its operator rebuilt it.
 
-**Cause.** A following group takes any certified batch that continues its copy. It is told nothing of group 0's recoveries, and a lost batch keeps its certificate. The copies that `sign` demands do not help, because no honest node ever had this batch.
+**Cause.** A following group took any certified batch that continued its copy, and a lost batch keeps its certificate. The copies that `sign` demands did not help, because no honest node had this batch.
 
-**What was weighed.** None of these was built.
+**Fix.** A node takes a batch once f + 1 members offer it, in the parent group or its own (`GovernanceOffers`). So an honest node holds it. On a first offer it asks 2f further members at once.
 
-- To have the parent group say what was kept, as it does to clients. A liar can send the batch before the node has heard that, even before the recovery has been enacted.
-- To take a batch only once f + 1 members have offered it. One honest path would then no longer carry a decision, and a batch could still be lost afterwards.
-- To let a node take decisions back. Its partitions, rows and stored state all rest on them, which is why it is rebuilt.
+That rule alone would strand a decision that had reached one or two nodes when the parent group failed, and those nodes would soon refuse their peers' batches. So after 1 s one offer is enough, if no other contradicts it and the batch is dated within 30 s of the node's clock.
+With the worst honest clocks such a batch is 90 s old. The node then has it before a recovery collects its copy, and the plan keeps it. This rests on time: a recovery whose copies are made within 90 s of the lost decision is not covered, so the guide says to wait two minutes. No command enforces that.
 
-**The remedy** is in the [guide](../docs/guides/recovery.md#what-can-be-lost): rebuild such nodes one at a time. Since [NEW-CORE-21](bug-new-core-21.md) a lying peer cannot prevent that.
+**What else was weighed.** To have the parent group say what was kept comes too late, since a liar can send the batch before the recovery is enacted. To let a node take decisions back would undo its partitions, rows and stored state.
 
-**Test.** `LostRevocationTest#aRunningNodeOfTheOtherGroupIsNotLedOntoTheLostBranch`, marked as expected to fail. Its control passes.
+**Siblings.** A rebuilt node is now safe from a liar in the parent group too, which [NEW-CORE-21](bug-new-core-21.md) left. Where an honest node holds a lost batch, because the plan did without its copy, it and two liars can still pass that on.
+
+**Tests.** In `LostRevocationTest`, `aRunningNodeOfTheOtherGroupIsNotLedOntoTheLostBranch` and `norByTwoLiarsThatKeepOfferingItFromBothGroups`. `aNewDecisionStillSpreadsFromOneNode` and `GroupsTest#oneHonestNodeOfTheParentGroupIsEnough` show the exception.
+
+**Cost.** A decision takes one more round trip for each step down the tree, and each node is sent it about 2f + 1 times. With fewer than f + 1 sources it takes 1 s more, and one that is over 30 s old waits until f + 1 members can be reached.

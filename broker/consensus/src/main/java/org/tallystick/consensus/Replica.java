@@ -305,7 +305,7 @@ public final class Replica {
             when reply.purpose() == HistoryQuery.Purpose.COMPARISON -> evidence.onAnswer(sender, reply);
             case HistoryReply reply -> {
                 if (governanceFetcher != null && governanceFetcher.hearsPeers()) {
-                    follow(reply);
+                    follow(sender, false, reply);
                 }
                 catchUp.onReply(peer, reply);
             }
@@ -326,13 +326,13 @@ public final class Replica {
     public void onGovernance(InspectedMessage inspected) {
         core.learn(inspected.roster());
         if (inspected.message() instanceof HistoryReply reply) {
-            follow(reply);
+            follow(inspected.sender(), true, reply);
         }
     }
 
-    private void follow(HistoryReply reply) {
+    private void follow(int member, boolean isFromParent, HistoryReply reply) {
         if (governanceFetcher != null) {
-            governanceFetcher.onReply(reply);
+            governanceFetcher.onReply(member, isFromParent, reply);
             followUpGovernance();
         }
     }
@@ -401,6 +401,7 @@ public final class Replica {
             locks.askForMissedStarts();
             if (governanceFetcher != null) {
                 governanceFetcher.step();
+                followUpGovernance();
             }
             rejoins.step();
             recoveryBases.step();

@@ -1,6 +1,7 @@
 package org.tallystick.consensus.catchup;
 
 import java.util.List;
+import java.util.Optional;
 import org.tallystick.consensus.core.Core;
 import org.tallystick.consensus.env.Environment;
 import org.tallystick.consensus.health.DiskState;
@@ -16,8 +17,8 @@ import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.proof.CertifiedRange;
 
 /**
- * Fetches the governance log in a group that does not order it. It asks the parent group and its own peers, so one honest path to
- * any node of the group is enough, and a bad source costs only time.
+ * Fetches the governance log in a group that does not order it. It asks the parent group and its own peers, and takes a batch that
+ * f + 1 members offer. So an honest node holds it, and liars cannot bring in one that a recovery of group 0 has lost. A bad source costs only time.
  */
 public final class GovernanceFetcher {
     /** Another member's node in the parent group is asked at every so many steps, in case its own is down or stale. */
@@ -31,11 +32,22 @@ public final class GovernanceFetcher {
      */
     private static final int STEPS_WITHOUT_PEERS = 30;
 
+    /**
+     * After so many steps one member's offer is enough, if the batch is new. Group 0 or the parent group may fail when only a few nodes
+     * have it, and those must still be able to pass it on.
+     */
+    private static final int STEPS_FOR_OTHERS_TO_OFFER = 10;
+
+    private final GovernanceOffers offers = new GovernanceOffers();
     private final Environment env;
     private final Core core;
     private final Peers peers;
     private final DiskState disk;
     private long steps;
+    /** The last step at which the log grew, or nothing was on offer. */
+    private long settledAtStep;
+
+    private long askedOthersAtStep = -1;
     private boolean startedEmpty;
     private boolean hasNotedARival;
 
@@ -48,20 +60,45 @@ public final class GovernanceFetcher {
 
     /** Once for each heartbeat. */
     public void step() {
+        startedEmpty |= core.partitions().governanceHeight() == 0;
+        steps++;
+        takeOffers();
         long height = core.partitions().governanceHeight();
         List<Peer> others = peers.others();
-        startedEmpty |= height == 0;
-        steps++;
         env.effects().askParent(env.self(), height);
         if (steps % STEPS_PER_SECOND_OPINION == 0) {
             env.effects().askParent(inTurn(others, steps / STEPS_PER_SECOND_OPINION).member, height);
         }
         List<Peer> ahead =
                 others.stream().filter(peer -> peer.governanceHeight() > height).toList();
-        if (!ahead.isEmpty() && hearsPeers()) {
+        if (!ahead.isEmpty()) {
+            askPeer(inTurn(ahead, steps), height);
+        }
+        askOthersAboutOffers();
+    }
+
+    private void askPeer(Peer peer, long height) {
+        if (hearsPeers() && peer.governanceHeight() > height) {
             var after = new Height(Catalog.GOVERNANCE_PARTITION, height);
-            env.effects()
-                    .send(inTurn(ahead, steps).member, new HistoryQuery(Purpose.CATCH_UP, QUERY_ID, List.of(after)));
+            env.effects().send(peer.member, new HistoryQuery(Purpose.CATCH_UP, QUERY_ID, List.of(after)));
+        }
+    }
+
+    /** Asks 2f further members, of which f are honest. It does so once a step at most, however often a liar sends its offer. */
+    private void askOthersAboutOffers() {
+        if (offers.isEmpty() || askedOthersAtStep == steps) {
+            return;
+        }
+        askedOthersAtStep = steps;
+        long height = core.partitions().governanceHeight();
+        List<Peer> silent = peers.others().stream()
+                .filter(peer -> !offers.hasOneFrom(peer.member))
+                .toList();
+        int count = Math.min(silent.size(), 2 * env.seat().maxFaulty());
+        for (int i = 0; i < count; i++) {
+            Peer peer = inTurn(silent, steps * count + i);
+            env.effects().askParent(peer.member, height);
+            askPeer(peer, height);
         }
     }
 
@@ -76,13 +113,40 @@ public final class GovernanceFetcher {
         return sources.get((int) ((turn + env.self()) % sources.size()));
     }
 
-    public void onReply(HistoryReply reply) {
+    public void onReply(int member, boolean isFromParent, HistoryReply reply) {
         for (CertifiedRange range : reply.ranges()) {
-            if (range.partition() == Catalog.GOVERNANCE_PARTITION && !disk.isBehind()) {
+            if (range.partition() == Catalog.GOVERNANCE_PARTITION) {
                 noteIfRival(range);
-                core.onGovernanceRange(range);
+                offers.add(
+                        new GovernanceOffers.Source(member, isFromParent),
+                        range,
+                        core.partitions().catalog().head());
+                takeOffers();
+                askOthersAboutOffers();
             }
         }
+    }
+
+    private void takeOffers() {
+        settledAtStep = offers.isEmpty() ? steps : settledAtStep;
+        if (!offers.isEmpty() && !disk.isBehind()) {
+            offers.heldByMoreThan(env.seat().maxFaulty()).or(this::newOffer).ifPresent(range -> {
+                core.onGovernanceRange(range);
+                offers.keepThoseThatContinue(core.partitions().catalog().head());
+                settledAtStep = steps;
+            });
+        }
+    }
+
+    /**
+     * A batch is new if it is dated within the clocks' tolerance, so it was prepared in the last 90 s. A recovery collects this group's
+     * copies of the log later than that, and those will therefore have the batch.
+     */
+    private Optional<CertifiedRange> newOffer() {
+        long toleranceMillis = env.tuning().clockToleranceMillis();
+        return steps - settledAtStep > STEPS_FOR_OTHERS_TO_OFFER
+                ? offers.unrivalledBetween(env.wallMillis() - toleranceMillis, env.wallMillis() + toleranceMillis)
+                : Optional.empty();
     }
 
     private void noteIfRival(CertifiedRange range) {
