@@ -1,16 +1,21 @@
-# NEW-CORE-16: after a lost trim, nodes disagree about every checkpoint (open)
+# NEW-CORE-16: after a lost trim, nodes disagreed about every checkpoint
 
 **How it showed.** In a test, written for the sibling that [REC-3](bug-rec-3.md) left. A recovery lost a checkpoint that had trimmed a topic to its size limit. Two honest backups held all of the kept log. A liar supplied the lost trim point, with one kept batch
 after it, and the three empty nodes took their logs up there. Small messages were then still logged, with changes of leader in between, but no checkpoint was.
 
-**Cause.** The next checkpoint is computed from a node's own trim point. A node that has jumped agrees with the others once it has reached the checkpoint that proves its jump, and here it never does.
-By reading, they agree again when the kept log is itself trimmed that far. For a limit on age that is at once. For a limit on size, or a shorter retention that was lost, it takes new messages, or a quorum that lowers the limit.
-Until then the partition has no rekey checkpoint, and a reader from before the trim point is served only by the nodes that did not jump. A running node can be given such a trim point too.
+**Cause.** The next checkpoint is computed from a node's own trim point and the marks above it. A node that has jumped agrees with the others once it has reached the checkpoint that proves its jump, and here it never does.
 
-**What was weighed.** None of these was built.
+**Fix.** A `LogSummary` now knows that it lacks marks. After a recovery, `SummaryFetcher` asks the peers in turn for that partition's log from a lower start, and replays it into a second summary without storing the batches.
+The chain takes that summary only if its history root is its own, so no peer is trusted. The node then proposes the checkpoints that the others expect, and votes for them. No rule for checkpoints or plans has changed.
 
-- To refuse every trim point whose checkpoint is given up. An honest node that was catching up has one, and may be the only holder of acknowledged messages after it. They would be lost, or no other node could catch up.
-- To have `enact` take such a trim point only where nothing else leads on. That mends this test, and not a running node.
-- To have the plan state a trim point, which the next checkpoint must then reach. That changes reports, bases and the rule for checkpoints, and 50,000 snapshots no longer fit a survey. It is the one that would be complete.
+It still votes for the checkpoint from its own trim point too. Otherwise a liar that alone had the older batches could show them to some nodes only, and split them again. So, as before, three jumped nodes and two liars can repeat the lost trim.
 
-**Test.** `LostTrimPointTest#checkpointsGoOnThoughALiarSuppliesThatTrimPoint`, marked as expected to fail. Its control passes.
+**What else was weighed.** To refuse such trim points would lose the messages of an honest node that was catching up, and a liar can hand them out before the recovery. To have the plan state one would let a liar have kept messages trimmed.
+
+**What remains.** Nodes that have jumped do not get the older batches back, so only the others serve those. By reading, honest nodes that have all jumped, to different lost points, can still be split by a liar that holds more than any of them, until the log has been trimmed that far.
+
+**Siblings.** [NEW-CORE-26](bug-new-core-26.md) and [NEW-CORE-27](bug-new-core-27.md).
+
+**Tests.** `LostTrimPointTest`: the first case, a restart, a peer whose log is trimmed too, and a group in which every honest node has jumped. They run in memory. `LostTrimProofTest#theSummaryLacksMarksUntilThen` covers the store.
+
+**Cost.** One byte for each partition in the state file. Such a node reads the partition's whole log from its peers once after each start, and checkpoints may wait for that. If no peer has more, it goes on asking, at last once a minute for each such partition.

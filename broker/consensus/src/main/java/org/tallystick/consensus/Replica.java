@@ -11,6 +11,7 @@ import org.tallystick.consensus.catchup.CatchUp;
 import org.tallystick.consensus.catchup.GovernanceFetcher;
 import org.tallystick.consensus.catchup.LockExchange;
 import org.tallystick.consensus.catchup.RecoveryBaseFetcher;
+import org.tallystick.consensus.catchup.SummaryFetcher;
 import org.tallystick.consensus.catchup.UncertifiedBytes;
 import org.tallystick.consensus.core.Core;
 import org.tallystick.consensus.core.CoreListener;
@@ -136,6 +137,7 @@ public final class Replica {
     private final LockExchange locks;
     private final AbandonedBatches abandoned;
     private final RecoveryBaseFetcher recoveryBases;
+    private final SummaryFetcher summaries;
     /** Null in group 0. */
     private final @Nullable GovernanceFetcher governanceFetcher;
 
@@ -197,6 +199,7 @@ public final class Replica {
         locks = new LockExchange(env, core, disk, uncertifiedBytes, timeout, lanes);
         abandoned = new AbandonedBatches(env, core, timeout);
         recoveryBases = new RecoveryBaseFetcher(env, peers);
+        summaries = new SummaryFetcher(env, core, peers);
         governanceFetcher = seat.ordersGovernance() ? null : new GovernanceFetcher(env, core, peers, disk);
 
         core.restore(recovered);
@@ -308,6 +311,7 @@ public final class Replica {
                     follow(sender, false, reply);
                 }
                 catchUp.onReply(peer, reply);
+                summaries.onReply(sender, reply);
             }
         }
     }
@@ -405,6 +409,7 @@ public final class Replica {
             }
             rejoins.step();
             recoveryBases.step();
+            summaries.step();
             evidence.step();
             preferredLeaders.step();
             shutdown.step();

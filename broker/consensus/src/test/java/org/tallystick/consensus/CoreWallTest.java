@@ -120,6 +120,7 @@ class CoreWallTest {
                         "backNoMoreThan",
                         "certify",
                         "skipTo",
+                        "learnMarks",
                         "releaseUnbackedBeyond",
                         "chargeBackedBeyond",
                         "setRetention"))

@@ -10,15 +10,17 @@ import static org.tallystick.consensus.MemoryExchange.SECOND;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.LogSummary;
+import org.tallystick.consensus.message.HistoryQuery;
+import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.RecoveryBases;
 import org.tallystick.consensus.recovery.NodeReport;
 import org.tallystick.consensus.recovery.RecoveryPlanner;
 import org.tallystick.consensus.recovery.SuppliedRange;
-import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Retention;
@@ -28,7 +30,9 @@ import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LogStart;
+import org.tallystick.ledger.proof.Phase;
 
 /** A recovery loses a checkpoint that trimmed a topic to its size limit. Two honest backups hold all of the log that is kept. */
 class LostTrimPointTest {
@@ -41,6 +45,9 @@ class LostTrimPointTest {
     private final Map<Integer, List<JournalRecord>> disks = new TreeMap<>();
     private final List<CertifiedRange> kept;
     private final LogStart lost;
+
+    /** By member, a lower trim point that it is given in place of the lost one. */
+    private Map<Integer, LogStart> lowerFor = Map.of();
 
     LostTrimPointTest() {
         publishLarge(0, 5);
@@ -55,11 +62,81 @@ class LostTrimPointTest {
     }
 
     @Test
-    @KnownBug("NEW-CORE-16")
     void checkpointsGoOnThoughALiarSuppliesThatTrimPoint() throws InvalidProofException {
-        recover(List.of(new SuppliedRange(lost, kept.get((int) lost.snapshot().height()))));
+        recover(List.of(afterTheLostTrimPoint()));
 
         assertThatMessagesAndCheckpointsGoOn();
+    }
+
+    /** What they have learned is not stored. The log grows far past its limit, so every mark before their trim point gets its turn. */
+    @Test
+    void andTrimAsIfNobodyHadJumpedThoughThoseNodesRestart() throws InvalidProofException {
+        recover(List.of(afterTheLostTrimPoint()));
+        WIPED.forEach(member -> exchange.start(GROUP, member, rig.node(member).journal()));
+        exchange.runFor(5 * SECOND);
+
+        publishLarge(5, 8);
+        assertThat(lastTrimHeight()).isBetween(1L, lost.snapshot().height() - 1);
+        publishLarge(8, 12);
+        assertThat(lastTrimHeight()).isGreaterThan(lost.snapshot().height());
+    }
+
+    /** Nobody honest has the marks, and a liar shows them to one member only. The log then takes over that trim point. */
+    @Test
+    void andIfEveryHonestNodeHasJumped() throws InvalidProofException {
+        RESTORED.forEach(member -> disks.put(member, List.of()));
+        recover(List.of(afterTheLostTrimPoint()));
+        kept.forEach(range -> rig.show(HOME, range));
+
+        Submission next = submit(5, LARGE_BYTES);
+        exchange.runUntil(() -> rig.node(HOME).timesLogged(next) == 1);
+        exchange.runUntil(() -> rig.log().getLast().last().checkpoint() != null);
+        assertThat(lastTrimHeight()).isEqualTo(lost.snapshot().height());
+    }
+
+    /** The batch after it would have told the node which rows were removed, and which credentials are barred (P4). */
+    @Test
+    void aTrimPointIsNotTakenWithoutTheCheckpointThatFollowedIt() {
+        Batch other = rig.rivalAfter(lost.snapshot().head(), 0);
+        var range = new CertifiedRange(List.of(other), rig.proof(Phase.ATTEST, Leaf.of(0, other), LeakedKeys.LASTING));
+        exchange.network = (from, to, _) -> from.seat.groupId() != GROUP || to != 0;
+        exchange.start(GROUP, 0, List.of());
+        exchange.runFor(SECOND);
+
+        rig.node(LYING_LEADER)
+                .deliver(0, new HistoryReply(HistoryQuery.Purpose.CATCH_UP, 0, List.of(range), List.of(lost)));
+        exchange.runFor(SECOND);
+
+        assertThat(rig.node(0).journal()).noneMatch(JournalRecord.Skipped.class::isInstance);
+    }
+
+    /** The peers that have more marks may have no whole log either. */
+    @Test
+    void theMarksAreAlsoLearnedFromALogThatIsTrimmed() throws InvalidProofException {
+        LogStart lower = rig.log().stream()
+                .filter(range -> range.last().checkpoint() != null)
+                .map(range -> CertifiedCheckpoint.of(range, 0))
+                .filter(trim -> trim.checkpoint().start().height() > 0)
+                .map(this::trimPointOf)
+                .findFirst()
+                .orElseThrow();
+        assertThat(lower.snapshot().height()).isLessThan(lost.snapshot().height());
+        RESTORED.forEach(member -> disks.put(member, List.of()));
+        lowerFor = Map.of(HOME, lower, 5, lower);
+        exchange.network = (from, to, sent) -> {
+            if (RESTORED.contains(from.member)
+                    && sent instanceof HistoryReply reply
+                    && reply.ranges().contains(kept.get((int) lower.snapshot().height()))) {
+                from.deliver(to, new HistoryReply(reply.purpose(), reply.id(), reply.ranges(), List.of(lower)));
+            }
+            return true;
+        };
+        recover(List.of(afterTheLostTrimPoint()));
+
+        Submission next = submit(5, LARGE_BYTES);
+        exchange.runUntil(() -> rig.node(HOME).timesLogged(next) == 1);
+        exchange.runUntil(() -> rig.log().getLast().last().checkpoint() != null);
+        assertThat(lastTrimHeight()).isEqualTo(lower.snapshot().height());
     }
 
     /** The control. */
@@ -68,6 +145,24 @@ class LostTrimPointTest {
         recover(List.of());
 
         assertThatMessagesAndCheckpointsGoOn();
+    }
+
+    private SuppliedRange afterTheLostTrimPoint() {
+        return after(lost);
+    }
+
+    private SuppliedRange after(LogStart start) {
+        return new SuppliedRange(start, kept.get((int) start.snapshot().height()));
+    }
+
+    private long lastTrimHeight() {
+        return rig.log().reversed().stream()
+                .map(range -> range.last().checkpoint())
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElseThrow()
+                .start()
+                .height();
     }
 
     /** The liars' file comes first in the folder, and their nodes stay down. */
@@ -82,7 +177,11 @@ class LostTrimPointTest {
         RecoveryPlanner.Outcome outcome = planner.plan();
         List.of(LYING_LEADER, 6).forEach(liar -> rig.node(liar).isUp = false);
         for (Map.Entry<Integer, List<JournalRecord>> disk : disks.entrySet()) {
-            exchange.start(GROUP, disk.getKey(), rig.enact(disk.getKey(), disk.getValue(), outcome, folder));
+            var own = new ArrayList<>(folder);
+            if (lowerFor.containsKey(disk.getKey())) {
+                own.set(0, after(lowerFor.get(disk.getKey())));
+            }
+            exchange.start(GROUP, disk.getKey(), rig.enact(disk.getKey(), disk.getValue(), outcome, own));
         }
         exchange.runFor(5 * SECOND);
     }

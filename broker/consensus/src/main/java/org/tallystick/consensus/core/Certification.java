@@ -58,7 +58,7 @@ final class Certification {
         }
         if (start == null
                 || start.snapshot().height() <= partition.certifiedHeight()
-                || !start.snapshot().head().isFollowedBy(range.first().header())) {
+                || !start.isFollowedBy(range.first())) {
             return false;
         }
         if (!isBarredByRecovery(partition, range.certificate()) && partition.agreesWithItsCommit(range.batches())) {

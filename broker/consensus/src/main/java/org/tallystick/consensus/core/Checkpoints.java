@@ -2,6 +2,7 @@ package org.tallystick.consensus.core;
 
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.durable.LogSummary;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Placements;
 import org.tallystick.ledger.log.Batch;
@@ -79,14 +80,19 @@ public final class Checkpoints {
      * epoch is due at once, and so is the first after a placement or a recovery.
      */
     public @Nullable Checkpoint next(Partition partition, long timeMillis, long clockMillis, long governanceHeight) {
+        return next(partition, partition.chain.summariesAtTip().getFirst(), timeMillis, clockMillis, governanceHeight);
+    }
+
+    private @Nullable Checkpoint next(
+            Partition partition, LogSummary atTip, long timeMillis, long clockMillis, long governanceHeight) {
         Placements placements = placementsOf(partition);
-        boolean isFirstOfEpoch = partition.chain.summaryAtTip().checkpointedIn() < epochs.at(governanceHeight);
+        boolean isFirstOfEpoch = atTip.checkpointedIn() < epochs.at(governanceHeight);
         long dueSince = isFirstOfEpoch || isResuming(partition) || hasUnstatedTime(partition, clockMillis)
                 ? Long.MAX_VALUE
                 : placements.lastGrowthUpTo(governanceHeight);
         Retention retention = partition.retentionAt(governanceHeight);
         Checkpoint due = partition.chain.checkpointAt(
-                timeMillis, governanceHeight, retention, dueSince, takesRequests(partition, governanceHeight));
+                atTip, timeMillis, governanceHeight, retention, dueSince, takesRequests(partition, governanceHeight));
         return due == null || partition.id != Catalog.GOVERNANCE_PARTITION
                 ? due
                 : placements.stateIn(due, governanceHeight).afterRecovery(lastRecovery());
@@ -94,24 +100,27 @@ public final class Checkpoints {
 
     /** A voter's own clock must agree, because a false date could expire a whole log. */
     boolean isValid(Partition partition, Batch batch, long clockMillis) {
+        return partition.chain.summariesAtTip().stream()
+                .anyMatch(atTip -> isValid(partition, atTip, batch, clockMillis));
+    }
+
+    private boolean isValid(Partition partition, LogSummary atTip, Batch batch, long clockMillis) {
         long height = batch.header().governanceHeight();
         Retention retention = partition.retentionAt(height);
         long time = batch.header().timeMillis();
-        return (isHarmless(partition, time, clockMillis, height) || time == timeFor(partition, clockMillis))
+        return (isHarmless(partition, atTip, time, clockMillis, height) || time == timeFor(partition, clockMillis))
                 // Or a leader could go on trimming by a retention that has been lengthened.
                 && retention.equals(partition.retentionAt(
                         Math.max(height, partitions.rights().settledHeight())))
-                && Objects.requireNonNull(batch.checkpoint()).equals(next(partition, time, clockMillis, height));
+                && Objects.requireNonNull(batch.checkpoint()).equals(next(partition, atTip, time, clockMillis, height));
     }
 
     /** Any time that an honest clock may show is allowed (P8), unless it would cut a retention short. A deleted topic has none to cut. */
-    private static boolean isHarmless(Partition partition, long timeMillis, long clockMillis, long governanceHeight) {
+    private static boolean isHarmless(
+            Partition partition, LogSummary atTip, long timeMillis, long clockMillis, long governanceHeight) {
         return Math.abs(timeMillis - clockMillis) <= Retention.MAX_CLOCK_SLACK_MILLIS
                 && (partition.isDeletedAt(governanceHeight)
-                        || partition
-                                .chain
-                                .summaryAtTip()
-                                .keepsAllThatIsOwed(timeMillis, clockMillis, partition.retentionAt(governanceHeight)));
+                        || atTip.keepsAllThatIsOwed(timeMillis, clockMillis, partition.retentionAt(governanceHeight)));
     }
 
     /** How many partitions have no certified checkpoint yet from after the last change of this group's keys. */

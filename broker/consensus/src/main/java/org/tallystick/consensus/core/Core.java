@@ -7,6 +7,7 @@ import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.consensus.durable.LogSummary;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Effects;
@@ -183,6 +184,11 @@ public final class Core {
     /** Returns false if neither the range nor the trim point before it leads on from this replica's log. */
     public boolean onRange(Partition partition, CertifiedRange range, @Nullable LogStart start) {
         return certification.adopt(partition, range, start);
+    }
+
+    /** The summary was made from certified batches. It counts only if they are those of this replica's own log. */
+    public void onFullerSummary(Partition partition, LogSummary summary) {
+        partition.learnMarks(summary);
     }
 
     /** A group that does not order the governance log takes it from such ranges. Any other range is ignored. */

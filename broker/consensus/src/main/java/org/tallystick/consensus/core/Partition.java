@@ -356,6 +356,11 @@ public final class Partition {
         hasFinishedSlots = true;
     }
 
+    void learnMarks(LogSummary fuller) {
+        chain.learnMarks(fuller);
+        markChanged();
+    }
+
     /**
      * Lets go of all but the batches of its lock and its commit. Whoever has a lock on the rest holds them too, so no view needs
      * this copy. The replica keeps its last vote, and so prepares nothing more in this view until a proof has taken it past that.

@@ -67,6 +67,9 @@ public final class LogSummary implements Encodable {
     /** The last checkpoint's removal, without its rows. */
     private RowRemoval lastRemoval = RowRemoval.NONE;
 
+    /** True from a jump until a checkpoint states that trim point or a later one. */
+    private boolean lacksMarks;
+
     private LogSummary(Accumulator history, TrimPoints trimPoints, RetainedBytes retained, long totalBytes) {
         this.history = history;
         this.trimPoints = trimPoints;
@@ -81,11 +84,13 @@ public final class LogSummary implements Encodable {
 
     /** The summary at a trim point. Once it has been given the batches up to the proving checkpoint, it is like any. */
     public static LogSummary at(LogStart logStart) {
-        return new LogSummary(
+        var summary = new LogSummary(
                 logStart.history().copy(),
                 new TrimPoints(logStart.snapshot()),
                 new RetainedBytes(),
                 logStart.snapshot().totalBytes());
+        summary.lacksMarks = true;
+        return summary;
     }
 
     public LogSummary copy() {
@@ -98,12 +103,18 @@ public final class LogSummary implements Encodable {
         copy.checkpointedIn = checkpointedIn;
         copy.rows = rows;
         copy.lastRemoval = lastRemoval;
+        copy.lacksMarks = lacksMarks;
         return copy;
     }
 
     /** The trim point. */
     public Snapshot start() {
         return trimPoints.start();
+    }
+
+    /** True if its trim point lies above the log's. That lasts if a recovery has lost the checkpoint which proved the jump. */
+    public boolean lacksMarks() {
+        return lacksMarks;
     }
 
     /** The governance height of the last checkpoint, or 0. */
@@ -172,6 +183,7 @@ public final class LogSummary implements Encodable {
             trimPoints.add(time + doubtMillis(time, checkpoint.retention()), checkpoint.here());
             thinOutMarks(checkpoint.retention());
         }
+        lacksMarks = lacksMarks && checkpoint.start().height() < start().height();
         trimPoints.trimTo(checkpoint.start());
         retained.trimTo(checkpoint.start().height());
         onMarksChanged();
@@ -307,6 +319,7 @@ public final class LogSummary implements Encodable {
         summary.checkpointedIn = in.u32();
         summary.rows = in.u64();
         summary.lastRemoval = RowRemoval.read(in);
+        summary.lacksMarks = in.bool();
         return summary;
     }
 
@@ -323,7 +336,8 @@ public final class LogSummary implements Encodable {
                 .u32(epoch)
                 .u32(checkpointedIn)
                 .i64(rows)
-                .put(lastRemoval);
+                .put(lastRemoval)
+                .bool(lacksMarks);
     }
 
     @Override

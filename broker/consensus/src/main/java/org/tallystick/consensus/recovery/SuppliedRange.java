@@ -38,9 +38,7 @@ public record SuppliedRange(@Nullable LogStart start, CertifiedRange range) impl
         verifier.verify(range);
         if (start != null) {
             verifier.verify(start);
-            check(
-                    start.snapshot().head().isFollowedBy(range.first().header()),
-                    "the batches do not follow their trim point");
+            check(start.isFollowedBy(range.first()), "the batches do not follow their trim point");
         }
     }
 

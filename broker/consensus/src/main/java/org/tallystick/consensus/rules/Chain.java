@@ -33,6 +33,10 @@ public final class Chain {
     private long rewinds;
     private ChainHead certified;
     private LogSummary summary;
+
+    /** The same log's summary from a lower trim point, while its own lacks marks. It is not stored. */
+    private @Nullable LogSummary fuller;
+
     private final Sequences sequences;
     private @Nullable UnbackedBatches unbacked;
 
@@ -58,8 +62,32 @@ public final class Chain {
 
     private void updateCheckpointDue() {
         checkpointDueAtMillis = Math.min(
-                summary.checkpointDueAtMillis(retention),
+                fullest().checkpointDueAtMillis(retention),
                 summary.lastRemoval().dueAtMillis(sequences.firstExpiryMillis()));
+    }
+
+    private LogSummary fullest() {
+        return fuller != null ? fuller : summary;
+    }
+
+    /** True if a replica that holds more of this log may expect another checkpoint. */
+    public boolean lacksMarks() {
+        return fullest().lacksMarks();
+    }
+
+    /** The height above which it knows every mark. */
+    public long marksKnownFrom() {
+        return fullest().start().height();
+    }
+
+    /** Takes a summary that was made from certified batches, if they are this very log's and begin lower. */
+    public void learnMarks(LogSummary other) {
+        if (lacksMarks()
+                && other.start().height() < marksKnownFrom()
+                && other.history().root().equals(summary.history().root())) {
+            fuller = other.copy();
+            updateCheckpointDue();
+        }
     }
 
     public Retention retention() {
@@ -170,12 +198,17 @@ public final class Chain {
     /**
      * Null if none is due by that time. One is due at once if it removes rows, or if the last was judged under a governance height below {@code dueSince}.
      *
+     * @param atTip one of {@link #summariesAtTip}
      * @param mayBeWanted whether to allow one a minute in any case. A voter cannot know whether a publisher has asked the leader for it
      */
     @Nullable
     public Checkpoint checkpointAt(
-            long timeMillis, long governanceHeight, Retention inForce, long dueSince, boolean mayBeWanted) {
-        LogSummary atTip = summaryAtTip();
+            LogSummary atTip,
+            long timeMillis,
+            long governanceHeight,
+            Retention inForce,
+            long dueSince,
+            boolean mayBeWanted) {
         RowRemoval removal = sequences.removalAt(atTip.lastRemoval(), timeMillis, governanceHeight);
         boolean isDue = atTip.checkpointedUnder() < dueSince
                 || timeMillis >= atTip.checkpointDueAtMillis(inForce)
@@ -185,9 +218,16 @@ public final class Chain {
         return isDue ? atTip.checkpointAt(timeMillis, tip(), sequences.tableAtTip(), inForce, removal) : null;
     }
 
-    /** For reading only. */
-    public LogSummary summaryAtTip() {
-        LogSummary atTip = backed.isEmpty() ? summary : summary.copy();
+    /**
+     * For reading only. A leader goes by the first. A voter goes by its own trim point too, because all the other honest replicas may have
+     * jumped there, and have nobody to learn the marks from (P8). A quorum once certified that all before it had expired.
+     */
+    public List<LogSummary> summariesAtTip() {
+        return fuller == null ? List.of(atTip(summary)) : List.of(atTip(fuller), atTip(summary));
+    }
+
+    private LogSummary atTip(LogSummary atHead) {
+        LogSummary atTip = backed.isEmpty() ? atHead : atHead.copy();
         for (Link link : backed) {
             atTip.add(link.batch());
         }
@@ -354,6 +394,7 @@ public final class Chain {
         certified = start.snapshot().head();
         holdings.release(summary);
         summary = LogSummary.at(start);
+        fuller = null;
         sequences.reset(start.sequences());
         onHeadMoved();
     }
@@ -370,6 +411,10 @@ public final class Chain {
             holdings.release(link.chargedTo(), batch);
             sequences.certify(batch);
             holdings.add(summary, batch);
+            if (fuller != null) {
+                fuller.add(batch);
+                fuller = summary.lacksMarks() ? fuller : null;
+            }
             certified = batch.head();
         }
         onHeadMoved();

@@ -40,8 +40,11 @@ public record LogBounds(
 
     LogBounds after(Batch batch) {
         Checkpoint checkpoint = batch.checkpoint();
+        // A lower one with a later time shows that a recovery has lost the peer's, which readers do not accept.
         boolean isOlderThanKnown = peersCheckpoint != null
-                && batch.height() < peersCheckpoint.batch().header().height();
+                && batch.height() < peersCheckpoint.batch().header().height()
+                && batch.header().timeMillis()
+                        <= peersCheckpoint.batch().header().timeMillis();
         return checkpoint == null || isOlderThanKnown || checkpoint.start().height() < start.height()
                 ? new LogBounds(start, batch.head(), skippedTo, checkpointHeight, peersCheckpoint)
                 : new LogBounds(checkpoint.start().head(), batch.head(), skippedTo, batch.height(), null);

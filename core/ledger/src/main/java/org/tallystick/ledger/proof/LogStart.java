@@ -5,6 +5,7 @@ import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.Accumulator;
+import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.SequenceEntry;
 import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.log.Snapshot;
@@ -14,6 +15,14 @@ public record LogStart(CertifiedCheckpoint trim, Accumulator history, List<Seque
         implements Encodable {
     public Snapshot snapshot() {
         return trim.checkpoint().start();
+    }
+
+    /**
+     * The batch after a trim point is a checkpoint, and a replica learns from it which rows were removed before (P4). Another batch can
+     * stand there only if a recovery has lost that checkpoint.
+     */
+    public boolean isFollowedBy(Batch next) {
+        return snapshot().head().isFollowedBy(next.header()) && next.checkpoint() != null;
     }
 
     public int sizeBytes() {
