@@ -1,11 +1,16 @@
-# NEW-CORE-17: after a lost revocation, another credential of that member can be barred (open)
+# NEW-CORE-17: after a lost revocation, another credential of that member can be barred (open beyond 16 credentials)
 
 **How it showed.** In a test of what [FORK-6](bug-fork-6.md) names as its cost. A recovery lost a revocation, for which a partition had removed a row. Another app of that member, about which nothing was ever decided, could then log nothing there.
 
-**Cause.** A checkpoint remembers such credentials as a set of 64 bits, so one in 64 of the member's others shares each bit. The bar keeps old messages from being logged twice, and has to stay.
+**Cause.** A checkpoint remembered such credentials as a set of 64 bits, so one in 64 of the member's others shared each bit. The bar keeps old messages from being logged twice, and has to stay.
 
-**What was weighed.** A list of the credentials has no bound, since a member may issue and revoke any number. More bits make every checkpoint larger, and only lower the odds. Neither was built.
+**Fix.** `EndedIds` lists up to 16 credentials by 31 bits each, and puts more into a Bloom filter of the same size. It also keeps the latest expiry among the removed rows. An ID that expires later cannot have been one of them, so it is not barred.
+An ID lives an hour at most, so the library's default publishers are refused for no longer than that after the member's last such removal, whatever the set holds.
 
-**What was done.** The library cannot prove this refusal from the governance log, so the messages still time out. The error now says that a member has called the app forbidden, and that a new credential mends that after a recovery. That text has no test.
+**What remains.** A named ID can be barred by chance once over 16 of its member's credentials have been ended in that partition, over its whole life. By the filter's formula the odds are 0.09% at 17, 1.6% at 50 and 9% at 100. They were 23%, 54% and 79%.
+No complete fix fits P9: a member can issue and revoke any number of credentials, a recovery can lose any of those decisions, and a set of bounded size that covers them all must cover others.
+The library cannot prove this refusal from the governance log, so such messages time out. The error says that a new credential mends it. That text has no test.
 
-**Test.** `LostRevocationTest#anotherAppOfThatMemberIsNotBarred`, marked as expected to fail.
+**Tests.** `LostRevocationTest#anotherAppOfThatMemberIsNotBarred` now passes, with the same credential as before. `EndedRowsTest` shows that no ended ID is ever let through, and has `aHundredBarNoNamedIdOfAnother`, marked as expected to fail.
+
+**Cost.** The format of a checkpoint changed. A member that has had rows ended takes 77 to 137 bytes in each, where it took 57, and up to 201 after a loss.

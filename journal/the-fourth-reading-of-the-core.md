@@ -19,7 +19,7 @@ Each bug below was shown by a test before it was fixed. Nothing was found that n
 | [NEW-CORE-21](bug-new-core-21.md) | A liar spoiled each rebuilding of a following node. | A loss of governance | fixed |
 | [NEW-CORE-22](bug-new-core-22.md) | A following node takes no more decisions. | A loss of governance | fixed |
 | [NEW-CORE-16](bug-new-core-16.md) | A partition gets no checkpoint. | The loss of a trim | fixed |
-| [NEW-CORE-17](bug-new-core-17.md) | A credential is barred by chance. | The loss of a revocation | open |
+| [NEW-CORE-17](bug-new-core-17.md) | A credential is barred by chance. | The loss of a revocation | open beyond 16 credentials |
 
 The third reading's two suspicions were both true, as NEW-CORE-10 and NEW-CORE-11. Doubting every base lock with a retired key would not have closed the second, because the base can be a certificate.
 

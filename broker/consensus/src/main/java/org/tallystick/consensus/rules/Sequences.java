@@ -266,7 +266,7 @@ public final class Sequences {
             if (rows.get(row, NEXT_AT_TIP) != 0 && height <= governanceHeight) {
                 byMember.merge(
                         key.member(),
-                        new EndedRows(key.member(), height, catalog.revisionAt(height), EndedRows.credentialOf(key), 0),
+                        EndedRows.of(key, height, catalog.revisionAt(height)),
                         (earlier, later) -> earlier.followedBy(later, catalog));
             }
         });

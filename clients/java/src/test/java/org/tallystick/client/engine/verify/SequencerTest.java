@@ -131,7 +131,7 @@ class SequencerTest implements Sequencer.Results<OutgoingRecord>, Sequencer.List
     void norIfARecoveryHasLostThatRevocation() throws InvalidProofException {
         cut();
         RowKey key = publisher.rowKey();
-        var lost = new EndedRows(key.member(), 1, new Digest(1, 2, 3, 4), EndedRows.credentialOf(key), 0);
+        var lost = EndedRows.of(key, 1, new Digest(1, 2, 3, 4));
 
         sequencer.onAbsent(absence(publisher, FIRST_ID, lost), log.catalog);
 
