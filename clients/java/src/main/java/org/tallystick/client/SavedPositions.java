@@ -149,7 +149,7 @@ public final class SavedPositions implements AutoCloseable {
 
     private static Map<TopicPartition, Bookmark> bookmarksAt(Collection<Position> positions) {
         var bookmarks = new HashMap<TopicPartition, Bookmark>();
-        positions.forEach(at -> bookmarks.put(at.topicPartition(), new Bookmark(at.nextOffset(), at.batch(), "")));
+        positions.forEach(at -> bookmarks.put(at.topicPartition(), Bookmark.at(at, "")));
         return bookmarks;
     }
 

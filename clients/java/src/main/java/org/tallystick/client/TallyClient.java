@@ -169,7 +169,10 @@ public final class TallyClient implements AutoCloseable {
                 .batch()
                 .chain()
                 .get(receipt.proof().batch().chain().size() - 1));
-        return proveExtension(Position.after(receipt.topicPartition(), certified))
+        return proveExtension(Position.after(
+                        receipt.topicPartition(),
+                        certified,
+                        receipt.proof().batch().view()))
                 .thenCombine(
                         placementOf(receipt.topicPartition()),
                         (proof, placement) -> receipt.anchoredBy(

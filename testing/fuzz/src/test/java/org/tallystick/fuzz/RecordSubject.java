@@ -66,7 +66,7 @@ final class RecordSubject implements Subject {
         seeds.add(Subject.choosing(COMMAND, proposal.encode()));
         seeds.add(Subject.choosing(COMMAND, proposal.approval().encode()));
         var head = new ChainHead(1, 2, 3, 4, 1, new Digest(1, 2, 3, 4));
-        seeds.add(Subject.choosing(POSITION, new Position(new TopicPartition("releases", 0), 2, head).encode()));
+        seeds.add(Subject.choosing(POSITION, new Position(new TopicPartition("releases", 0), 2, head, 0).encode()));
         return seeds;
     }
 

@@ -25,7 +25,6 @@ import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Header;
 import org.tallystick.client.model.LogSpan;
 import org.tallystick.client.model.OutgoingMessage;
-import org.tallystick.client.model.Position;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.governance.PlacementProof;
@@ -70,11 +69,11 @@ public final class LogQueries {
                     ProvenCheckpoint checkpoint = some.inquiry();
                     ProvenHead end = heads.inquiry();
                     // The two are asked side by side, so the checkpoint may be the newer.
-                    var newest = checkpoint.head().height() > end.head().height() ? checkpoint.head() : end.head();
+                    var newest = checkpoint.head().height() > end.head().height()
+                            ? checkpoint.positionIn(place.name())
+                            : end.positionIn(place.name());
                     var span = new LogSpan(
-                            Position.after(place.name(), checkpoint.trimPoint()),
-                            Position.after(place.name(), newest),
-                            heads.answers() < trusted.members.quorum());
+                            checkpoint.trimPointIn(place.name()), newest, heads.answers() < trusted.members.quorum());
                     return new Extent(span, end);
                 });
     }

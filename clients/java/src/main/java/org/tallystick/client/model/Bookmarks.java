@@ -25,13 +25,14 @@ public record Bookmarks(Map<TopicPartition, Bookmark> byPartition, long nativeSa
         implements Encodable {
     public static final Bookmarks NONE = new Bookmarks(Map.of(), 0);
     public static final int MAX_NOTE_BYTES = 4096;
-    private static final int FORMAT = 2;
+    private static final int FORMAT = 3;
 
     /**
      * @param batch pins the history that was read. Kafka's consumers commit only an offset
+     * @param view as in a {@link Position}, or 0 if there is no batch
      * @param note the application's own text
      */
-    public record Bookmark(long nextOffset, @Nullable ChainHead batch, String note) {
+    public record Bookmark(long nextOffset, @Nullable ChainHead batch, long view, String note) {
         /** All of a reader's bookmarks are one value, so one that could not be read back would take the others with it. */
         public Bookmark {
             if (nextOffset >>> 61 != 0) {
@@ -42,8 +43,31 @@ public record Bookmarks(Map<TopicPartition, Bookmark> byPartition, long nativeSa
             }
         }
 
+        /** For a bare offset, or a batch from before any recovery. {@link #at} does for any position. */
+        public Bookmark(long nextOffset, @Nullable ChainHead batch, String note) {
+            this(nextOffset, batch, 0, note);
+        }
+
+        public static Bookmark at(Position position, String note) {
+            return new Bookmark(position.nextOffset(), position.batch(), position.view(), note);
+        }
+
+        private static Bookmark read(ByteReader in) {
+            long nextOffset = in.u64();
+            ChainHead batch = in.optional(ChainHead::read);
+            return new Bookmark(nextOffset, batch, batch == null ? 0 : in.u64(), in.string(MAX_NOTE_BYTES));
+        }
+
+        private void write(ByteWriter out) {
+            out.i64(nextOffset).optional(batch);
+            if (batch != null) {
+                out.i64(view);
+            }
+            out.string(note);
+        }
+
         public Start startIn(TopicPartition partition) {
-            return batch == null ? Start.offset(nextOffset) : new Position(partition, nextOffset, batch);
+            return batch == null ? Start.offset(nextOffset) : new Position(partition, nextOffset, batch, view);
         }
     }
 
@@ -99,10 +123,7 @@ public record Bookmarks(Map<TopicPartition, Bookmark> byPartition, long nativeSa
                             Limits.MIB,
                             entry -> Map.entry(
                                     new TopicPartition(entry.string(Names.MAX_LENGTH), entry.u32()),
-                                    new Bookmark(
-                                            entry.u64(),
-                                            entry.optional(ChainHead::read),
-                                            entry.string(MAX_NOTE_BYTES))))
+                                    Bookmark.read(entry)))
                     .forEach(entry -> all.put(entry.getKey(), entry.getValue()));
             long nativeSaves = in.u64();
             var savedBy = new HashMap<TopicPartition, Long>();
@@ -121,11 +142,10 @@ public record Bookmarks(Map<TopicPartition, Bookmark> byPartition, long nativeSa
                 .sorted(Map.Entry.comparingByKey(
                         Comparator.comparing(TopicPartition::topic).thenComparingInt(TopicPartition::partition)))
                 .toList();
-        entries.forEach(entry -> out.string(entry.getKey().topic())
-                .u32(entry.getKey().partition())
-                .i64(entry.getValue().nextOffset())
-                .optional(entry.getValue().batch())
-                .string(entry.getValue().note()));
+        entries.forEach(entry -> {
+            out.string(entry.getKey().topic()).u32(entry.getKey().partition());
+            entry.getValue().write(out);
+        });
         out.i64(nativeSaves);
         if (!savedBy.isEmpty()) {
             entries.forEach(entry -> out.i64(savedBy.getOrDefault(entry.getKey(), 0L)));

@@ -35,6 +35,8 @@ public record ExtensionProof(
     /** Reading from here skips what lies between, without leaving that history. */
     public Position positionAtCheckpoint() {
         return Position.after(
-                position.topicPartition(), ChainHead.at(checkpoint.batch().header()));
+                position.topicPartition(),
+                ChainHead.at(checkpoint.batch().header()),
+                checkpoint.batch().view());
     }
 }

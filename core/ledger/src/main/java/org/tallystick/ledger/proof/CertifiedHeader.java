@@ -27,9 +27,14 @@ public record CertifiedHeader(List<BatchHeader> chain, QuorumProof certificate) 
         return chain.get(0);
     }
 
+    /** The view that its certificate names. */
+    public long view() {
+        return certificate.leaf().view();
+    }
+
     /** The number of the last recovery before its certificate was made, or 0. */
     public long recovery() {
-        return LeaderSchedule.recoveryOf(certificate.leaf().view());
+        return LeaderSchedule.recoveryOf(view());
     }
 
     /** True if it is later in the log. A batch from before a recovery may be higher, if that recovery gave it up. */

@@ -60,6 +60,28 @@ public record KeptHead(int recovery, List<Leaf> line, List<Integer> doubted) imp
         return givesUp(LeaderSchedule.recoveryOf(leaf.view()), leaf.height(), leaf.batchHash(), leaf);
     }
 
+    /** For a batch that a certificate of that view covers. True unless it is surely part of the kept log. */
+    public boolean mayGiveUp(long view, long height, Digest hash) {
+        return line.stream().noneMatch(base -> base.batchHash().equals(hash))
+                && givesUp(new Leaf(0, view, height, hash));
+    }
+
+    /**
+     * The earliest view known to cover the batch at this height, given a certificate of {@code view} that does. A batch that a
+     * recovery has inherited belongs to the earlier one's log too, and stays kept if a later recovery passes over this one.
+     */
+    public long earliestViewOf(long view, long height) {
+        long earliest = view;
+        long number = recovery;
+        for (Leaf base : line) {
+            if (LeaderSchedule.recoveryOf(earliest) == number && height <= base.height()) {
+                earliest = base.view();
+            }
+            number = LeaderSchedule.recoveryOf(base.view());
+        }
+        return earliest;
+    }
+
     public static KeptHead read(ByteReader in) {
         int recovery = in.u32();
         List<Leaf> line = in.list(LeaderSchedule.MAX_RECOVERY, Leaf::read);

@@ -3,12 +3,9 @@ package org.tallystick.simulator.app;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Failure;
@@ -34,7 +31,6 @@ public final class SubscriberApp implements SimulatedApp {
     private final Topic topic;
     private final Map<Integer, Position> positions = new HashMap<>();
     private final Map<Integer, ChainHead> pins = new HashMap<>();
-    private final Set<Integer> resumed = new HashSet<>();
     private final List<Message> received = new ArrayList<>();
     private AppProcess process;
 
@@ -55,8 +51,7 @@ public final class SubscriberApp implements SimulatedApp {
             public void onMessage(Message message) {
                 int index = message.partition();
                 long expected = nextOffset(index);
-                ChainHead pinned = unlessExpired(
-                        index, pins.put(index, message.positionAfter().batch()));
+                ChainHead pinned = pins.put(index, message.positionAfter().batch());
                 context.world().after(0, () -> {
                     audit.onDelivered(topic.partitionId(index), expected, message);
                     audit.requireOneBranch(pinned, message, run.startedAtMicros());
@@ -88,16 +83,6 @@ public final class SubscriberApp implements SimulatedApp {
         });
     }
 
-    /** A saved position that has been trimmed before the first message can no longer be compared with the log (NEW-SIM-8). */
-    private @Nullable ChainHead unlessExpired(int index, @Nullable ChainHead pinned) {
-        boolean isFirst = resumed.remove(index);
-        return isFirst && hasExpired(pinned) ? null : pinned;
-    }
-
-    private boolean hasExpired(@Nullable ChainHead pinned) {
-        return pinned != null && pinned.height() < context.messageRecord().trimmedHeights(pinned.partition());
-    }
-
     /** After a divergence it reads that partition again from the start. */
     private void onFailure(AppProcess run, ClientException error) {
         if (error.failure() != Failure.DIVERGED) {
@@ -120,7 +105,6 @@ public final class SubscriberApp implements SimulatedApp {
             return Start.offset(nextOffset(index));
         }
         pins.put(index, saved.batch());
-        resumed.add(index);
         return Position.decode(saved.encode());
     }
 
@@ -157,9 +141,7 @@ public final class SubscriberApp implements SimulatedApp {
         for (int index = 0; index < topic.partitionCount(); index++) {
             int partition = topic.partitionId(index);
             ChainHead pinned = pins.get(index);
-            if (pinned != null
-                    && context.messageRecord().isLost(pinned.hash())
-                    && !(resumed.contains(index) && hasExpired(pinned))) {
+            if (pinned != null && context.messageRecord().isLost(pinned.hash())) {
                 return Optional.of(process + " is not told that it has read a lost batch of partition " + partition);
             }
             if (nextOffset(index) < audit.endOffset(partition)) {

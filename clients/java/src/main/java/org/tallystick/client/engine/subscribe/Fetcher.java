@@ -423,6 +423,11 @@ final class Fetcher implements RouteUser {
     void skip(Assignment assignment, CertifiedCheckpoint proof, long askedAfter) throws InvalidProofException {
         try {
             assignment.cursor.onTrimmed(proof, askedAfter).ifPresent(gap -> subscriber.enqueue(assignment, gap));
+            if (assignment.cursor.hasUncheckedJump()) {
+                // It reads on once the members have said what the recovery kept, or have failed to.
+                remove(assignment);
+                recoveryCheck.start(assignment);
+            }
         } catch (ClientException diverged) {
             subscriber.stop(assignment, diverged);
         }

@@ -134,7 +134,7 @@ final class RecoveryCheck {
         }
     }
 
-    /** A position does not say in which recovery it was saved, and the new log may never grow long enough to contradict it. */
+    /** The new log may never grow long enough to contradict a lost position. */
     private void checkStart(Assignment assignment) {
         if (assignment.isStartChecked || !assignment.cursor.mayAwaitALostBatch()) {
             return;

@@ -1,5 +1,6 @@
 package org.tallystick.client.engine.verify;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,18 @@ public final class Cursor {
     /** The last batch verified. It is null until the first range has shown that it starts in the right place. */
     private @Nullable ChainHead head;
 
+    /** That of the certificate that covered {@link #head}. */
+    private long view;
+
+    /**
+     * A jump to a trim point in the log of a later recovery. The hashes between are gone, so only what the recoveries kept shows
+     * whether that log continues the place that was left.
+     */
+    private record Jump(Position from, long toRecovery, boolean isReportedAsGap) {}
+
+    /** Those made before that was known. Each is to a later recovery than the one before. */
+    private final List<Jump> uncheckedJumps = new ArrayList<>(0);
+
     /** The height to subscribe after, or -1 while that has to be found out. */
     private long height = -1;
 
@@ -80,7 +93,7 @@ public final class Cursor {
             fromTimeMillis = time.timeMillis();
         }
         if (!needsLandmark() && height < 0 && nextOffset == 0 && fromTimeMillis == 0) {
-            pin(trusted.genesis(partition));
+            pin(trusted.genesis(partition), 0);
         }
     }
 
@@ -121,29 +134,40 @@ public final class Cursor {
         return other.nextOffset() <= nextOffset || other.timeMillis() < fromTimeMillis;
     }
 
-    private void pin(ChainHead proven) {
+    private void pin(ChainHead proven, long provenInView) {
         head = proven;
+        view = provenInView;
         height = proven.height();
         nextOffset = Math.max(nextOffset, proven.nextOffset());
+    }
+
+    private Position positionAfter(ChainHead pinned) {
+        return Position.after(name, pinned, earliestViewOf(view, pinned.height()));
+    }
+
+    private long earliestViewOf(long coveringView, long batchHeight) {
+        KeptHead kept = known.keptOf(partition);
+        return kept == null ? coveringView : kept.earliestViewOf(coveringView, batchHeight);
     }
 
     /** Starts at the end, at the latest checkpoint or at its trim point, whichever the application asked for, and returns that place. */
     public Position startAtLandmark(ProvenHead end, ProvenCheckpoint checkpoint) {
         require(needsLandmark());
         boolean isEnd = start == Start.Landmark.END;
-        ChainHead proven =
-                isEnd ? end.head() : start == Start.Landmark.EARLIEST ? checkpoint.trimPoint() : checkpoint.head();
-        pin(proven);
+        Position proven = isEnd
+                ? end.positionIn(name)
+                : start == Start.Landmark.EARLIEST ? checkpoint.trimPointIn(name) : checkpoint.positionIn(name);
+        pin(proven.batch(), proven.view());
         lastRecovery = isEnd ? end.recovery() : checkpoint.recovery();
-        origin = Position.after(name, proven);
-        return origin;
+        origin = proven;
+        return proven;
     }
 
     /** Starts at the end of the log, if nothing up to there is wanted. Returns whether that is so. */
     public boolean waitAt(ProvenHead end) {
         require(!isLocated());
         if (wantsNothingUpTo(end.head()) && !isLost(end.recovery(), end.head())) {
-            pin(end.head());
+            pin(end.head(), end.positionIn(name).view());
             lastRecovery = end.recovery();
         }
         return isLocated();
@@ -156,7 +180,7 @@ public final class Cursor {
     public void startAtClaimed(long batchHeight) {
         require(!isLocated());
         if (batchHeight <= 2) {
-            pin(trusted.genesis(partition));
+            pin(trusted.genesis(partition), 0);
         } else {
             height = batchHeight - 2;
         }
@@ -189,15 +213,14 @@ public final class Cursor {
                 && !head.isFollowedBy(first.header())) {
             // The server is right, so another member would be no help.
             trusted.verifier().verify(range);
-            throw diverged(Position.after(name, head));
+            throw diverged(positionAfter(head));
         }
         if (head == null) {
             verifyFirst(range);
         } else {
             trusted.verifier().verifyAfter(head, range);
         }
-        lastRecovery = Math.max(lastRecovery, trusted.recoveryOf(range));
-        return advance(range.batches(), source);
+        return advance(range.batches(), trusted.viewOf(range), source);
     }
 
     /** Refuses a batch that a recovery is known to have given up. An honest member may hold one, so its server is only taken for stale. */
@@ -210,9 +233,33 @@ public final class Cursor {
 
     /** @throws ClientException if a recovery has given up the last batch verified. The new log may never grow long enough to show that. */
     public void checkNothingReadIsLost() {
+        checkJumps();
         if (head != null && isLost(lastRecovery, head)) {
-            throw diverged(Position.after(name, head));
+            throw diverged(positionAfter(head));
         }
+    }
+
+    /** Where the batch that was left is merely in doubt, a gap is warning enough. */
+    private void checkJumps() {
+        KeptHead kept = known.keptOf(partition);
+        if (kept == null) {
+            return;
+        }
+        for (Jump jump : uncheckedJumps) {
+            Position from = jump.from;
+            ChainHead left = from.batch();
+            if (jump.isReportedAsGap
+                    ? isLost(LeaderSchedule.recoveryOf(from.view()), left)
+                    : kept.mayGiveUp(from.view(), left.height(), left.hash())) {
+                throw diverged(from);
+            }
+        }
+        uncheckedJumps.removeIf(jump -> jump.toRecovery <= kept.recovery());
+    }
+
+    /** True if it has jumped into the log of a recovery, and has yet to learn what that kept. */
+    public boolean hasUncheckedJump() {
+        return !uncheckedJumps.isEmpty();
     }
 
     private boolean isLost(long certifiedInRecovery, ChainHead other) {
@@ -277,14 +324,14 @@ public final class Cursor {
      */
     public @Nullable MessageIterator onFetched(VerifiedRange range, Message.Source source) {
         require(head != null);
-        MessageIterator wanted = advance(range.batches(), source);
-        lastRecovery = Math.max(lastRecovery, range.recovery());
+        MessageIterator wanted = advance(range.batches(), range.view(), source);
         // A recovery may have become known since the range arrived.
         checkNothingReadIsLost();
         return wanted;
     }
 
-    private @Nullable MessageIterator advance(List<Batch> batches, Message.Source source) {
+    private @Nullable MessageIterator advance(List<Batch> batches, long certifiedInView, Message.Source source) {
+        lastRecovery = Math.max(lastRecovery, LeaderSchedule.recoveryOf(certifiedInView));
         int next = 0;
         while (next < batches.size() && batches.get(next).height() <= height) {
             next++;
@@ -294,7 +341,7 @@ public final class Cursor {
         }
         // P2: each batch names the hash of the one before, so offsets have no gaps and all subscribers see one history.
         if (head != null && !head.isFollowedBy(batches.get(next).header())) {
-            throw diverged(Position.after(name, head));
+            throw diverged(positionAfter(head));
         }
         // Offsets and times never fall, so all that follows the first wanted batch is wanted too.
         while (next < batches.size() && wantsNothingUpTo(batches.get(next).head())) {
@@ -302,8 +349,15 @@ public final class Cursor {
         }
         MessageIterator wanted = next == batches.size()
                 ? null
-                : new MessageIterator(trusted.roster(), name, batches, next, nextOffset, marked(source));
-        pin(batches.get(batches.size() - 1).head());
+                : new MessageIterator(
+                        trusted.roster(),
+                        name,
+                        batches,
+                        next,
+                        nextOffset,
+                        marked(source),
+                        batchHeight -> earliestViewOf(certifiedInView, batchHeight));
+        pin(batches.get(batches.size() - 1).head(), certifiedInView);
         return wanted;
     }
 
@@ -323,19 +377,29 @@ public final class Cursor {
             return Optional.empty();
         }
         verifyIsKept(proof.batch().certificate());
-        long recovery = trusted.recoveryOf(proof.batch());
+        long checkpointView = trusted.viewOf(proof.batch());
+        long recovery = LeaderSchedule.recoveryOf(checkpointView);
         InvalidProofException.check(recovery >= lastRecovery, "its checkpoint is one that a recovery has given up");
         if (head != null && recovery > lastRecovery && contradicts(trim, head)) {
-            throw diverged(Position.after(name, head));
+            throw diverged(positionAfter(head));
         }
         if (head == null && start instanceof Position position && contradicts(trim, position.batch())) {
             throw diverged(position);
         }
         boolean missesSome = !wantsNothingUpTo(trim);
         long fromOffset = nextOffset;
-        pin(trim);
+        Position left = head != null ? positionAfter(head) : origin;
+        if (left != null
+                && left.batch().height() > 0
+                && left.batch().height() < trim.height()
+                && LeaderSchedule.recoveryOf(left.view()) < recovery) {
+            known.onProven(recovery);
+            uncheckedJumps.add(new Jump(left, recovery, missesSome));
+            checkJumps();
+        }
+        pin(trim, checkpointView);
         lastRecovery = recovery;
-        return missesSome ? Optional.of(new Gap(fromOffset, Position.after(name, trim), proof)) : Optional.empty();
+        return missesSome ? Optional.of(new Gap(fromOffset, positionAfter(trim), proof)) : Optional.empty();
     }
 
     /** Below the trim point the pin cannot be checked any more, only its plausibility. */

@@ -48,6 +48,11 @@ public final class KnownRecovery {
                 : Math.max(number, stated.stream().sorted().toList().get(index));
     }
 
+    /** A verified certificate of a recovery's views proves that recovery, whatever members say. */
+    void onProven(long recovery) {
+        number = Math.max(number, Math.toIntExact(recovery));
+    }
+
     /** Takes what f + 1 members have said so far was kept of the partition. */
     public void learnKept(int partition, ProvenHead asked) {
         KeptHead agreed = asked.kept();

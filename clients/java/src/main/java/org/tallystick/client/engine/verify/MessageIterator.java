@@ -2,6 +2,7 @@ package org.tallystick.client.engine.verify;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.Position;
@@ -18,6 +19,7 @@ public final class MessageIterator {
     private final List<Batch> batches;
     private final long fromOffset;
     private final Message.Source source;
+    private final LongUnaryOperator viewAtHeight;
 
     private int batchIndex;
     private int sliceIndex;
@@ -31,7 +33,8 @@ public final class MessageIterator {
             List<Batch> batches,
             int firstBatch,
             long fromOffset,
-            Message.Source source) {
+            Message.Source source,
+            LongUnaryOperator viewAtHeight) {
         this.roster = roster;
         this.name = name;
         this.batches = batches;
@@ -39,6 +42,7 @@ public final class MessageIterator {
         this.offset = batches.get(firstBatch).header().firstOffset();
         this.fromOffset = fromOffset;
         this.source = source;
+        this.viewAtHeight = viewAtHeight;
     }
 
     /** Null after the last. */
@@ -61,7 +65,10 @@ public final class MessageIterator {
             }
             if (offset++ >= fromOffset) {
                 return message(
-                        new Position(name, offset, batch.head()), batch.header().epoch(), slice.header(), index);
+                        new Position(name, offset, batch.head(), viewAtHeight.applyAsLong(batch.height())),
+                        batch.header().epoch(),
+                        slice.header(),
+                        index);
             }
         }
         return null;

@@ -9,10 +9,12 @@ import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.ExtensionProof;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Position;
+import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.crypto.InclusionProof;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.KeptHead;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
@@ -45,6 +47,22 @@ public final class ProvenCheckpoint implements Inquiry {
         return newest == null
                 ? trusted.genesis(partition)
                 : ChainHead.at(newest.batch().header());
+    }
+
+    /** After the checkpoint's own batch. */
+    public Position positionIn(TopicPartition name) {
+        return after(name, head());
+    }
+
+    public Position trimPointIn(TopicPartition name) {
+        return after(name, trimPoint());
+    }
+
+    private Position after(TopicPartition name, ChainHead covered) {
+        CertifiedCheckpoint newest = newest();
+        long view = newest == null ? 0 : newest.batch().view();
+        KeptHead kept = witnesses.agreed();
+        return Position.after(name, covered, kept == null ? view : kept.earliestViewOf(view, covered.height()));
     }
 
     /** The number of the last recovery before the checkpoint was certified. */

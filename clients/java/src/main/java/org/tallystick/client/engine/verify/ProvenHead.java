@@ -3,6 +3,8 @@ package org.tallystick.client.engine.verify;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.client.model.Position;
+import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.InvalidProofException;
@@ -31,6 +33,11 @@ public final class ProvenHead implements Inquiry {
     public ChainHead head() {
         CertifiedHeader newest = newest();
         return newest == null ? known : ChainHead.at(newest.header());
+    }
+
+    public Position positionIn(TopicPartition name) {
+        CertifiedHeader newest = newest();
+        return Position.after(name, head(), newest == null ? 0 : newest.view());
     }
 
     /** The number of the last recovery before the head was certified. */

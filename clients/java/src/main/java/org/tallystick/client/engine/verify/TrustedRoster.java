@@ -17,7 +17,6 @@ import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.ProofCache;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.Verifier;
-import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.roster.Roster;
 
 /** The keys that every proof is checked against. They change only by a proven change of a seat, or when a group is added. */
@@ -105,21 +104,21 @@ public final class TrustedRoster {
     /** Checks that a range is part of its partition's log, wherever it starts. */
     public VerifiedRange verify(CertifiedRange range) throws InvalidProofException {
         verifier.verify(range);
-        return new VerifiedRange(range, recoveryOf(range));
+        return new VerifiedRange(range, viewOf(range));
     }
 
-    /** The recovery in whose log a verified range is. */
-    long recoveryOf(CertifiedRange verified) throws InvalidProofException {
-        return recoveryOf(verifier.withoutNeedlessAnchor(verified));
+    /** The view that is proven to cover a verified range. The range is in the log of that view's recovery. */
+    long viewOf(CertifiedRange verified) throws InvalidProofException {
+        return viewOf(verifier.withoutNeedlessAnchor(verified));
     }
 
-    long recoveryOf(CertifiedHeader verified) throws InvalidProofException {
-        return recoveryOf(verifier.withoutNeedlessAnchor(verified));
+    long viewOf(CertifiedHeader verified) throws InvalidProofException {
+        return viewOf(verifier.withoutNeedlessAnchor(verified));
     }
 
     /** A certificate that rests on an anchor does not prove its own view. */
-    private static long recoveryOf(QuorumProof certificate) {
-        return LeaderSchedule.recoveryOf(certificate.anchorLeaf().view());
+    private static long viewOf(QuorumProof certificate) {
+        return certificate.anchorLeaf().view();
     }
 
     /** What two sets of votes for one height prove against their signers, if anything. */

@@ -13,11 +13,11 @@ import org.tallystick.ledger.proof.SliceProof;
 /** Linked batches whose certificate has been checked. */
 public final class VerifiedRange {
     private final CertifiedRange range;
-    private final long recovery;
+    private final long view;
 
-    VerifiedRange(CertifiedRange range, long recovery) {
+    VerifiedRange(CertifiedRange range, long view) {
         this.range = range;
-        this.recovery = recovery;
+        this.view = view;
     }
 
     public List<Batch> batches() {
@@ -28,9 +28,9 @@ public final class VerifiedRange {
         return range.certificate();
     }
 
-    /** The number of the last recovery before its certificate, or the anchor on which that rests, was made, or 0. */
-    long recovery() {
-        return recovery;
+    /** That of its certificate, or of the anchor on which that rests. */
+    long view() {
+        return view;
     }
 
     public boolean firstBatchHolds(long offset) {

@@ -18,7 +18,6 @@ import org.tallystick.client.model.LogSpan;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.Position;
 import org.tallystick.client.model.Start;
-import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
@@ -90,7 +89,6 @@ class ReadingAfterALossTest {
     }
 
     @Test
-    @KnownBug("NEW-SIM-8")
     void aLostPositionIsNoticedThoughTheNewLogIsTrimmedAtThatVeryOffset() {
         exchange.write(FIRST_ID, "lost", "lost too");
         Position saved = Position.after(FIRST, last().last().head());

@@ -70,8 +70,8 @@ class ReadingHistoryTest {
         return new Position(
                 FIRST,
                 real.nextOffset(),
-                new ChainHead(
-                        FIRST_ID, head.height(), head.nextOffset(), head.timeMillis(), 0, new Digest(1, 2, 3, 4)));
+                new ChainHead(FIRST_ID, head.height(), head.nextOffset(), head.timeMillis(), 0, new Digest(1, 2, 3, 4)),
+                real.view());
     }
 
     @Test

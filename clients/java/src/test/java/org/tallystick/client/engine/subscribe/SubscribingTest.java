@@ -132,7 +132,7 @@ class SubscribingTest {
         ChainHead real = exchange.log.of(FIRST_ID).get(0).first().head();
         var other = new ChainHead(FIRST_ID, 1, 3, real.timeMillis(), 0, new Digest(1, 2, 3, 4));
 
-        subscriber.seek(FIRST, new Position(FIRST, 2, other));
+        subscriber.seek(FIRST, new Position(FIRST, 2, other, 0));
         exchange.runFor(100);
 
         assertThat(app.errors).extracting(ClientException::failure).containsExactly(Failure.DIVERGED);
