@@ -234,7 +234,8 @@ public final class Cursor {
     /** @throws ClientException if a recovery has given up the last batch verified. The new log may never grow long enough to show that. */
     public void checkNothingReadIsLost() {
         checkJumps();
-        if (head != null && isLost(lastRecovery, head)) {
+        // The head goes by its own proof. A lost batch can follow a kept one that was shown with a later recovery's.
+        if (head != null && isLost(LeaderSchedule.recoveryOf(view), head)) {
             throw diverged(positionAfter(head));
         }
     }
