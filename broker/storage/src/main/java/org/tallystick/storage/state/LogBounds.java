@@ -16,7 +16,7 @@ import org.tallystick.ledger.proof.LogStart;
  * @param start the trim point
  * @param skippedTo the height of the last jump to a peer's trim point, or 0
  * @param checkpointHeight of the latest checkpoint that names this trim point, or 0
- * @param peersCheckpoint stands in for that after a jump, until the log has caught up with it
+ * @param peersCheckpoint stands in for that after a jump, until the log has caught up with it, or has outlived it
  */
 public record LogBounds(
         ChainHead start,
@@ -40,8 +40,12 @@ public record LogBounds(
 
     LogBounds after(Batch batch) {
         Checkpoint checkpoint = batch.checkpoint();
+        // Times never fall along a chain. So a lower checkpoint with a later time shows that a recovery has lost the
+        // peer's.
         boolean isOlderThanKnown = peersCheckpoint != null
-                && batch.height() < peersCheckpoint.batch().header().height();
+                && batch.height() < peersCheckpoint.batch().header().height()
+                && batch.header().timeMillis()
+                        <= peersCheckpoint.batch().header().timeMillis();
         return checkpoint == null || isOlderThanKnown || checkpoint.start().height() < start.height()
                 ? new LogBounds(start, batch.head(), skippedTo, checkpointHeight, peersCheckpoint)
                 : new LogBounds(checkpoint.start().head(), batch.head(), skippedTo, batch.height(), null);
