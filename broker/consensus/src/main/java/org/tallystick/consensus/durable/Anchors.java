@@ -63,7 +63,7 @@ public final class Anchors {
     }
 
     /**
-     * Null if none is needed, or if no checkpoint covers the batch yet.
+     * Null if none is needed, or if no checkpoint can be one yet.
      *
      * @param header that of the certified batch, or of an earlier one
      */
@@ -76,12 +76,22 @@ public final class Anchors {
         long height = certificate.leaf().height();
         return history.checkpoint(header.partition())
                 .filter(latest -> height <= latest.checkpoint().here().height())
+                .filter(latest -> mayAnchor(latest.batch().certificate(), certificate))
                 .flatMap(latest -> history.proveHistory(
                                 header.partition(),
                                 height,
                                 latest.checkpoint().here().height())
                         .map(path -> new Anchor(path, latest)))
                 .orElse(null);
+    }
+
+    /**
+     * A liar may have handed this node either certificate: one with a view that thieves have named, or a trim point's with an anchor of its
+     * own. Without an anchor the proof is merely too old, whereas with a false one the node would pass for a liar.
+     */
+    private static boolean mayAnchor(QuorumProof ofCheckpoint, QuorumProof certificate) {
+        return ofCheckpoint.anchor() == null
+                && certificate.leaf().view() <= ofCheckpoint.leaf().view();
     }
 
     /** Without checking a signature: a node that has had one key since the batch's epoch has signed with that. */

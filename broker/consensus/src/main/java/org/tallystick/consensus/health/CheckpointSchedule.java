@@ -10,7 +10,11 @@ import org.tallystick.consensus.env.Environment;
 import org.tallystick.consensus.env.Timings;
 import org.tallystick.consensus.message.CheckpointsWanted;
 import org.tallystick.consensus.rules.Chain;
+import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.RowRemoval;
+import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.proof.QuorumProof;
 
 /** Finds the partitions whose checkpoint is due, so that their leader proposes it and their timer runs for it. */
 public final class CheckpointSchedule {
@@ -63,6 +67,24 @@ public final class CheckpointSchedule {
     public void onAbandoned(Partition partition) {
         PartitionTimes times = timeout.timesOf(partition);
         times.abandonedAt = times.abandonedAt == Clock.NEVER ? env.now() : times.abandonedAt;
+    }
+
+    /**
+     * Views never fall along a log, so if they do here, thieves of retired keys have named the earlier one. Only a checkpoint of that
+     * view or a later one can anchor it, and until there is one this node cannot serve its batches (P5).
+     */
+    public void onProof(Partition partition, QuorumProof proof, List<Batch> batches) {
+        PartitionTimes times = timeout.timesOf(partition);
+        Leaf leaf = proof.leaf();
+        if (proof.phase() != Phase.ATTEST || leaf.height() <= partition.certifiedHeight() || batches.isEmpty()) {
+            return;
+        }
+        if (leaf.view() < times.anchoredView) {
+            times.wantedMillis =
+                    Math.max(times.wantedMillis, batches.getLast().header().timeMillis() + 1);
+        } else if (proof.anchor() != null) {
+            times.anchoredView = leaf.view();
+        }
     }
 
     private void wantIfAbandoned(Partition partition, PartitionTimes times) {
