@@ -200,7 +200,7 @@ public final class Replica {
         abandoned = new AbandonedBatches(env, core, timeout);
         recoveryBases = new RecoveryBaseFetcher(env, peers);
         summaries = new SummaryFetcher(env, core, peers);
-        governanceFetcher = seat.ordersGovernance() ? null : new GovernanceFetcher(env, core, peers, disk);
+        governanceFetcher = seat.ordersGovernance() ? null : new GovernanceFetcher(env, core, peers, pacemaker, disk);
 
         core.restore(recovered);
         followCatalog(partitions.all());

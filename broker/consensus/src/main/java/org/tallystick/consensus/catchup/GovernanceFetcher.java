@@ -4,7 +4,9 @@ import java.util.List;
 import java.util.Optional;
 import org.tallystick.consensus.core.Core;
 import org.tallystick.consensus.env.Environment;
+import org.tallystick.consensus.env.Timings;
 import org.tallystick.consensus.health.DiskState;
+import org.tallystick.consensus.health.Pacemaker;
 import org.tallystick.consensus.health.Peer;
 import org.tallystick.consensus.health.Peers;
 import org.tallystick.consensus.message.Height;
@@ -38,20 +40,28 @@ public final class GovernanceFetcher {
      */
     private static final int STEPS_FOR_OTHERS_TO_OFFER = 10;
 
+    /** For so many steps nothing but the governance log must keep a node from being current, before it takes one member's word for it. */
+    private static final int STEPS_UNTIL_STUCK = 300;
+
     private final GovernanceOffers offers = new GovernanceOffers();
     private final Environment env;
     private final Core core;
     private final Peers peers;
+    private final Pacemaker pacemaker;
     private final DiskState disk;
     private long steps;
     /** The last step at which the log grew, or nothing was on offer. */
     private long settledAtStep;
 
+    /** The steps in a row in which only the governance log has kept it from being current. */
+    private long stepsHeldBack;
+
     private long askedOthersAtStep = -1;
     private boolean startedEmpty;
     private boolean hasNotedARival;
 
-    public GovernanceFetcher(Environment env, Core core, Peers peers, DiskState disk) {
+    public GovernanceFetcher(Environment env, Core core, Peers peers, Pacemaker pacemaker, DiskState disk) {
+        this.pacemaker = pacemaker;
         this.env = env;
         this.core = core;
         this.peers = peers;
@@ -62,6 +72,7 @@ public final class GovernanceFetcher {
     public void step() {
         startedEmpty |= core.partitions().governanceHeight() == 0;
         steps++;
+        stepsHeldBack = peers.lacksOnlyGovernance() ? stepsHeldBack + 1 : 0;
         takeOffers();
         long height = core.partitions().governanceHeight();
         List<Peer> others = peers.others();
@@ -130,7 +141,7 @@ public final class GovernanceFetcher {
     private void takeOffers() {
         settledAtStep = offers.isEmpty() ? steps : settledAtStep;
         if (!offers.isEmpty() && !disk.isBehind()) {
-            offers.heldByMoreThan(env.seat().maxFaulty()).or(this::newOffer).ifPresent(range -> {
+            offers.heldByMoreThan(env.seat().maxFaulty()).or(this::loneOffer).ifPresent(range -> {
                 core.onGovernanceRange(range);
                 offers.keepThoseThatContinue(core.partitions().catalog().head());
                 settledAtStep = steps;
@@ -142,11 +153,22 @@ public final class GovernanceFetcher {
      * A batch is new if it is dated within the clocks' tolerance, so it was prepared in the last 90 s. A recovery collects this group's
      * copies of the log later than that, and those will therefore have the batch.
      */
-    private Optional<CertifiedRange> newOffer() {
+    private Optional<CertifiedRange> loneOffer() {
+        if (steps - settledAtStep <= STEPS_FOR_OTHERS_TO_OFFER) {
+            return Optional.empty();
+        }
         long toleranceMillis = env.tuning().clockToleranceMillis();
-        return steps - settledAtStep > STEPS_FOR_OTHERS_TO_OFFER
-                ? offers.unrivalledBetween(env.wallMillis() - toleranceMillis, env.wallMillis() + toleranceMillis)
-                : Optional.empty();
+        return isStuck()
+                ? offers.unrivalledBetween(0, Long.MAX_VALUE)
+                : offers.unrivalledBetween(env.wallMillis() - toleranceMillis, env.wallMillis() + toleranceMillis);
+    }
+
+    /**
+     * The few nodes that hold a batch refuse proposals which do not name it, and the others cannot catch up with them. If the group needs
+     * them, it stands still until the batch is taken, however old that is (P8). If only liars hold it, the honest members go on without.
+     */
+    private boolean isStuck() {
+        return stepsHeldBack > STEPS_UNTIL_STUCK || env.since(pacemaker.stalledAt()) < Timings.SILENCE_MICROS;
     }
 
     private void noteIfRival(CertifiedRange range) {

@@ -30,6 +30,8 @@ public final class Pacemaker {
     /** The members that were unfit at the last tick. */
     private long unfit;
 
+    private long stalledAt = Clock.NEVER;
+
     /** @param oldestSliceSince since when the oldest slice that could be logged has waited, or NEVER */
     public Pacemaker(
             Environment env,
@@ -224,10 +226,19 @@ public final class Pacemaker {
             timeout.extendRenewals();
         }
         times.onNewView(env, leaderFailed);
+        stalledAt = leaderFailed && times.leadersLeft > 2 * env.seat().size() ? env.now() : stalledAt;
         if (cause == CoreListener.Cause.RECOVERY) {
             // Like a view that was found on the disk, it may be renewed at once.
             times.viewEnteredAt = Clock.NEVER;
         }
+    }
+
+    /**
+     * When a partition last left a leader after two whole rounds of them had failed with the same work. Liars cannot bring that about while
+     * a quorum of honest members agrees and is in touch.
+     */
+    public long stalledAt() {
+        return stalledAt;
     }
 
     /**

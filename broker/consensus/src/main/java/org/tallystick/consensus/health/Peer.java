@@ -7,6 +7,7 @@ import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Timings;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.Height;
+import org.tallystick.ledger.governance.Catalog;
 
 /** What this replica knows of one other node. */
 public final class Peer {
@@ -139,6 +140,10 @@ public final class Peer {
 
     boolean isCaughtUpWith() {
         return head != null && head.isEmpty();
+    }
+
+    boolean isCaughtUpWithButForGovernance() {
+        return head != null && head.stream().allMatch(height -> height.partition() == Catalog.GOVERNANCE_PARTITION);
     }
 
     /** After a silence or a restart, nothing that it said before describes it. */

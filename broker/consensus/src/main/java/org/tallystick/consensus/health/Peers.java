@@ -71,6 +71,15 @@ public final class Peers {
         return byHeights == Standing.CURRENT;
     }
 
+    /** True if it is not caught up, and would be if it had as much of the governance log as its peers. */
+    public boolean lacksOnlyGovernance() {
+        long matched = others.stream()
+                .filter(peer -> isAlive(peer.member) && !peer.missesThisNode)
+                .filter(Peer::isCaughtUpWithButForGovernance)
+                .count();
+        return !isCaughtUp() && 1 + matched >= env.seat().quorum();
+    }
+
     public void onHeard(Peer peer) {
         if (!isAlive(peer.member)) {
             peer.loseTouch(env.now());

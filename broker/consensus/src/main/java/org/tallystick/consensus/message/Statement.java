@@ -104,6 +104,11 @@ public sealed interface Statement extends Encodable {
             return ((long) keyEpoch << RANGE_BITS) + Math.clamp(wallMillis, 0, LATEST_MILLIS) * 1000;
         }
 
+        /** The time that a counter from {@link #counterAt} stands for. */
+        public static long millisOf(long counter) {
+            return counter % (1L << RANGE_BITS) / 1000;
+        }
+
         /**
          * The later range of starts comes first, and then the higher counter. A recovery excuses a start that does not know of it,
          * so that start's envelope must not take the place of a vote in the recovery's views (P7).

@@ -36,6 +36,9 @@ public final class NodeRecovery {
     /** @param partitions how many hold any batch */
     public record Reported(Digest hash, int partitions, int epoch) {}
 
+    /** The age up to which a decision counts as new, and the 30 s by which two clocks may differ. */
+    private static final long COPY_DELAY_MILLIS = 120_000;
+
     private final NodeConfig config;
     private final Seat seat;
     private final RecoveryFolder folder;
@@ -83,6 +86,7 @@ public final class NodeRecovery {
     public long supply() throws IOException {
         return onStoppedNode(replica -> {
             if (isOfAnotherGroup()) {
+                waitUntilLostDecisionsAreOld();
                 return Files.size(folder.write(
                         seat.member(), RecoveryFolder.Kind.GOVERNANCE, out -> replica.supplyGovernance(out::accept)));
             }
@@ -104,6 +108,29 @@ public final class NodeRecovery {
             return Files.size(folder.write(
                     seat.member(), RecoveryFolder.Kind.BATCHES, out -> replica.supply(planner, out::accept)));
         });
+    }
+
+    /**
+     * A running node takes a decision on one member's word for up to 90 s after it was made. If it could do so after its copy, a liar
+     * could give it one that the plan then loses (P8).
+     */
+    private void waitUntilLostDecisionsAreOld() throws IOException {
+        long waitMillis = Math.clamp(
+                folder.timeOfReport(seat.member())
+                        .map(reported -> reported + COPY_DELAY_MILLIS - System.currentTimeMillis())
+                        .orElse(COPY_DELAY_MILLIS),
+                0,
+                COPY_DELAY_MILLIS);
+        if (waitMillis > 0) {
+            notes.accept("Waiting " + Math.ceilDiv(waitMillis, 1000)
+                    + " s, until your member's report is two minutes old. Leave this node stopped meanwhile.");
+            try {
+                Thread.sleep(waitMillis);
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new ConfigException("Nothing was done, because the wait was interrupted.", e);
+            }
+        }
     }
 
     public Enacted enact() throws IOException {

@@ -28,6 +28,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.tallystick.config.ConfigException;
 import org.tallystick.consensus.message.RecoveryBases;
+import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.recovery.NodeReport;
 import org.tallystick.consensus.recovery.RecoveryPlanner;
 import org.tallystick.ledger.codec.ByteReader;
@@ -170,6 +171,18 @@ public final class RecoveryFolder {
         var found = new ArrayList<NodeReport.WithSignature>();
         var _ = read(member, Kind.REPORT, NodeReport.WithSignature::read, found::add);
         return found.stream().findFirst().map(NodeReport.WithSignature::report);
+    }
+
+    /** When the member's node made its report, or later. Empty unless that is valid. */
+    Optional<Long> timeOfReport(int member) throws IOException {
+        var found = new ArrayList<Long>();
+        var _ = read(member, Kind.REPORT, NodeReport.WithSignature::read, signed -> {
+            NodeReport report = signed.report();
+            check(report.group() < roster.groups().size(), "it is of no group");
+            new RecoveryPlanner(roster, report.group(), report.number()).addReport(member, signed);
+            found.add(Statement.Progress.millisOf(report.counter()));
+        });
+        return found.stream().findFirst();
     }
 
     /**

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -53,6 +54,7 @@ class OtherGroupsAfterALossOfGovernanceTest {
         for (int member = 0; member < MEMBERS; member++) {
             exchange.node(member).kill();
         }
+        Instant beforeTheReports = Instant.now();
         for (int member = 0; member < MEMBERS; member++) {
             Files.move(files.dataFolder(member), folder.resolve("lost-" + member));
             Files.move(folder.resolve("backup-" + member), files.dataFolder(member));
@@ -68,6 +70,9 @@ class OtherGroupsAfterALossOfGovernanceTest {
             tally("recover supply " + files.configFile(member, 1) + " recovery")
                     .finish()
                     .succeeded();
+            assertThat(Instant.now())
+                    .as("no copy is made while a lost decision could pass for a new one")
+                    .isAfter(beforeTheReports.plusSeconds(120));
         }
         for (int member = 0; member < MEMBERS; member++) {
             tally("recover sign recovery --roster exchange/roster.json --authority " + files.authorityFile(member))
