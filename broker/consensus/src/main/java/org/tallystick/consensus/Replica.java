@@ -649,7 +649,6 @@ public final class Replica {
         @Override
         public void onProof(Partition partition, QuorumProof proof, List<Batch> batches) {
             lateness.onProof(partition, proof.leaf());
-            checkpointSchedule.onProof(partition, proof, batches);
             evidence.onProof(partition, proof, batches);
         }
 

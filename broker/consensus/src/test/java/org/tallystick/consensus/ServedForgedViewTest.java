@@ -21,7 +21,6 @@ import org.tallystick.consensus.message.RecoveryBases;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.recovery.RecoveryPlanner;
 import org.tallystick.consensus.recovery.SuppliedRange;
-import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.crypto.InclusionProof;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.proof.Anchor;
@@ -65,7 +64,6 @@ class ServedForgedViewTest {
     }
 
     @Test
-    @KnownBug("NEW-CORE-33")
     void evenIfItRestartsFirst() {
         feedTheVictim();
         exchange.runFor(SECOND);

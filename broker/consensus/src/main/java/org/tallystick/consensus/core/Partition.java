@@ -528,6 +528,10 @@ public final class Partition {
         return chain.certifiedHeight();
     }
 
+    public boolean isLockedBelowItsHead() {
+        return lockHeight > 0 && lockHeight < certifiedHeight();
+    }
+
     long committedHeight() {
         return committedHeight;
     }

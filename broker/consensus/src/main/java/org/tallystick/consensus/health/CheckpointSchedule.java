@@ -10,11 +10,7 @@ import org.tallystick.consensus.env.Environment;
 import org.tallystick.consensus.env.Timings;
 import org.tallystick.consensus.message.CheckpointsWanted;
 import org.tallystick.consensus.rules.Chain;
-import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.RowRemoval;
-import org.tallystick.ledger.proof.Leaf;
-import org.tallystick.ledger.proof.Phase;
-import org.tallystick.ledger.proof.QuorumProof;
 
 /** Finds the partitions whose checkpoint is due, so that their leader proposes it and their timer runs for it. */
 public final class CheckpointSchedule {
@@ -70,28 +66,14 @@ public final class CheckpointSchedule {
     }
 
     /**
-     * Views never fall along a log, so if they do here, thieves of retired keys have named the earlier one. Only a checkpoint of that
-     * view or a later one can anchor it, and until there is one this node cannot serve its batches (P5).
+     * Views never fall along a log. So a lock below the head has a view that thieves of retired keys have named. Only a checkpoint of
+     * that view or a later one can anchor it, and until there is one this node cannot serve that batch (P5).
      */
-    public void onProof(Partition partition, QuorumProof proof, List<Batch> batches) {
-        PartitionTimes times = timeout.timesOf(partition);
-        Leaf leaf = proof.leaf();
-        if (proof.phase() != Phase.ATTEST || leaf.height() <= partition.certifiedHeight() || batches.isEmpty()) {
-            return;
-        }
-        if (leaf.view() < times.anchoredView) {
-            times.wantedMillis =
-                    Math.max(times.wantedMillis, batches.getLast().header().timeMillis() + 1);
-        } else if (proof.anchor() != null) {
-            times.anchoredView = leaf.view();
-        }
-    }
-
-    private void wantIfAbandoned(Partition partition, PartitionTimes times) {
+    private void wantForItself(Partition partition, PartitionTimes times) {
         long lastMillis = partition.chain.lastCheckpointMillis();
-        if (times.abandonedAt != Clock.NEVER
-                && env.since(times.abandonedAt) > Timings.LONGEST_DELAY_MICROS
-                && times.wantedMillis <= lastMillis) {
+        boolean hasAbandoned =
+                times.abandonedAt != Clock.NEVER && env.since(times.abandonedAt) > Timings.LONGEST_DELAY_MICROS;
+        if ((hasAbandoned || partition.isLockedBelowItsHead()) && times.wantedMillis <= lastMillis) {
             // A liar may have dated the last one ahead.
             times.wantedMillis = Math.max(env.wallMillis(), lastMillis + 1);
         }
@@ -134,7 +116,7 @@ public final class CheckpointSchedule {
             cursor = (cursor + 1) % all.size();
             Partition partition = all.get(cursor);
             PartitionTimes times = timeout.timesOf(partition);
-            wantIfAbandoned(partition, times);
+            wantForItself(partition, times);
             boolean isDue = mayBeDue(partition, partitions.governanceHeightToPropose());
             boolean wasDue = times.checkpointDueSince != Clock.NEVER;
             if (isDue != wasDue) {

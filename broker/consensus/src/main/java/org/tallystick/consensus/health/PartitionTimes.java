@@ -47,9 +47,6 @@ public final class PartitionTimes {
     /** When this replica first let go of a batch since the last certificate, or NEVER. */
     long abandonedAt = Clock.NEVER;
 
-    /** The highest view of any anchored certificate that it has been given since this start. */
-    long anchoredView;
-
     /** The leaders in a row that have been replaced with blame, and left work waiting. */
     int leadersLeft;
 
