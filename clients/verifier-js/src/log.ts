@@ -9,6 +9,7 @@ const MOST_RECORDS = 4096;
 const MOST_SLICES = 4096;
 const MOST_RECOVERIES = 1000;
 const MOST_ENDED_ROWS = 31;
+const MOST_ENDINGS = 4;
 const MOST_LISTED_CREDENTIALS = 16;
 const MOST_BATCH_BYTES = 2_097_152;
 
@@ -178,16 +179,22 @@ function readSnapshot(reader: Reader) {
   return { height, historyRoot };
 }
 
+function readEndedIds(reader: Reader): void {
+  reader.u64(); // the last expiry
+  reader.u64(); // the number of instances
+  reader.list(0, MOST_LISTED_CREDENTIALS, () => reader.u32());
+  const filter = reader.bytes();
+  must(filter.length <= 64 && filter.at(-1) !== 0, "a checkpoint's filter is too long, or ends in a zero");
+}
+
 function readEndedRows(reader: Reader): void {
   reader.u8(); // the member
-  reader.u64(); // the governance height
-  reader.hash(); // and its chain hash
-  reader.times(2, () => {
-    reader.u64(); // the last expiry
-    reader.list(0, MOST_LISTED_CREDENTIALS, () => reader.u32());
-    const filter = reader.bytes();
-    must(filter.length <= 64 && filter.at(-1) !== 0, "a checkpoint's filter is too long, or ends in a zero");
+  reader.list(0, MOST_ENDINGS, () => {
+    reader.u64(); // the governance height
+    reader.hash(); // and its chain hash
+    readEndedIds(reader);
   });
+  readEndedIds(reader); // those that are barred
 }
 
 export function readCheckpoint(reader: Reader): Checkpoint {

@@ -56,7 +56,7 @@ class EndedRowsTest {
         var shuffled = new ArrayList<>(keys);
         Collections.shuffle(shuffled, random);
         assertThat(all).isEqualTo(lose(shuffled));
-        assertThat(all.encode().length).isLessThanOrEqualTo(137);
+        assertThat(all.encode().length).isLessThanOrEqualTo(157);
     }
 
     @Test
@@ -71,6 +71,42 @@ class EndedRowsTest {
         EndedRows all = lose(keys(1000, 5000));
 
         assertThat(keys(1000, 5001)).noneMatch(key -> all.bars(key, AFTER));
+    }
+
+    @Test
+    void norANamedIdIfAllWereOfTheKindThatExpires() {
+        EndedRows all = lose(keys(1000, 5000));
+
+        assertThat(keys(1000, NAMED)).noneMatch(key -> all.bars(key, AFTER));
+    }
+
+    @Test
+    void norAHigherInstanceOfTheSameCredential() {
+        assertThat(ended.bars(new RowKey(desk.name(), desk.signer(), ~1L, 0, 0), AFTER))
+                .isFalse();
+    }
+
+    /** Each of 200 governance batches ends one credential. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 3, 4, 200})
+    void aLossBarsAllThatItLostAndUpToThreeDecisionsBarNothingElse(int lost) {
+        List<RowKey> keys = keys(200, NAMED);
+        var removals = new ArrayList<EndedRows>();
+        keys.forEach(key -> removals.add(EndedRows.of(key, removals.size() + 1, LOST)));
+        EndedRows all = together(removals);
+        Collections.shuffle(removals, random);
+        assertThat(together(removals)).isEqualTo(all);
+        assertThat(all.encode().length).isLessThanOrEqualTo(4 * 128 + 93);
+
+        int kept = keys.size() - lost;
+        EndedRows.Decisions log = (height, hash) -> hash.equals(height <= kept ? LOST : KEPT);
+        for (EndedRows rows : List.of(all, all.followedBy(EndedRows.of(gateway, 201, KEPT), log))) {
+            assertThat(keys.subList(kept, keys.size())).allMatch(key -> rows.bars(key, log));
+            if (lost < EndedRows.MOST_ENDINGS) {
+                assertThat(keys.subList(0, kept)).noneMatch(key -> rows.bars(key, log));
+                assertThat(keys(1000, NAMED)).noneMatch(key -> rows.bars(key, log));
+            }
+        }
     }
 
     @Test
@@ -90,8 +126,11 @@ class EndedRowsTest {
     }
 
     private static EndedRows lose(List<RowKey> keys) {
-        return keys.stream()
-                .map(key -> EndedRows.of(key, 5, LOST))
+        return together(keys.stream().map(key -> EndedRows.of(key, 5, LOST)).toList());
+    }
+
+    private static EndedRows together(List<EndedRows> removals) {
+        return removals.stream()
                 .reduce((earlier, later) -> earlier.followedBy(later, BEFORE))
                 .orElseThrow();
     }
