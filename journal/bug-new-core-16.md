@@ -1,6 +1,6 @@
 # NEW-CORE-16: after a lost trim, nodes disagreed about every checkpoint
 
-**How it showed.** In a test, written for the sibling that [REC-3](bug-rec-3.md) left. A recovery lost a checkpoint that had trimmed a topic to its size limit. Two honest backups held all of the kept log. A liar supplied the lost trim point, with one kept batch
+**How it showed.** The fourth reading of the core found it, in a test written for the sibling that [REC-3](bug-rec-3.md) left. A recovery lost a checkpoint that had trimmed a topic to its size limit. Two honest backups held all of the kept log. A liar supplied the lost trim point, with one kept batch
 after it, and the three empty nodes took their logs up there. Small messages were then still logged, with changes of leader in between, but no checkpoint was.
 
 **Cause.** The next checkpoint is computed from a node's own trim point and the marks above it. A node that has jumped agrees with the others once it has reached the checkpoint that proves its jump, and here it never does.
@@ -14,7 +14,7 @@ It still votes for the checkpoint from its own trim point too. Otherwise a liar 
 
 **What remains.** Nodes that have jumped do not get the older batches back, so only the others serve those. Until the log is trimmed that far their stores also have only the lost checkpoint to show, so readers and anchors rely on the others too. By reading, honest nodes that have all jumped, to different lost points, can still be split by a liar that holds more than any of them, until the log has been trimmed that far.
 
-**Siblings.** [NEW-CORE-26](bug-new-core-26.md) and NEW-CORE-31, the store's, which `LostTrimProofTest` shows too.
+**Siblings.** [NEW-CORE-26](bug-new-core-26.md) and [NEW-CORE-31](bug-new-core-31.md), the store's, which `LostTrimProofTest` shows too.
 
 **Tests.** `LostTrimPointTest`: the first case, a restart, a peer whose log is trimmed too, and a group in which every honest node has jumped. They run in memory. `LostTrimProofTest#theSummaryLacksMarksUntilThen` covers the store.
 

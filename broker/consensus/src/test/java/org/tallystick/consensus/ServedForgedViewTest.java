@@ -2,6 +2,7 @@ package org.tallystick.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.tallystick.consensus.LeakedKeys.GROUP;
 import static org.tallystick.consensus.LeakedKeys.HOME;
 import static org.tallystick.consensus.LeakedKeys.PARTITION;
@@ -82,6 +83,24 @@ class ServedForgedViewTest {
 
         assertThatCode(() -> firstRangeOfTheVictim(CertifiedCheckpoint.of(checkpoint, 0)))
                 .doesNotThrowAnyException();
+    }
+
+    /** It is the proof of a jump, and a recovery has lost it. The new log is as long, but has not been trimmed that far. */
+    @Test
+    void norIsOneOfAnotherBranch() {
+        var lost = new LeakedKeys();
+        for (LeakedKeys branch : List.of(lost, rig)) {
+            branch.publish(0);
+            branch.exchange.runFor(branch == lost ? SECOND : 2 * SECOND);
+            branch.publish(1);
+            branch.retireThreeKeys();
+        }
+        CertifiedRange served =
+                firstRangeOfTheVictim(CertifiedCheckpoint.of(lost.log().getLast(), 0));
+
+        assertThatExceptionOfType(InvalidProofException.class)
+                .isThrownBy(() -> new Verifier(exchange.roster, new ProofCache(64)).verify(served))
+                .matches(InvalidProofException::isOutdated, "is too old, and not false");
     }
 
     private void assertThatItServesTheFirstBatchInTime() {

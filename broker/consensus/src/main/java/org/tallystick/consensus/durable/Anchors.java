@@ -81,6 +81,9 @@ public final class Anchors {
                                 header.partition(),
                                 height,
                                 latest.checkpoint().here().height())
+                        // After a jump the checkpoint is a peer's, and a recovery may have lost it.
+                        .filter(path -> path.rootFrom(certificate.leaf().batchHash())
+                                .equals(latest.checkpoint().here().historyRoot()))
                         .map(path -> new Anchor(path, latest)))
                 .orElse(null);
     }
