@@ -10,12 +10,16 @@
 
 **Fix.** It asks for that when the member in use names a recovery, and takes it from every quorum's answers about the end. `GovernanceLog` then refuses lost ranges, and a log that holds one is read again.
 
-**What remains, and is open.** A look-up that succeeds asks no quorum. So a lying home that denies the recovery can still show a lost topic, and so can a following group that is on the lost branch. A liar can hide a deletion in just the same way.
-No look-up can rule that out and still answer from one member alone, as P5 has it do. Asking the others first would narrow it, at several handshakes for every client, and has not been built.
-`norShowItToALookUp` is marked as a known bug. Nothing is logged in the wrong place, since no partition ID is given out twice, and a message to such a topic now fails: [NEW-CLIENT-9](bug-new-client-9.md).
+**The look-up.** That left a look-up that succeeds, which asked no quorum. So a lying home that denied the recovery could still show a lost topic, and so could a following group on the lost branch, or the client's own memory.
+Now `topic`, a subscriber's start and every query confirm the topic with `LostDecisionsCheck`. It pings group 0 until a quorum knows of no later recovery than f + 1 members name. If there has been one, it learns what that kept, tells every reader of the log, and looks again.
+A quorum has enacted the recovery and shares an honest member with the quorum that answers, so that finds it. A publisher's own look-up does without: no partition ID is given out twice, and a message to a lost topic fails ([NEW-CLIENT-9](bug-new-client-9.md)).
+
+**Without a quorum no fix is possible.** Take two runs in which a new client reaches only member A. In the first, A is honest, the topic exists and there has been no recovery. In the second, a recovery has lost the topic, and A is a liar that sends the same bytes as in the first.
+It can, since all of them were signed before the recovery. The client cannot tell the runs apart. P5 has it find the topic and read in the first, so it does in the second. That is the stale answer that P5 allows. It is not remembered as confirmed, and `listTopics` gives it with a mark.
 
 **Test.** `LostGovernanceFromAnotherMemberTest`, with one method for each way.
 
 **Cost.** After a recovery of group 0, a client's first reading asks every member once. Without f + 1 answers that takes up to 2 s, in each reading.
+A client that looks a topic up shakes hands with every member of group 0, whatever group the topic is in, and waits for the fifth answer. Without a quorum there a look-up takes up to 4 s more, or 6 s after a recovery, and those of the next 10 s do not wait.
 
 **Second reading.** By reading only, what was kept is believed only from f + 1 members, and outlives a fresh reading of the log. Nothing was found beyond what remains.

@@ -161,7 +161,7 @@ public final class ClientEngine {
 
     public CompletableFuture<Topic> topic(String name) {
         var result = new CompletableFuture<Topic>();
-        topics.find(
+        topics.findKept(
                 name,
                 routes.requestDeadline(),
                 topic -> {

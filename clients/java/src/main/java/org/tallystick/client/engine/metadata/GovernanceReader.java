@@ -15,6 +15,7 @@ import org.tallystick.client.engine.route.Route;
 import org.tallystick.client.engine.route.RouteUser;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.GovernanceLog;
+import org.tallystick.client.engine.verify.ProvenHead;
 import org.tallystick.client.engine.verify.TrustedRoster;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
@@ -214,6 +215,14 @@ public final class GovernanceReader implements RouteUser {
                     });
         }
         return isAskingWhatWasKept;
+    }
+
+    /** @param asked answers of group 0 */
+    void learnKept(ProvenHead asked) {
+        log.learnKept(asked);
+        if (isWaiting()) {
+            advance.request();
+        }
     }
 
     private void startAgainIfGivenUp() {

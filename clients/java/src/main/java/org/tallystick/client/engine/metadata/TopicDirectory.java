@@ -15,6 +15,7 @@ import org.tallystick.client.engine.metadata.GovernanceReader.Assurance;
 import org.tallystick.client.engine.route.Routes;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.LoggedRecord;
+import org.tallystick.client.engine.verify.ProvenHead;
 import org.tallystick.client.engine.verify.ReceiptFactory;
 import org.tallystick.client.engine.verify.TrustedRoster;
 import org.tallystick.client.model.ClientException;
@@ -28,8 +29,8 @@ import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.GroupTree;
 
 /**
- * Finds topics. Any group can prove that a topic exists, so clients spread their look-ups, and need
- * group 0 only to create topics or to learn that one does not exist.
+ * Finds topics. Any group can prove that a topic exists, so clients spread their look-ups, and need group 0 only to create topics
+ * or to learn that one does not exist. Readers also ask it, if it answers, whether a recovery has lost the topic since.
  */
 public final class TopicDirectory {
 
@@ -48,11 +49,20 @@ public final class TopicDirectory {
     /** The first partitions of topics that a recovery has lost. A new topic may take such a one's name, so that is looked up again. */
     private final Set<Integer> lost = new HashSet<>(0);
 
+    /** By its first partition, the last recovery as of which a quorum has shown a topic not to be lost. */
+    private final Map<Integer, Integer> confirmed = new HashMap<>(2);
+
+    private final LostDecisionsCheck lossCheck;
+    /** The answers that show what the last recovery kept of the governance log, if that check has found one. */
+    private @Nullable ProvenHead kept;
+
     private final Set<String> renewing = new HashSet<>(2);
 
     private final Map<Integer, GovernanceReader> followers = new TreeMap<>();
     /** The following group that is asked first: drawn at random, and then the last that has helped. 0 until it is drawn. */
     private int firstFollower;
+
+    private boolean isClosed;
 
     public TopicDirectory(Scheduler scheduler, TrustedRoster trusted, AppId app, Routes routes) {
         this.scheduler = scheduler;
@@ -61,11 +71,22 @@ public final class TopicDirectory {
         this.routes = routes;
         this.governance = new GovernanceReader(scheduler, trusted, app, routes.main(GroupTree.ROOT));
         this.denials = new DenialChecker(app, governance, this::onLost);
+        this.lossCheck = new LostDecisionsCheck(scheduler, trusted, routes.main(GroupTree.ROOT), this::learnKept);
         this.receipts = new ReceiptFactory(trusted);
     }
 
     public @Nullable Topic known(String name) {
         return used.get(name);
+    }
+
+    /** Null unless {@link #findKept} would answer without asking anybody. */
+    public @Nullable Topic knownToBeKept(String name) {
+        Topic topic = known(name, 0);
+        return topic != null && isConfirmed(topic) ? topic : null;
+    }
+
+    private boolean isConfirmed(Topic topic) {
+        return confirmed.getOrDefault(topic.firstPartition(), -1) == lossCheck.recovery() && !lossCheck.isOutdated();
     }
 
     public boolean isLost(Topic topic) {
@@ -93,14 +114,66 @@ public final class TopicDirectory {
         findProven(name, 0, deadlineMicros, found, failed);
     }
 
+    /**
+     * Like {@link #find}, but not a topic that a recovery has lost, if a quorum of group 0 answers. Otherwise the topic is found
+     * all the same (P5). A publisher can do without this, because a lost topic takes no message.
+     */
+    public void findKept(String name, long deadlineMicros, Consumer<Topic> found, Consumer<ClientException> failed) {
+        find(
+                name,
+                deadlineMicros,
+                topic -> {
+                    if (isConfirmed(topic)) {
+                        found.accept(topic);
+                    } else {
+                        confirm(topic, deadlineMicros, found, failed);
+                    }
+                },
+                failed);
+    }
+
+    private void confirm(Topic shown, long deadlineMicros, Consumer<Topic> found, Consumer<ClientException> failed) {
+        lossCheck.run(isSure -> {
+            int recovery = lossCheck.recovery();
+            Consumer<Topic> onKept = topic -> {
+                if (topic.firstPartition() != shown.firstPartition()) {
+                    lost.add(shown.firstPartition());
+                }
+                if (isSure) {
+                    confirmed.put(topic.firstPartition(), recovery);
+                }
+                found.accept(topic);
+            };
+            if (isClosed) {
+                failed.accept(ClientException.closed());
+            } else if (kept == null) {
+                onKept.accept(shown);
+            } else {
+                // Every reader now refuses the lost branch, and starts again if it has read that.
+                search(shown.name(), 0, deadlineMicros, onKept, failed);
+            }
+        });
+    }
+
+    private void learnKept(ProvenHead asked) {
+        kept = asked;
+        governance.learnKept(asked);
+        followers.values().forEach(follower -> follower.learnKept(asked));
+    }
+
     /** @param proofEpoch the earliest that the checkpoint may be of */
     private void findProven(
             String name, int proofEpoch, long deadlineMicros, Consumer<Topic> found, Consumer<ClientException> failed) {
         Topic known = known(name, proofEpoch);
         if (known != null) {
             scheduler.later(() -> found.accept(known));
-            return;
+        } else {
+            search(name, proofEpoch, deadlineMicros, found, failed);
         }
+    }
+
+    private void search(
+            String name, int proofEpoch, long deadlineMicros, Consumer<Topic> found, Consumer<ClientException> failed) {
         var search = new Search(name, proofEpoch, deadlineMicros, found, failed);
         if (trusted.roster().groups().size() == 1) {
             search.askRoot();
@@ -109,10 +182,10 @@ public final class TopicDirectory {
         }
     }
 
-    /** Like {@link #find}, for one partition and within the time that a request may take. */
+    /** Like {@link #findKept}, for one partition and within the time that a request may take. */
     public void locate(TopicPartition name, Consumer<Place> found, Consumer<ClientException> failed) {
         int index = name.partition();
-        find(
+        findKept(
                 name.topic(),
                 routes.requestDeadline(),
                 topic -> {
@@ -301,8 +374,13 @@ public final class TopicDirectory {
     }
 
     private GovernanceReader follower(int group) {
-        return followers.computeIfAbsent(
-                group, ignored -> new GovernanceReader(scheduler, trusted, app, routes.main(group)));
+        return followers.computeIfAbsent(group, ignored -> {
+            var reader = new GovernanceReader(scheduler, trusted, app, routes.main(group));
+            if (kept != null) {
+                reader.learnKept(kept);
+            }
+            return reader;
+        });
     }
 
     /** Remembers a topic of the verified catalog, with the proof that its receipts need. */
@@ -333,6 +411,7 @@ public final class TopicDirectory {
     }
 
     public void close() {
+        isClosed = true;
         denials.close();
         governance.failAll(ClientException.closed());
         followers.values().forEach(follower -> follower.failAll(ClientException.closed()));

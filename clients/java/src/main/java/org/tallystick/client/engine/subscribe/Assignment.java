@@ -3,9 +3,11 @@ package org.tallystick.client.engine.subscribe;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.verify.Cursor;
 import org.tallystick.client.model.Start;
+import org.tallystick.ledger.governance.Topic;
 
 /** One partition that a subscriber reads: its cursor, and the state of its subscription. */
 final class Assignment {
+    final Topic topic;
     final Cursor cursor;
     final Fetcher fetcher;
 
@@ -33,7 +35,8 @@ final class Assignment {
     /** The oldest proven batch that the member in use has yet to deliver, if a standby has proved one. */
     Fetcher.@Nullable Debt debt;
 
-    Assignment(Cursor cursor, Fetcher fetcher, Start start) {
+    Assignment(Topic topic, Cursor cursor, Fetcher fetcher, Start start) {
+        this.topic = topic;
         this.cursor = cursor;
         this.fetcher = fetcher;
         this.resumeAt = start;

@@ -59,6 +59,7 @@ public final class SubscriberEngine {
     private final MessageHandler handler;
     private final Map<Integer, Fetcher> fetchersByGroup = new TreeMap<>();
     private final Map<TopicPartition, Assignment> assignments = new HashMap<>();
+    private final Map<String, Topic> openedTopics = new HashMap<>(2);
     private final Set<TopicPartition> paused = new HashSet<>();
 
     /** Calls that wait for their topic to be found, so that they take effect in the order in which they were made. */
@@ -129,13 +130,15 @@ public final class SubscriberEngine {
     }
 
     private void withTopic(String name, Consumer<ClientException> onError, Consumer<Topic> action) {
-        Topic known = topics.known(name);
+        // A seek must end at once what is being read, so a topic that this subscriber has found is not looked up again.
+        Topic opened = openedTopics.get(name);
+        Topic known = opened != null && !topics.isLost(opened) ? opened : topics.knownToBeKept(name);
         if (known != null && !awaitingTopic.containsKey(name)) {
             action.accept(known);
             return;
         }
         awaitingTopic.computeIfAbsent(name, ignored -> new ArrayList<>()).add(action);
-        topics.find(
+        topics.findKept(
                 name,
                 Scheduler.NEVER,
                 topic -> {
@@ -162,11 +165,12 @@ public final class SubscriberEngine {
         var name = new TopicPartition(topic.name(), index);
         int partition = topic.partitionId(index);
         retire(name);
+        openedTopics.put(topic.name(), topic);
         Fetcher fetcher = fetchersByGroup.computeIfAbsent(
                 topic.groupOf(index),
                 group -> new Fetcher(scheduler, trusted, routes.takeForReading(group), forks, this));
         var cursor = new Cursor(trusted, name, partition, start, fetcher.recoveryCheck.known);
-        var assignment = new Assignment(cursor, fetcher, start);
+        var assignment = new Assignment(topic, cursor, fetcher, start);
         assignments.put(name, assignment);
         var fixed = new CompletableFuture<Void>();
         if (assignment.cursor.needsLandmark()) {
@@ -262,11 +266,7 @@ public final class SubscriberEngine {
         if (assignment.cursor.needsLandmark()) {
             assignment.isPaused = false;
         } else {
-            open(
-                    Objects.requireNonNull(topics.known(partition.topic())),
-                    partition.partition(),
-                    assignment.resumeAt,
-                    RecoveryCheck::resume);
+            open(assignment.topic, partition.partition(), assignment.resumeAt, RecoveryCheck::resume);
         }
     }
 

@@ -13,8 +13,9 @@ import org.tallystick.client.engine.ScriptedNode;
 import org.tallystick.client.engine.publish.PublisherEngine;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.OutgoingMessage;
+import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicList;
-import org.tallystick.knownbugs.KnownBug;
+import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.proof.CertifiedRange;
@@ -90,14 +91,83 @@ class LostGovernanceFromAnotherMemberTest {
         assertListsOnlyWhatWasKept();
     }
 
-    /** It is an answer that was once true, as when a liar hides that a topic has been deleted. */
     @Test
-    @KnownBug("NEW-CLIENT-3")
     void norShowItToALookUp() {
         exchange.log.recover(LOG, keptHeight);
         servesTheLostBranch(exchange.home());
 
         assertThat(exchange.failureOf(app.engine.topic(LOST)).failure()).isEqualTo(Failure.NO_SUCH_TOPIC);
+    }
+
+    @Test
+    void norToASubscriberOrAQuery() {
+        exchange.log.recover(LOG, keptHeight);
+        servesTheLostBranch(exchange.home());
+
+        var subscribed = app.subscriber().subscribe(LOST, Start.beginning());
+        var span = exchange.app().engine.queries().span(new TopicPartition(LOST, 0));
+
+        assertThat(exchange.failureOf(subscribed).failure()).isEqualTo(Failure.NO_SUCH_TOPIC);
+        String outcome = exchange.await(span.handle((found, error) -> String.valueOf(error)));
+        assertThat(outcome).contains("There is no topic");
+    }
+
+    /** The five that answer first are the liars, two that missed the recovery, and only one that knows. */
+    @Test
+    void oneMemberThatKnowsOfTheRecoveryMakesTheLookUpWaitForMore() {
+        exchange.log.recover(LOG, keptHeight);
+        exchange.nodes.subList(0, 4).forEach(this::servesTheLostBranch);
+        exchange.nodes.subList(5, 7).forEach(node -> node.handshakeHops = 500);
+
+        assertThat(exchange.failureOf(app.engine.topic(LOST)).failure())
+                .isIn(Failure.NO_SUCH_TOPIC, Failure.UNAVAILABLE);
+    }
+
+    /** P5. The client sees just what it would if there had been no recovery. */
+    @Test
+    void withoutAQuorumALookUpIsStaleAndIsNotRememberedAsConfirmed() {
+        exchange.log.recover(LOG, keptHeight);
+        servesTheLostBranch(exchange.home());
+        exchange.nodes.subList(1, 7).forEach(ScriptedNode::crashes);
+        assertThat(exchange.await(app.engine.topic(LOST)).name()).isEqualTo(LOST);
+
+        exchange.nodes.forEach(node -> node.isDown = false);
+        exchange.runFor(10_000);
+
+        assertThat(exchange.failureOf(app.engine.topic(LOST)).failure()).isEqualTo(Failure.NO_SUCH_TOPIC);
+    }
+
+    @Test
+    void aTopicThatWasFoundBeforeTheRecoveryIsLookedUpAgain() {
+        exchange.await(app.engine.topic(LOST));
+        exchange.log.recover(LOG, keptHeight);
+        exchange.runFor(100);
+
+        assertThat(exchange.failureOf(app.engine.topic(LOST)).failure()).isEqualTo(Failure.NO_SUCH_TOPIC);
+    }
+
+    @Test
+    void aLiarThatInventsARecoveryDoesNotDelayASeek() {
+        exchange.home().says = message ->
+                message instanceof ToClient.StandingIs is ? new ToClient.StandingIs(is.standing(), 1) : message;
+        var subscriber = app.subscriber();
+        exchange.await(subscriber.seek(ScriptedExchange.FIRST, Start.beginning()));
+        exchange.runFor(100);
+
+        exchange.write(ScriptedExchange.FIRST_ID, "passed over");
+        subscriber.seek(ScriptedExchange.FIRST, Start.offset(1));
+        exchange.runFor(100);
+
+        assertThat(app.texts()).isEmpty();
+    }
+
+    @Test
+    void aKeptTopicIsStillFound() {
+        exchange.log.recover(LOG, keptHeight);
+        servesTheLostBranch(exchange.home());
+
+        assertThat(exchange.await(app.engine.topic(ScriptedExchange.TOPIC)).firstPartition())
+                .isEqualTo(ScriptedExchange.FIRST_ID);
     }
 
     @ParameterizedTest

@@ -1,0 +1,139 @@
+package org.tallystick.client.engine.metadata;
+
+import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.tallystick.client.engine.route.QuorumQuery;
+import org.tallystick.client.engine.route.Route;
+import org.tallystick.client.engine.time.Scheduler;
+import org.tallystick.client.engine.verify.KnownRecovery;
+import org.tallystick.client.engine.verify.ProvenHead;
+import org.tallystick.client.engine.verify.TrustedRoster;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.wire.ToNode;
+
+/**
+ * Asks all members of group 0 about its last recovery, and what that kept of the governance log. A lost decision keeps its
+ * certificate, so only a quorum's word rules out that a topic which one member has shown is a lost one.
+ */
+final class LostDecisionsCheck {
+    interface Outcome {
+        /** @param isSure false if too few members answered */
+        void accept(boolean isSure);
+    }
+
+    private final Scheduler scheduler;
+    private final TrustedRoster trusted;
+    private final Route route;
+    private final Consumer<ProvenHead> onKept;
+    private final KnownRecovery known;
+    private final Scheduler.DeferredTask ask;
+    private final List<Outcome> waiting = new ArrayList<>();
+    private boolean isAsking;
+    private long failedAtMicros = Long.MIN_VALUE / 2;
+
+    /** @param onKept gets the answers once f + 1 of them agree on what a recovery kept */
+    LostDecisionsCheck(Scheduler scheduler, TrustedRoster trusted, Route route, Consumer<ProvenHead> onKept) {
+        this.scheduler = scheduler;
+        this.trusted = trusted;
+        this.route = route;
+        this.onKept = onKept;
+        this.known = new KnownRecovery(trusted.members);
+        this.ask = scheduler.deferred(this::ask);
+    }
+
+    /** Calls back once the members have answered a question that was put after this call. During an outage few callers wait for that. */
+    void run(Outcome outcome) {
+        if (scheduler.now() - failedAtMicros < TIMEOUT_MICROS) {
+            scheduler.later(() -> outcome.accept(false));
+        } else {
+            waiting.add(outcome);
+            ask.request();
+        }
+    }
+
+    /** The last recovery that f + 1 members have named in its answers, or 0. */
+    int recovery() {
+        return known.number();
+    }
+
+    /** True if a member to which the client is connected names a recovery that the last answers did not show. */
+    boolean isOutdated() {
+        return route.readableLinks().stream().anyMatch(link -> link.recovery() > known.number());
+    }
+
+    private void ask() {
+        if (!isAsking && !waiting.isEmpty()) {
+            isAsking = true;
+            var round = new Round(List.copyOf(waiting));
+            waiting.clear();
+            round.askForTheLastRecovery();
+        }
+    }
+
+    private final class Round {
+        private final List<Outcome> outcomes;
+        private final List<Integer> stated = new ArrayList<>();
+        /** P5: the topics of other groups stay readable while no member of group 0 answers. */
+        private final Scheduler.Alarm giveUp = scheduler.alarm(() -> finish(false));
+
+        private boolean isOver;
+
+        Round(List<Outcome> outcomes) {
+            this.outcomes = outcomes;
+        }
+
+        void askForTheLastRecovery() {
+            giveUp.setIn(SLOW_RETRY_MICROS);
+            QuorumQuery.runUntil(
+                    route,
+                    ToNode.Ping::new,
+                    (member, answer) -> {
+                        giveUp.cancel();
+                        return stated.add(route.linkTo(member).recovery());
+                    },
+                    answers -> known.isSettledBy(stated),
+                    answers -> {
+                        known.conclude(stated);
+                        askWhatWasKept();
+                    });
+        }
+
+        private void askWhatWasKept() {
+            int log = Catalog.GOVERNANCE_PARTITION;
+            if (!known.lacksKept(log)) {
+                finish(known.isSureOf(log));
+                return;
+            }
+            var head = new ProvenHead(trusted, log);
+            QuorumQuery.runUntil(
+                    route,
+                    head::question,
+                    (member, answer) -> head.accept(answer),
+                    answers -> head.knowsWhatWasKeptBy(known.number()),
+                    answers -> {
+                        known.learnKept(log, head);
+                        if (head.knowsWhatWasKept()) {
+                            onKept.accept(head);
+                        }
+                        finish(known.isSureOf(log));
+                    });
+        }
+
+        private void finish(boolean isSure) {
+            if (!isOver) {
+                isOver = true;
+                isAsking = false;
+                giveUp.cancel();
+                if (!isSure && !route.isOffline()) {
+                    failedAtMicros = scheduler.now();
+                }
+                outcomes.forEach(outcome -> outcome.accept(isSure));
+                ask.request();
+            }
+        }
+    }
+}
