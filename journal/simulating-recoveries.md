@@ -46,5 +46,5 @@ A read of a register that fails with `UNAVAILABLE` is asked again. Liars forge n
 The rules for locks and commits are those of "Enacting", and `OUTCOME_UNKNOWN` after a loss is in the threat model. The two minutes are in client-protocol.md. The rule for catching up we judged by reading alone.
 We traced seeds 4400037 and 4500085 on 7f80ff4a, in which an honest leader was accused after a recovery. In both, honest members were still unfit, no quorum was voting, and the slices had waited for seconds.
 In that state a replica counts every late slice against its leader, even one that owns up to strain. It takes more than f members that do not vote, so the check may wait for honest voters.
-Two excuses were left that were weaknesses of the product: [NEW-SIM-8](bug-new-sim-8.md), and a look-up that races a trim, which can fail with `UNAVAILABLE` at its timeout though the exchange is well. We did not try the latter.
+Two excuses were left that were weaknesses of the product: [NEW-SIM-8](bug-new-sim-8.md), and a look-up that races a trim, which can fail with `UNAVAILABLE` at its timeout though the exchange is well. Both are fixed, the latter as [NEW-CLIENT-30](bug-new-client-30.md).
 With the narrower checks we ran `SeedsTest`, five classes of recovery stories, seed 29 with `--losses` and seed 7100020 with `--losses --rosters`, and no wider search.

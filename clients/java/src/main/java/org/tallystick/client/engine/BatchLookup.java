@@ -5,9 +5,11 @@ import static org.tallystick.ledger.proof.InvalidProofException.check;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.route.Link;
@@ -32,16 +34,19 @@ final class BatchLookup {
     private final int partition;
     private final LongFunction<ToNode> where;
     private final Predicate<VerifiedRange> isWanted;
-    private final CompletableFuture<VerifiedRange> result = new CompletableFuture<>();
+    private final Supplier<CompletableFuture<Boolean>> isTrimmed;
+    private final CompletableFuture<Optional<VerifiedRange>> result = new CompletableFuture<>();
     private final Scheduler.Alarm next;
     private final long deadlineMicros;
     private final List<Integer> order;
     private int tries;
+    private boolean isAskingWhetherTrimmed;
     private boolean isDone;
 
     /**
      * @param where the question that a member answers with the batch's height
      * @param isWanted says whether a verified range begins with the batch that is looked for
+     * @param isTrimmed asks for a proof that the batch has expired since it was found to be kept
      */
     BatchLookup(
             Scheduler scheduler,
@@ -49,13 +54,15 @@ final class BatchLookup {
             Route route,
             int partition,
             LongFunction<ToNode> where,
-            Predicate<VerifiedRange> isWanted) {
+            Predicate<VerifiedRange> isWanted,
+            Supplier<CompletableFuture<Boolean>> isTrimmed) {
         this.scheduler = scheduler;
         this.trusted = trusted;
         this.route = route;
         this.partition = partition;
         this.where = where;
         this.isWanted = isWanted;
+        this.isTrimmed = isTrimmed;
         this.next = scheduler.alarm(this::askNext);
         this.deadlineMicros = route.requestDeadline();
         this.order = orderOn(route);
@@ -76,7 +83,8 @@ final class BatchLookup {
                 .toList();
     }
 
-    CompletableFuture<VerifiedRange> start() {
+    /** Empty if the batch is proven to have expired meanwhile. */
+    CompletableFuture<Optional<VerifiedRange>> start() {
         askNext();
         return result;
     }
@@ -88,7 +96,7 @@ final class BatchLookup {
                     result,
                     new ClientException(
                             Failure.UNAVAILABLE,
-                            "No member showed that part of the log. It may have just expired. Check their status, then try again."));
+                            "No member showed that part of the log. Check their status, then try again."));
             return;
         }
         int member = order.get(tries++ % order.size());
@@ -105,15 +113,37 @@ final class BatchLookup {
 
     private void onFetched(@Nullable ToClient answer) throws InvalidProofException {
         CertifiedRange range = answer instanceof ToClient.Fetched fetched ? fetched.range() : null;
+        if (answer instanceof ToClient.Trimmed) {
+            askWhetherTrimmed();
+        }
         if (isDone || range == null) {
             return;
         }
         check(range.first().partition() == partition, "the batch is of another partition");
         VerifiedRange verified = trusted.verify(range);
         if (isWanted.test(verified)) {
-            isDone = true;
-            next.cancel();
-            scheduler.complete(result, verified);
+            complete(Optional.of(verified));
+        } else {
+            // For an offset that it has trimmed, a member names the first batch that it keeps.
+            askWhetherTrimmed();
         }
+    }
+
+    private void askWhetherTrimmed() {
+        if (!isDone && !isAskingWhetherTrimmed) {
+            isAskingWhetherTrimmed = true;
+            isTrimmed.get().whenComplete((isProven, error) -> {
+                isAskingWhetherTrimmed = false;
+                if (!isDone && error == null && isProven) {
+                    complete(Optional.empty());
+                }
+            });
+        }
+    }
+
+    private void complete(Optional<VerifiedRange> found) {
+        isDone = true;
+        next.cancel();
+        scheduler.complete(result, found);
     }
 }

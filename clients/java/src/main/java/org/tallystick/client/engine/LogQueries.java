@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.tallystick.client.engine.metadata.TopicDirectory;
 import org.tallystick.client.engine.metadata.TopicDirectory.Place;
@@ -85,7 +86,7 @@ public final class LogQueries {
                 place -> extent(place).thenCompose(extent -> {
                     LogSpan span = extent.span();
                     if (span.holds(offset)) {
-                        return receiptAt(place, offset, extent.heads()).thenApply(Optional::of);
+                        return receiptAt(place, offset, extent.heads());
                     }
                     if (span.possiblyStale() && offset >= span.end().nextOffset()) {
                         throw tooFew(place);
@@ -94,8 +95,9 @@ public final class LogQueries {
                 }));
     }
 
-    private CompletableFuture<Receipt> receiptAt(Place place, long offset, ProvenHead heads) {
-        return rangeAt(place, offset, heads).thenApply(range -> topics.receiptFor(range.recordAt(offset)));
+    private CompletableFuture<Optional<Receipt>> receiptAt(Place place, long offset, ProvenHead heads) {
+        return rangeAt(place, offset, heads, trimOffset -> {})
+                .thenApply(found -> found.map(range -> topics.receiptFor(range.recordAt(offset))));
     }
 
     /** The proof of the partition's topic and group, under the present keys of group 0. */
@@ -107,14 +109,25 @@ public final class LogQueries {
         });
     }
 
-    private CompletableFuture<VerifiedRange> rangeAt(Place place, long offset, ProvenHead heads) {
+    /**
+     * Empty if the offset is trimmed while it is being looked for.
+     *
+     * @param onTrimPoint hears the first offset that is kept, whenever that is proved anew
+     */
+    private CompletableFuture<Optional<VerifiedRange>> rangeAt(
+            Place place, long offset, ProvenHead heads, LongConsumer onTrimPoint) {
         return new BatchLookup(
                         scheduler,
                         trusted,
                         routes.main(place.group()),
                         place.partition(),
                         id -> new ToNode.Locate(id, place.partition(), offset),
-                        range -> range.firstBatchHolds(offset) && !heads.disowns(range))
+                        range -> range.firstBatchHolds(offset) && !heads.disowns(range),
+                        () -> extent(place).thenApply(later -> {
+                            long trimOffset = later.span().start().nextOffset();
+                            onTrimPoint.accept(trimOffset);
+                            return offset < trimOffset;
+                        }))
                 .start();
     }
 
@@ -140,7 +153,8 @@ public final class LogQueries {
                                     routes.main(place.group()),
                                     place.partition(),
                                     id -> new ToNode.LocateTime(id, place.partition(), asked),
-                                    range -> !extent.heads().disowns(range))
+                                    range -> !extent.heads().disowns(range),
+                                    () -> CompletableFuture.completedFuture(false))
                             .start()
                             .thenCompose(claimed -> search.narrow(claimed, true));
                 }));
@@ -162,8 +176,8 @@ public final class LogQueries {
             this.high = extent.span().end().nextOffset();
         }
 
-        CompletableFuture<Long> narrow(VerifiedRange seen, boolean isClaim) {
-            for (Batch batch : seen.batches()) {
+        CompletableFuture<Long> narrow(Optional<VerifiedRange> seen, boolean isClaim) {
+            for (Batch batch : seen.map(VerifiedRange::batches).orElse(List.of())) {
                 if (batch.header().timeMillis() < timeMillis) {
                     low = Math.max(low, batch.header().nextOffset());
                 } else {
@@ -172,7 +186,11 @@ public final class LogQueries {
             }
             return low >= high
                     ? CompletableFuture.completedFuture(low)
-                    : rangeAt(place, isClaim ? high - 1 : (low + high) >>> 1, heads)
+                    : rangeAt(
+                                    place,
+                                    isClaim ? high - 1 : (low + high) >>> 1,
+                                    heads,
+                                    trimOffset -> low = Math.max(low, trimOffset))
                             .thenCompose(next -> narrow(next, false));
         }
     }
@@ -241,7 +259,7 @@ public final class LogQueries {
         return extent(place)
                 .thenCompose(extent -> offset < extent.span().start().nextOffset()
                         ? CompletableFuture.completedFuture(Optional.empty())
-                        : receiptAt(place, offset, extent.heads()).thenApply(Optional::of));
+                        : receiptAt(place, offset, extent.heads()));
     }
 
     /**

@@ -92,7 +92,7 @@ public final class RegisterApp implements SimulatedApp {
         return audit.mayBeTrimmed(write.partition(), receipt.offset());
     }
 
-    /** A failure for lack of answers, or of a batch that has just been trimmed, claims nothing, so it asks again. */
+    /** A failure for lack of answers claims nothing, so it asks again. */
     private <T> void ask(
             Publication write, Function<ClientEngine, CompletableFuture<T>> question, Predicate<T> showsTheWrite) {
         AppProcess asker = process;
