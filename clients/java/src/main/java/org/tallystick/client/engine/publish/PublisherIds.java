@@ -2,12 +2,14 @@ package org.tallystick.client.engine.publish;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.route.MemberClocks;
 import org.tallystick.client.engine.route.Route;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.Sequencer;
 import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.RowRemoval;
@@ -154,6 +156,18 @@ final class PublisherIds implements Sequencer.Ids {
     @Override
     public boolean isSessionFixed() {
         return isSessionFixed;
+    }
+
+    /**
+     * P1: a request must differ from every earlier process's, or the proof of a slice that a recovery has lost would pass for its
+     * acknowledgement. A session that was drawn sees to that, so only one that the application has chosen needs a nonce.
+     */
+    @Nullable
+    Digest drawNonce() {
+        RandomGenerator random = scheduler.random();
+        return isSessionFixed
+                ? new Digest(random.nextLong(), random.nextLong(), random.nextLong(), random.nextLong())
+                : null;
     }
 
     /** With a random step, so that two processes that overtake the same one do not end up equal. */

@@ -36,6 +36,7 @@ import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.SequenceProof;
+import org.tallystick.ledger.proof.SliceProof;
 import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
@@ -252,7 +253,7 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
 
     private void sign(List<Transmission> fresh) {
         List<Submission> signed =
-                signer.sign(fresh.stream().map(sent -> sent.slice).toList(), route.group);
+                signer.sign(fresh.stream().map(sent -> sent.slice).toList(), route.group, ids.drawNonce());
         for (int i = 0; i < fresh.size(); i++) {
             fresh.get(i).submission = signed.get(i);
         }
@@ -282,8 +283,7 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
 
     @Override
     public void onMessage(Link from, ToClient message) throws InvalidProofException {
-        if (message instanceof ToClient.Logged logged
-                && isFromBefore(logged.proof().header())) {
+        if (message instanceof ToClient.Logged logged && isFromBefore(logged.proof())) {
             screen.hold(from, logged);
         } else if (message instanceof ToClient.SliceTrimmed trimmed && isFromBefore(trimmed.proof())) {
             screen.hold(from, trimmed);
@@ -292,8 +292,8 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
         }
     }
 
-    private boolean isFromBefore(SliceHeader logged) {
-        Sequencer<PendingMessage> sequencer = sequencers.get(logged.partition());
+    private boolean isFromBefore(SliceProof logged) {
+        Sequencer<PendingMessage> sequencer = sequencers.get(logged.header().partition());
         return sequencer != null && sequencer.mayPredateItsSlices(logged);
     }
 

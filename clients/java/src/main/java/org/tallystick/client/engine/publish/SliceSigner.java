@@ -5,10 +5,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.verify.InFlightSlice;
 import org.tallystick.client.engine.verify.TrustedRoster;
 import org.tallystick.client.model.Identity;
 import org.tallystick.ledger.crypto.AgreementKey;
+import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.TagKey;
 import org.tallystick.ledger.log.Authenticator;
 import org.tallystick.ledger.log.Authorship;
@@ -53,10 +55,14 @@ public final class SliceSigner {
         return identity.keys().agreement().agree(other, trusted.roster().exchange(), app());
     }
 
-    List<Submission> sign(List<InFlightSlice<PendingMessage>> unsigned, int group) {
+    /** @param nonce is signed too, as the root of a further header that has no records and is never sent */
+    List<Submission> sign(List<InFlightSlice<PendingMessage>> unsigned, int group, @Nullable Digest nonce) {
         List<TagKey> tagKeys = tagKeys(group);
         var headers = new ArrayList<SliceHeader>(unsigned.size());
         unsigned.forEach(slice -> headers.add(slice.header));
+        if (nonce != null) {
+            headers.add(new SliceHeader(headers.get(0).publisher(), 0, 0, 0, 0, nonce));
+        }
         List<Authorship> shares = Authorship.sign(
                 trusted.roster().exchange(),
                 identity.credential(),
@@ -64,6 +70,7 @@ public final class SliceSigner {
                 headers);
         var signed = new ArrayList<Submission>(unsigned.size());
         for (int i = 0; i < unsigned.size(); i++) {
+            unsigned.get(i).onSigned(shares.get(i).signature());
             var slice = new Slice(headers.get(i), shares.get(i), unsigned.get(i).records);
             signed.add(new Submission(slice, Authenticator.of(tagKeys, slice)));
         }

@@ -2,6 +2,7 @@ package org.tallystick.client.engine.verify;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.crypto.Signature;
 import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.SliceProof;
@@ -19,6 +20,7 @@ public final class InFlightSlice<M extends OutgoingRecord> {
     /** Whether its sequence number lies beyond all that the client knows to be logged or on its way. */
     final boolean maySkip;
 
+    private @Nullable Signature signature;
     private @Nullable SliceProof proof;
 
     /** By reason, one bit for each member that gave it. */
@@ -42,6 +44,15 @@ public final class InFlightSlice<M extends OutgoingRecord> {
     /** Whether the application chose its sequence numbers. If so it holds one message, or one run of them. */
     public boolean isPinned() {
         return firstMessage().isPinned();
+    }
+
+    public void onSigned(Signature ofItsRequest) {
+        signature = ofItsRequest;
+    }
+
+    /** Whether that is this slice as this process signed it. Another process with the same session may have signed the same header. */
+    boolean isSignedAs(SliceProof logged) {
+        return header.equals(logged.header()) && logged.authorship().signature().equals(signature);
     }
 
     /** The checked proof that this very slice is logged, if one has come. It waits here until earlier slices have theirs. */

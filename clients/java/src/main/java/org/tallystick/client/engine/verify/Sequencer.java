@@ -307,25 +307,29 @@ public final class Sequencer<M extends OutgoingRecord> {
 
     /**
      * True for a proof that would be acted on, and whose batch may be older than the slices that are out. The caller must rule out
-     * that a recovery has lost it. A slice's own acknowledgement needs no such care: a loss may just as well come after it.
+     * that a recovery has lost it. A slice's own acknowledgement needs no such care: the batch holds a signature that did not exist
+     * before the slice was sent, and a loss may just as well come after it.
      */
-    public boolean mayPredateItsSlices(SliceHeader logged) {
-        if (!isOwn(logged) || !wouldLearnFrom(logged)) {
+    public boolean mayPredateItsSlices(SliceProof logged) {
+        if (!isOwn(logged.header()) || !wouldLearnFrom(logged.header())) {
             return false;
         }
         for (InFlightSlice<M> slice : pipeline) {
-            if (slice.header.equals(logged)) {
+            if (slice.isSignedAs(logged)) {
                 return false;
             }
         }
         return true;
     }
 
-    /** The same for the proof of a trim point. */
+    /** The same for the proof of a trim point. It shows only a session, which dates it only if this process drew that. */
     public boolean mayPredateItsSlices(SequenceProof trimmed) {
         SequenceEntry last = trimmed.entry();
         InFlightSlice<M> oldest = pipeline.peek();
-        boolean isAcknowledgement = oldest != null && last.session() == oldest.header.session() && resends.isEmpty();
+        boolean isAcknowledgement = oldest != null
+                && last.session() == oldest.header.session()
+                && resends.isEmpty()
+                && !ids.isSessionFixed();
         boolean isNews = last.nextSequence() > provenNextSequence
                 || last.session() > provenSession
                 || leadingSlices()

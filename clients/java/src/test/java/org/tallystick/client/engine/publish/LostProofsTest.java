@@ -28,6 +28,9 @@ import org.tallystick.ledger.wire.ToNode;
 
 /** A recovery loses an acknowledged message, whose proof stays valid. Two liars, the home among them, show that and deny the recovery. */
 class LostProofsTest {
+    /** Above any that is taken from the clock. */
+    private static final long GIVEN_SESSION = 1L << 60;
+
     private final ScriptedExchange exchange = new ScriptedExchange();
     private final App app = exchange.app();
     private final PublisherEngine publisher = app.publisher();
@@ -162,20 +165,65 @@ class LostProofsTest {
         assertThat(exchange.await(receipt).sequence()).isEqualTo(2);
     }
 
-    /** Its slice is the lost one, byte for byte, so the lost proof passes for its own acknowledgement. */
+    /** Its slice has the lost one's header, so only the signature tells the lost proof from its own acknowledgement. */
     @Test
-    @KnownBug("NEW-CLIENT-22")
     void aProcessThatIsGivenTheSameSessionHasTheLostMessageLoggedToo() {
         long session = ((ToClient.Logged) lastProof()).proof().header().session();
         loseTheLastAndDenyIt();
-        app.engine.close();
-        PublisherEngine twin = exchange.secondProcessOf(app, ClientOptions.DEFAULT)
-                .engine
-                .newPublisher(PublisherOptions.DEFAULT.withId(0, PublisherId.NO_EXPIRY, session));
 
-        exchange.await(twin.send(text("lost").withSequence(1)));
+        exchange.await(processWithSession(session).send(text("lost").withSequence(1)));
 
         assertThat(exchange.loggedTexts(FIRST_ID)).containsExactly("kept", "another app's", "lost");
+    }
+
+    /** Both sign the very same headers, one to a request, and the second slice of each is the lost one. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void alsoIfBothWereGivenItAndTheFirstAcknowledgementWasTrue(boolean isTrimmed) {
+        PublisherEngine first = processWithSession(GIVEN_SESSION);
+        exchange.await(first.send(text("third").withSequence(2)));
+        exchange.await(first.send(text("fourth").withSequence(3)));
+        if (isTrimmed) {
+            exchange.trimEverything(FIRST_ID);
+        }
+        ToClient lost = lastProof();
+        exchange.log.recover(FIRST_ID, 2);
+        liars.forEach(liar -> liar.answersInstead = slice -> slice.header().firstSequence() == 3 ? lost : null);
+
+        PublisherEngine twin = processWithSession(GIVEN_SESSION);
+        exchange.await(twin.send(text("third").withSequence(2)));
+        exchange.await(twin.send(text("fourth").withSequence(3)));
+
+        assertThat(exchange.loggedTexts(FIRST_ID)).containsExactly("kept", "lost", "third", "fourth");
+    }
+
+    @Test
+    void aProcessThatIsGivenItsSessionStillPublishesThroughOneMember() {
+        exchange.log.recover(FIRST_ID, 2);
+        exchange.nodes.subList(1, 7).forEach(ScriptedNode::crashes);
+        PublisherEngine given = processWithSession(GIVEN_SESSION);
+
+        assertThat(exchange.await(given.send(text("third").withSequence(2))).offset())
+                .isEqualTo(2);
+        assertThat(exchange.await(given.send(text("fourth"))).offset()).isEqualTo(3);
+    }
+
+    @Test
+    void andIsGivenTheReceiptOfWhatItsTwinHasLogged() {
+        exchange.await(processWithSession(GIVEN_SESSION).send(text("third").withSequence(2)));
+
+        Receipt receipt = exchange.await(
+                processWithSession(GIVEN_SESSION).send(text("third").withSequence(2)));
+
+        assertThat(receipt.offset()).isEqualTo(2);
+        assertThat(exchange.loggedTexts(FIRST_ID)).containsExactly("kept", "lost", "third");
+    }
+
+    private PublisherEngine processWithSession(long session) {
+        app.engine.close();
+        return exchange.secondProcessOf(app, ClientOptions.DEFAULT)
+                .engine
+                .newPublisher(PublisherOptions.DEFAULT.withId(0, PublisherId.NO_EXPIRY, session));
     }
 
     /** The members answer with the later process's slice, which lies below what the first believes to be logged. */
