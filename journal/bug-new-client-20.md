@@ -11,3 +11,6 @@ Slices that are out fail with `OUTCOME_UNKNOWN`, the session rises, and the answ
 **Tests.** `LostProofsTest#aRunningPublisherThatAsksIsToldTheNumberThatTheKeptLogExpects`, with and without two liars, failed before the fix. `askingAfterARecoveryThatKeptEverythingFailsNoMessage` is its control.
 
 **Cost.** None without a recovery.
+
+**Second reading.** Tests broke it in two ways, and both are fixed. Liars could still have a lost number believed: [NEW-CLIENT-24](bug-new-client-24.md). A process that started again could fence its successor: [NEW-CLIENT-25](bug-new-client-25.md).
+By reading, an acknowledgement that overtakes the question is not taken for a loss, because its certificate is of the same recovery.

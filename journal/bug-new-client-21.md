@@ -10,3 +10,6 @@
 **Test.** `ReadUnderAForgedViewTest#norDoesItPassALostGovernanceLogOffAsTheNewOne`, which failed before the fix.
 
 **Cost.** The votes of an anchored range of the governance log are checked twice.
+
+**Second reading.** Two further forgeries were tried in `ReadUnderAForgedViewTest`, and both are refused: an anchor that the thieves have made too, and a lost batch that is dated after the recovery on its true anchor. So a view can be forged only downwards.
+By reading, the publisher's proofs lose nothing by that: a lower view only makes it ask more. A command's own acknowledgement could be dated too early, but only if three keys were retired and leaked while it was on its way. That was not tried.

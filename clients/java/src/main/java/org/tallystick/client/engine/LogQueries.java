@@ -201,18 +201,7 @@ public final class LogQueries {
     private CompletableFuture<LastWrite> lastWriteOf(TopicPartition name, PublisherId publisher) {
         return in(
                 name,
-                place -> askAll(place, () -> new ProvenLastSlice(trusted, publisher, place.partition()))
-                        .thenCompose(latest -> {
-                            if (latest.answers() < trusted.members.quorum()) {
-                                throw tooFew(place);
-                            }
-                            var kept = new CompletableFuture<ProvenLastSlice>();
-                            QuorumQuery.setAsideWhatIsLost(
-                                    routes.main(place.group()),
-                                    latest.inquiry(),
-                                    () -> kept.complete(latest.inquiry()));
-                            return kept;
-                        })
+                place -> lastSlice(place, publisher, scheduler.now() + ClientTimings.MAX_PATIENCE_MICROS)
                         .thenCompose(latest -> {
                             long offset = latest.lastOffset();
                             long next = latest.nextSequence();
@@ -226,6 +215,26 @@ public final class LogQueries {
                                         return new LastWrite(next, message);
                                     });
                         }));
+    }
+
+    /** Like {@link #askAll}, it asks again for a while if a quorum has answered and that has not settled it. */
+    private CompletableFuture<ProvenLastSlice> lastSlice(Place place, PublisherId publisher, long untilMicros) {
+        var asked = new CompletableFuture<QuorumQuery.LastSlice>();
+        QuorumQuery.askForLastSlice(
+                routes.main(place.group()),
+                () -> new ProvenLastSlice(trusted, publisher, place.partition()),
+                asked::complete);
+        return asked.thenCompose(last -> {
+            if (last.kept() != null) {
+                return CompletableFuture.completedFuture(last.kept());
+            }
+            if (last.heard() < trusted.members.quorum() || scheduler.now() >= untilMicros) {
+                throw tooFew(place);
+            }
+            var paused = new CompletableFuture<Void>();
+            scheduler.alarm(() -> paused.complete(null)).setIn(scheduler.jittered(ClientTimings.QUIET_MICROS));
+            return paused.thenCompose(any -> lastSlice(place, publisher, untilMicros));
+        });
     }
 
     private static boolean isNumber(long sequence, PublisherId publisher, Receipt message) {

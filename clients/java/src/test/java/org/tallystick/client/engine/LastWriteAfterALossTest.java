@@ -14,6 +14,7 @@ import org.tallystick.client.model.Receipt;
 import org.tallystick.ledger.proof.SliceProof;
 import org.tallystick.ledger.wire.QueryError;
 import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
 
 /** A recovery has lost a register's last write, and another app's message has its offset. One liar still shows the lost write's proof. */
 class LastWriteAfterALossTest {
@@ -52,6 +53,28 @@ class LastWriteAfterALossTest {
         }
 
         assertThat(exchange.await(after.publisher().nextSequence(FIRST))).isOne();
+    }
+
+    /** A trimmed write has no offset at which the log could show it to be lost. */
+    @Test
+    void aLostTrimPointIsNotBelievedWhileTooFewSayWhatWasKept() {
+        exchange.await(after.publisher().send(text("lost too").withSequence(1)));
+        exchange.trimEverything(FIRST_ID);
+        var lost = (ToClient.SliceTrimmed) exchange.log.shown(
+                exchange.log.lastLogged(FIRST_ID, any -> true).orElseThrow());
+        exchange.log.recover(FIRST_ID, 1);
+        exchange.nodes.get(1).says = message -> message instanceof ToClient.Latest latest
+                ? new ToClient.Latest(latest.id(), FIRST_ID, null, lost.proof())
+                : message;
+        for (ScriptedNode slow : exchange.nodes.subList(2, 7)) {
+            slow.hears = request -> request instanceof ToNode.HeadProofQuery ? null : request;
+        }
+
+        var last = after.engine.queries().lastWriteOf(FIRST, 0);
+        exchange.runFor(1_000);
+        exchange.nodes.forEach(node -> node.hears = request -> request);
+
+        assertThat(exchange.await(last).nextSequence()).isOne();
     }
 
     @Test

@@ -13,10 +13,8 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.metadata.TopicDirectory;
-import org.tallystick.client.engine.route.QuorumQuery;
 import org.tallystick.client.engine.route.Routes;
 import org.tallystick.client.engine.time.Scheduler;
-import org.tallystick.client.engine.verify.ProvenLastSlice;
 import org.tallystick.client.engine.verify.Sequencer;
 import org.tallystick.client.engine.verify.TrustedRoster;
 import org.tallystick.client.model.ClientException;
@@ -224,20 +222,16 @@ public final class PublisherEngine {
             return;
         }
         Sequencer<PendingMessage> sequencer = sender(group).sequencer(partition);
-        var latest = new ProvenLastSlice(trusted, id(), partition);
-        QuorumQuery.run(routes.main(group), latest, answers -> {
-            if (answers >= trusted.members.quorum() || stoppedBy != null) {
-                QuorumQuery.setAsideWhatIsLost(routes.main(group), latest, () -> {
-                    if (stoppedBy == null) {
-                        sequencer.onLatest(latest, routes.main(group).namedRecovery());
-                    }
-                    completeUnlessStopped(result, sequencer.provenNextSequence());
-                });
+        sender(group).askForLastSlice(sequencer, asked -> {
+            if (asked.kept() != null || stoppedBy != null) {
+                completeUnlessStopped(result, sequencer.provenNextSequence());
             } else if (scheduler.now() >= deadlineMicros) {
+                String cause = asked.heard() < trusted.members.quorum() || asked.recovery() == 0
+                        ? "Only " + asked.answers() + " members answered, too few"
+                        : "Too few members say what the last recovery kept";
                 result.completeExceptionally(new ClientException(
                         Failure.UNAVAILABLE,
-                        "Only " + answers + " members answered, too few to be sure of the next sequence"
-                                + " number. Check their status, then try again."));
+                        cause + " to be sure of the next sequence number. Check their status, then try again."));
             } else {
                 scheduler
                         .alarm(() -> askForSequence(group, partition, deadlineMicros, result))

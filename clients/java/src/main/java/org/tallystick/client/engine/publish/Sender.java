@@ -20,10 +20,12 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.metadata.DenialChecker;
 import org.tallystick.client.engine.route.HomeAudition;
 import org.tallystick.client.engine.route.Link;
+import org.tallystick.client.engine.route.QuorumQuery;
 import org.tallystick.client.engine.route.Route;
 import org.tallystick.client.engine.route.RouteUser;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.InFlightSlice;
+import org.tallystick.client.engine.verify.ProvenLastSlice;
 import org.tallystick.client.engine.verify.Sequencer;
 import org.tallystick.client.engine.verify.TrustedRoster;
 import org.tallystick.client.model.ClientException;
@@ -64,6 +66,9 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
 
     /** Partitions whose next ID is not known to be valid yet. While there are any, the members are being asked, or soon will be again. */
     private final Set<Sequencer<PendingMessage>> awaitingClocks = new LinkedHashSet<>(2);
+
+    /** Partitions about which a quorum is being asked on a member's hint, or has just been. */
+    private final Set<Sequencer<PendingMessage>> lookingForALoss = new LinkedHashSet<>(0);
 
     /** Oldest first, which is also each partition's order. */
     private final Map<InFlightSlice<PendingMessage>, Transmission> unanswered = new LinkedHashMap<>(2);
@@ -283,6 +288,9 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
 
     @Override
     public void onMessage(Link from, ToClient message) throws InvalidProofException {
+        if (from.recovery() > 0) {
+            lookForALoss(from, message);
+        }
         if (message instanceof ToClient.Logged logged && isFromBefore(logged.proof())) {
             screen.hold(from, logged);
         } else if (message instanceof ToClient.SliceTrimmed trimmed && isFromBefore(trimmed.proof())) {
@@ -290,6 +298,49 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
         } else {
             take(from, message);
         }
+    }
+
+    /**
+     * P8: a resend that a later session has fenced is never refused, and no slice will hold its number if a recovery has lost that.
+     * The proof with which a member answers it is only a hint, since a liar could show an early slice of a log that is whole.
+     */
+    private void lookForALoss(Link from, ToClient message) {
+        if (message instanceof ToClient.Logged logged) {
+            SliceHeader header = logged.proof().header();
+            lookForALoss(from, header.partition(), header.session(), header.nextSequence());
+        } else if (message instanceof ToClient.SliceTrimmed trimmed) {
+            SequenceProof proof = trimmed.proof();
+            lookForALoss(
+                    from,
+                    proof.trim().partition(),
+                    proof.entry().session(),
+                    proof.entry().nextSequence());
+        }
+    }
+
+    private void lookForALoss(Link from, int partition, long session, long nextSequence) {
+        Sequencer<PendingMessage> sequencer = sequencers.get(partition);
+        if (sequencer != null
+                && sequencer.mayResendALostNumber(session, nextSequence, from.recovery())
+                && lookingForALoss.add(sequencer)) {
+            askForLastSlice(
+                    sequencer,
+                    any -> scheduler
+                            .alarm(() -> lookingForALoss.remove(sequencer))
+                            .setIn(SLOW_RETRY_MICROS));
+        }
+    }
+
+    /** The sequencer takes the answer, if there is one, before the caller hears it. */
+    void askForLastSlice(Sequencer<PendingMessage> sequencer, Consumer<QuorumQuery.LastSlice> whenDone) {
+        PublisherId publisher = sequencer.publisher();
+        QuorumQuery.askForLastSlice(
+                route, () -> new ProvenLastSlice(trusted, publisher, sequencer.partition), asked -> {
+                    if (asked.kept() != null) {
+                        sequencer.onLatest(asked.kept(), asked.recovery());
+                    }
+                    whenDone.accept(asked);
+                });
     }
 
     private boolean isFromBefore(SliceProof logged) {

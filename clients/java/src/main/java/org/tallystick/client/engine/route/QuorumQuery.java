@@ -4,10 +4,20 @@ import static org.tallystick.client.engine.time.ClientTimings.MAX_PATIENCE_MICRO
 import static org.tallystick.client.engine.time.ClientTimings.QUIET_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
 
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import java.util.function.IntSupplier;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.Inquiry;
 import org.tallystick.client.engine.verify.ProvenHead;
@@ -66,11 +76,60 @@ public final class QuorumQuery {
         ask(route, question, check, answers -> answers >= route.members.quorum(), true, whenDone);
     }
 
-    /** Call it once a quorum has answered. It asks further only if f + 1 members name a recovery that may have lost the slice. */
-    public static void setAsideWhatIsLost(Route route, ProvenLastSlice latest, Runnable whenDone) {
-        int recovery = route.namedRecovery();
+    /**
+     * @param kept null if the answers do not settle it
+     * @param recovery the one that most of the counted answers named
+     * @param answers how many did
+     * @param heard how many answered at all
+     */
+    public record LastSlice(@Nullable ProvenLastSlice kept, int recovery, int answers, int heard) {}
+
+    /**
+     * Asks how far a publisher has come. It takes a quorum that names one recovery, which is then the last: liars and members that
+     * have yet to enact it would show a lost slice, and together they can outnumber the rest of a mere quorum.
+     */
+    public static void askForLastSlice(Route route, Supplier<ProvenLastSlice> inquiries, Consumer<LastSlice> whenDone) {
+        var shownByRecovery = new TreeMap<Integer, ProvenLastSlice>();
+        var counted = new ArrayList<Integer>();
+        var heard = new BitSet();
+        ToIntFunction<Integer> naming = recovery -> Collections.frequency(counted, recovery);
+        IntSupplier mostNamed =
+                () -> counted.stream().max(Comparator.comparingInt(naming)).orElse(0);
+        runUntil(
+                route,
+                inquiries.get()::question,
+                (member, answer) -> {
+                    int recovery = route.linkTo(member).recovery();
+                    heard.set(
+                            member,
+                            shownByRecovery
+                                    .computeIfAbsent(recovery, any -> inquiries.get())
+                                    .accept(answer));
+                    if (heard.get(member) && isCounted(route, answer)) {
+                        counted.add(recovery);
+                    }
+                    return heard.get(member);
+                },
+                any -> naming.applyAsInt(mostNamed.getAsInt()) >= route.members.quorum(),
+                any -> {
+                    int recovery = mostNamed.getAsInt();
+                    int answers = naming.applyAsInt(recovery);
+                    ProvenLastSlice latest = shownByRecovery.get(recovery);
+                    Consumer<Boolean> conclude = isSettled -> whenDone.accept(
+                            new LastSlice(isSettled ? latest : null, recovery, answers, heard.cardinality()));
+                    if (latest == null || answers < route.members.quorum()) {
+                        conclude.accept(false);
+                    } else {
+                        setAsideWhatIsLost(route, latest, recovery, conclude);
+                    }
+                });
+    }
+
+    /** It asks further only if that recovery may have lost the slice. The caller is told whether that has been settled. */
+    private static void setAsideWhatIsLost(
+            Route route, ProvenLastSlice latest, int recovery, Consumer<Boolean> whenDone) {
         if (!latest.isFromBefore(recovery)) {
-            whenDone.run();
+            whenDone.accept(true);
             return;
         }
         ProvenHead head = latest.head();
@@ -85,10 +144,12 @@ public final class QuorumQuery {
                 answers -> head.knowsWhatWasKeptBy(recovery) || forbidding.size() > route.members.maxFaulty(),
                 answers -> {
                     latest.setAsideWhatIsLost(head);
-                    if (forbidding.size() > route.members.maxFaulty()) {
+                    long shown = latest.nextSequence();
+                    boolean isForbidden = forbidding.size() > route.members.maxFaulty();
+                    if (isForbidden || !head.knowsWhatWasKeptBy(recovery)) {
                         latest.setAsideWhatFewShow(recovery);
                     }
-                    whenDone.run();
+                    whenDone.accept(isForbidden || latest.nextSequence() == shown);
                 });
     }
 

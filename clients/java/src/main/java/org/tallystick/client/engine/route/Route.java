@@ -216,16 +216,6 @@ public final class Route {
                 .toList();
     }
 
-    /** The last recovery that f + 1 of those members have named, one of which is honest, or 0. */
-    public int namedRecovery() {
-        return readableLinks().stream()
-                .map(Link::recovery)
-                .sorted(Comparator.reverseOrder())
-                .skip(members.maxFaulty())
-                .findFirst()
-                .orElse(0);
-    }
-
     /** Connects if need be. A side link closes by itself when it is left unused. */
     public Link linkTo(int member) {
         Link link = existingLink(member);

@@ -124,6 +124,10 @@ public final class Sequencer<M extends OutgoingRecord> {
 
     private long session;
     private boolean ownsNumbers;
+
+    /** Whether it had the numbers when it gave slices up. A later session is then a successor's, which it must not overtake. */
+    private boolean hasOwnedNumbers;
+
     private long nextSequence;
     private long provenNextSequence;
     private long provenSession;
@@ -244,7 +248,7 @@ public final class Sequencer<M extends OutgoingRecord> {
         boolean isResend = isResend(first);
         if (!ownsNumbers && !isResend) {
             nextSequence = provenNextSequence;
-            session = session > provenSession || ids.isSessionFixed() ? session : ids.sessionAbove(provenSession);
+            session = session > provenSession || yieldsToLaterSessions() ? session : ids.sessionAbove(provenSession);
         }
         long sequence = first.sequence == null ? nextSequence : first.sequence;
         var bodies = new ArrayList<byte[]>(messages.size());
@@ -257,6 +261,10 @@ public final class Sequencer<M extends OutgoingRecord> {
             nextSequence = header.nextSequence();
         }
         return slice;
+    }
+
+    private boolean yieldsToLaterSessions() {
+        return hasOwnedNumbers || ids.isSessionFixed();
     }
 
     private List<M> take(int maxBytes) {
@@ -420,7 +428,7 @@ public final class Sequencer<M extends OutgoingRecord> {
         } else {
             renumber(slice);
         }
-        if (ownsNumbers || (ids.isSessionFixed() && header.session() > session)) {
+        if (ownsNumbers || (yieldsToLaterSessions() && header.session() > session)) {
             fence(header.session(), header.firstSequence(), rival.proof());
         }
     }
@@ -465,7 +473,7 @@ public final class Sequencer<M extends OutgoingRecord> {
             } else {
                 renumber(oldest);
             }
-            if (ownsNumbers || (ids.isSessionFixed() && last.session() > session)) {
+            if (ownsNumbers || (yieldsToLaterSessions() && last.session() > session)) {
                 fence(last.session(), last.nextSequence(), proof);
             }
         }
@@ -483,7 +491,7 @@ public final class Sequencer<M extends OutgoingRecord> {
     /**
      * Takes a quorum's answers to the question of how far this ID has come. What was proven before a recovery yields to them.
      *
-     * @param recovery the last that f + 1 members have named
+     * @param recovery the one that they all name
      */
     public void onLatest(ProvenLastSlice latest, int recovery) {
         if (latest.isOf(publisher, partition)) {
@@ -572,6 +580,14 @@ public final class Sequencer<M extends OutgoingRecord> {
         return !slice.maySkip && slice.header.firstSequence() <= provenNextSequence && recovery > provenInRecovery;
     }
 
+    /** Whether a log that ends thus would fence a resend, whose number was proven only before the recovery that a member names. */
+    public boolean mayResendALostNumber(long lastSession, long lastNextSequence, int recovery) {
+        return recovery > provenInRecovery
+                && resends.stream()
+                        .anyMatch(resend -> resend.header.session() < lastSession
+                                && resend.header.firstSequence() >= lastNextSequence);
+    }
+
     /**
      * That member says that the slice skips numbers. If a quorum does, the recovery has lost them, and the slices that are out would wait
      * for ever. A liar may yet have the lost ones logged again, and these after them, so they fail and are not renumbered (P4).
@@ -605,6 +621,7 @@ public final class Sequencer<M extends OutgoingRecord> {
         resends.forEach(slice -> fail(slice, error));
         resends.clear();
         session++;
+        hasOwnedNumbers |= ownsNumbers;
         ownsNumbers = false;
     }
 

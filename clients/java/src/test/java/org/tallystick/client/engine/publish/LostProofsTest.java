@@ -18,11 +18,12 @@ import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
-import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.Submission;
+import org.tallystick.ledger.proof.SliceProof;
 import org.tallystick.ledger.wire.Refusal;
+import org.tallystick.ledger.wire.Standing;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
@@ -228,9 +229,112 @@ class LostProofsTest {
 
     /** The members answer with the later process's slice, which lies below what the first believes to be logged. */
     @Test
-    @KnownBug("NEW-CLIENT-23")
     void aResendOfALostNumberIsAnsweredThoughALaterProcessHasTakenOver() {
-        exchange.runUntil(resendAfterATakeOver()::isDone);
+        assertThat(exchange.failureOf(resendAfterATakeOver()).failure()).isEqualTo(Failure.OUTCOME_UNKNOWN);
+    }
+
+    /** The members then show a slice from before the recovery, or only the session of a trimmed one. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void alsoIfItTookOverBeforeTheLossAndTwoLiarsSayNothing(boolean isTrimmed) {
+        PublisherEngine later =
+                exchange.secondProcessOf(app, ClientOptions.DEFAULT).publisher();
+        exchange.await(later.send(text("taken over")));
+        exchange.await(later.send(text("lost too")));
+        assertThat(exchange.await(publisher.nextSequence(FIRST))).isEqualTo(4);
+        denyTheRecovery(liars);
+        liars.forEach(liar -> liar.answersInstead = slice -> new ToClient.Pong(0));
+        exchange.log.recover(FIRST_ID, 3);
+        if (isTrimmed) {
+            exchange.trimEverything(FIRST_ID);
+        }
+
+        assertThat(exchange.failureOf(publisher.send(text("lost too").withSequence(3)))
+                        .failure())
+                .isEqualTo(Failure.OUTCOME_UNKNOWN);
+    }
+
+    @Test
+    void aLiarThatShowsAKeptSliceOfALaterProcessFailsNoResend() {
+        PublisherEngine later =
+                exchange.secondProcessOf(app, ClientOptions.DEFAULT).publisher();
+        exchange.await(later.send(text("taken over")));
+        ToClient earlier = lastProof();
+        exchange.await(later.send(text("kept too")));
+        assertThat(exchange.await(publisher.nextSequence(FIRST))).isEqualTo(4);
+        exchange.log.recover(FIRST_ID, 4);
+        liars.forEach(liar -> liar.answersInstead = slice -> earlier);
+
+        assertThat(exchange.await(publisher.send(text("kept too").withSequence(3)))
+                        .offset())
+                .isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aProcessThatWasReplacedAfterTheLossStaysFencedOnceItHasLearntOfThat(boolean isTrimmed) {
+        exchange.log.recover(FIRST_ID, 0);
+        PublisherEngine later =
+                exchange.secondProcessOf(app, ClientOptions.DEFAULT).publisher();
+        exchange.await(later.send(text("taken over")));
+        if (isTrimmed) {
+            exchange.trimEverything(FIRST_ID);
+        }
+        assertThat(exchange.await(publisher.nextSequence(FIRST))).isOne();
+
+        assertThat(exchange.failureOf(publisher.send(text("stale"))).failure()).isEqualTo(Failure.FENCED);
+        assertThat(exchange.await(later.send(text("goes on"))).sequence()).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLostNumberIsNotGivenWhileNobodySaysWhatWasKept(boolean isRestarted) {
+        showTheLastAndLoseIt(liars);
+        exchange.nodes.forEach(node -> node.hears = request ->
+                request instanceof ToNode.HeadProofQuery query && query.partition() == FIRST_ID && !liars.contains(node)
+                        ? null
+                        : request);
+
+        var next = (isRestarted ? restarted() : publisher).nextSequence(FIRST);
+        exchange.runFor(5_000);
+        exchange.nodes.forEach(node -> node.hears = request -> request);
+
+        assertThat(exchange.await(next)).isOne();
+    }
+
+    /** The liars and three honest members have enacted it. Of the first five answers only one names the recovery. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norOnTheWordOfTwoLiarsAndTwoMembersThatHaveYetToEnactTheRecovery(boolean isRestarted) {
+        denyTheRecovery(exchange.nodes.subList(0, 4));
+        showTheLastAndLoseIt(exchange.nodes.subList(0, 4));
+        exchange.nodes.subList(5, 7).forEach(ScriptedNode::crashes);
+
+        var next = (isRestarted ? restarted() : publisher).nextSequence(FIRST);
+        exchange.runFor(3_000);
+        for (ScriptedNode honest : exchange.nodes.subList(2, 7)) {
+            honest.isDown = false;
+            honest.says = message -> message;
+            honest.becomes(Standing.CURRENT);
+        }
+
+        assertThat(exchange.await(next)).isOne();
+    }
+
+    private static void denyTheRecovery(List<ScriptedNode> nodes) {
+        nodes.forEach(node -> node.says = message ->
+                message instanceof ToClient.StandingIs is ? new ToClient.StandingIs(is.standing(), 0) : message);
+    }
+
+    private void showTheLastAndLoseIt(List<ScriptedNode> nodes) {
+        SliceProof lost = ((ToClient.Logged) lastProof()).proof();
+        for (ScriptedNode node : nodes) {
+            ScriptedNode.Filter<ToClient> other = node.says;
+            node.says = message -> message instanceof ToClient.Latest latest
+                    ? new ToClient.Latest(latest.id(), latest.partition(), lost, null)
+                    : other.apply(message);
+        }
+        loseTheLast();
     }
 
     @Test

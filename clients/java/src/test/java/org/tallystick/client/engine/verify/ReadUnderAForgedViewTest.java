@@ -94,6 +94,30 @@ class ReadUnderAForgedViewTest {
     }
 
     @Test
+    void unlessTheThievesHaveMadeThatAnchorToo() {
+        var governance = new GovernanceLog(trusted);
+
+        assertThatThrownBy(() -> governance.append(inView0(THIEVES, THIEVES)))
+                .isInstanceOf(InvalidProofException.class);
+        assertThat(governance.recovery()).isZero();
+    }
+
+    @Test
+    void norCanTheyDateALostBatchAfterTheRecoveryOnItsTrueAnchor() {
+        log.of(PARTITION).clear();
+        Batch lost = log.checkpoint(PARTITION, 0, 1, RowRemoval.NONE).first();
+        Batch next = log.checkpoint(PARTITION, 0, 2, RowRemoval.NONE).first();
+        var anchor = new Anchor(
+                log.proveHistory(PARTITION, 1, 1), CertifiedCheckpoint.of(log.certify(next, 0, IN_USE, 5), 0));
+        var redated = new CertifiedRange(
+                List.of(lost),
+                log.certify(lost, AFTER_RECOVERY_1, THIEVES, 5).certificate().with(anchor));
+
+        assertThatThrownBy(() -> new GovernanceLog(trusted).append(redated))
+                .hasMessageContaining("later view than its anchor");
+    }
+
+    @Test
     void aTrimPointFromAfterTheRecoveryIsNotTakenForALostOne() throws InvalidProofException {
         log.of(PARTITION).clear();
         log.checkpoint(PARTITION, 0, 1, RowRemoval.NONE);
