@@ -18,4 +18,4 @@ and no question could help, since the loss can come just after the answer. It fi
 **Cost.** A restarted named ID, or a resend by number, connects to every member and takes a round trip more for each step. With fewer than a quorum in reach a step takes 2 s or more. With fewer than f + 1 it waits, unless the client is told to use only one member.
 
 **Second reading.** By reading, an ordinary acknowledgement or its second copy is never held, and what is held is bounded for each member. A new test disconnects the client while a proof is held, and it goes on afterwards.
-A process that reused a session was still deceived, which is fixed: [NEW-CLIENT-22](bug-new-client-22.md). Two liars and an honest member that has not heard of the recovery were not tried.
+A process that reused a session was still deceived, which is fixed: [NEW-CLIENT-22](bug-new-client-22.md). Two liars and an honest member that had not heard of the recovery could deceive it too: [NEW-CLIENT-28](bug-new-client-28.md), which raises the cost above.

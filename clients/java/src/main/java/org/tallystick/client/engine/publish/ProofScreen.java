@@ -5,8 +5,10 @@ import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.tallystick.client.engine.route.Link;
 import org.tallystick.client.engine.route.QuorumQuery;
 import org.tallystick.client.engine.route.Route;
@@ -24,7 +26,9 @@ import org.tallystick.ledger.wire.ToNode;
  * its certificate. On its proof a resend would be acknowledged though it is not in the log (P1), and a slice that can still be logged
  * would be renumbered (P4).
  *
- * <p>A proof passes once a quorum, asked after it came, knows of no later recovery. Failing that, it passes once f + 1 members have sent it.
+ * <p>A quorum, asked after the proof came, must first settle which recovery is the last. A proof from that recovery's views then
+ * passes, and an earlier one once f + 1 members that name the recovery have sent it. Any f + 1 would not do, since the honest one among
+ * them may have yet to enact it.
  */
 final class ProofScreen {
     /** Hears a proof that has passed. It has not been verified yet. */
@@ -47,6 +51,9 @@ final class ProofScreen {
         final int bytes;
         final long cameAtMicros = scheduler.now();
         boolean isAskedAbout;
+
+        /** Whether a quorum has settled the last recovery since it came. */
+        boolean isDated;
 
         Held(Link from, ToClient proof, CertifiedHeader batch, Object fact) {
             this.from = from;
@@ -108,16 +115,20 @@ final class ProofScreen {
         }
         heldBytes[placeOf(news)] += news.bytes;
         held.add(news);
-        long senders = held.stream()
-                .filter(one -> one.sendersRecovery >= known.number() && one.showsTheSameAs(news))
-                .mapToInt(one -> one.from.member)
-                .distinct()
-                .count();
-        if (senders > route.members.maxFaulty()) {
+        if (isVouchedFor(held.stream().filter(news::showsTheSameAs).toList())) {
             pass(news::showsTheSameAs);
         } else {
             ask.setIn(notBeforeMicros - scheduler.now());
         }
+    }
+
+    private boolean isVouchedFor(List<Held> copies) {
+        long senders = copies.stream()
+                .filter(one -> one.sendersRecovery >= known.number())
+                .mapToInt(one -> one.from.member)
+                .distinct()
+                .count();
+        return senders > route.members.maxFaulty() && copies.stream().anyMatch(one -> one.isDated);
     }
 
     private boolean isOld(Held one) {
@@ -147,7 +158,13 @@ final class ProofScreen {
         isAsking = false;
         known.conclude(stated);
         if (known.isSettledBy(stated)) {
-            pass(one -> one.isAskedAbout && one.batch.recovery() >= known.number());
+            held.forEach(one -> one.isDated = one.isAskedAbout);
+            pass(one -> one.isDated && one.batch.recovery() >= known.number());
+            Set<Held> vouchedFor = held.stream().collect(Collectors.groupingBy(one -> one.fact)).values().stream()
+                    .filter(this::isVouchedFor)
+                    .flatMap(List::stream)
+                    .collect(Collectors.toSet());
+            pass(vouchedFor::contains);
         }
         List<Integer> inDoubt = held.stream()
                 .filter(one -> one.isAskedAbout)

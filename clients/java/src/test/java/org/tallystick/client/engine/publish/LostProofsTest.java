@@ -114,11 +114,34 @@ class LostProofsTest {
                 .isZero();
     }
 
+    /** It cannot tell these three from those of the next test, so it must wait for two more. */
     @Test
-    void aRestartedAppThatReachesOnlyThreeMembersFindsItsNumber() {
+    void aRestartedAppThatReachesOnlyThreeMembersFindsItsNumberOnceItReachesFive() {
         exchange.nodes.subList(3, 7).forEach(node -> node.isFrozen = true);
+        var receipt = restarted().send(text("new"));
+        exchange.runFor(30_000);
 
-        assertThat(exchange.await(restarted().send(text("new"))).sequence()).isEqualTo(2);
+        exchange.nodes.subList(3, 5).forEach(node -> node.isFrozen = false);
+
+        assertThat(exchange.await(receipt).sequence()).isEqualTo(2);
+        assertThat(exchange.loggedTexts(FIRST_ID)).containsExactly("kept", "lost", "new");
+    }
+
+    /** The third is honest. It took no part in the recovery, and too few have told it since. */
+    @Test
+    void twoLiarsAndAMemberThatHasYetToEnactTheRecoveryAcknowledgeNothing() {
+        ToClient lost = lastProof();
+        denyTheRecovery(exchange.nodes.subList(0, 3));
+        exchange.nodes.subList(0, 3).forEach(node -> node.answersInstead = slice -> lost);
+        loseTheLast();
+        exchange.nodes.subList(3, 7).forEach(node -> node.isFrozen = true);
+        var receipt = restarted().send(text("lost").withSequence(1));
+        exchange.runFor(30_000);
+
+        exchange.nodes.forEach(node -> node.isFrozen = false);
+
+        assertThat(exchange.await(receipt).offset()).isEqualTo(2);
+        assertThat(exchange.loggedTexts(FIRST_ID)).containsExactly("kept", "another app's", "lost");
     }
 
     @ParameterizedTest
