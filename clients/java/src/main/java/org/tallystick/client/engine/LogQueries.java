@@ -371,7 +371,7 @@ public final class LogQueries {
             heard.set(member, inquiry.accept(answer));
             return heard.get(member);
         };
-        QuorumQuery.run(routes.main(place.group()), inquiry::question, check, quorum, answers -> {
+        QuorumQuery.run(routes.main(place.group()), inquiry, check, answers -> {
             if (answers < quorum && heard.cardinality() >= quorum && scheduler.now() < untilMicros) {
                 scheduler
                         .alarm(() -> askAll(place, inquiries, untilMicros, result))

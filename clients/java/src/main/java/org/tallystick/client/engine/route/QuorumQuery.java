@@ -51,7 +51,26 @@ public final class QuorumQuery {
 
     /** Waits for a quorum of answers. */
     public static void run(Route route, Inquiry inquiry, IntConsumer whenDone) {
-        run(route, inquiry::question, (member, answer) -> inquiry.accept(answer), route.members.quorum(), whenDone);
+        run(route, inquiry, (member, answer) -> inquiry.accept(answer), whenDone);
+    }
+
+    /** The same, with a check that hands each answer to the inquiry. */
+    public static void run(Route route, Inquiry inquiry, AnswerCheck check, IntConsumer whenDone) {
+        askForAQuorum(route, inquiry, check, false, whenDone);
+    }
+
+    /** However many have answered, they count as less than a quorum while a recovery that one of them names is not settled. */
+    private static void askForAQuorum(
+            Route route, Inquiry inquiry, AnswerCheck check, boolean isPatient, IntConsumer whenDone) {
+        int quorum = route.members.quorum();
+        IntPredicate isEnough = answers -> answers - inquiry.dissenters() >= quorum;
+        ask(
+                route,
+                inquiry::question,
+                check,
+                isEnough,
+                isPatient,
+                answers -> whenDone.accept(isEnough.test(answers) ? answers : Math.min(answers, quorum - 1)));
     }
 
     /** @param whenDone gets the number of members that answered: {@code enough}, unless the others failed to */
@@ -71,9 +90,8 @@ public final class QuorumQuery {
     }
 
     /** Waits for a quorum until every member has answered or its link has failed, so a liar that answers at once hurries nobody. */
-    public static void runPatiently(
-            Route route, LongFunction<ToNode> question, AnswerCheck check, IntConsumer whenDone) {
-        ask(route, question, check, answers -> answers >= route.members.quorum(), true, whenDone);
+    public static void runPatiently(Route route, Inquiry inquiry, AnswerCheck check, IntConsumer whenDone) {
+        askForAQuorum(route, inquiry, check, true, whenDone);
     }
 
     /**

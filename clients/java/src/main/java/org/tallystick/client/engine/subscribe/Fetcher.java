@@ -324,6 +324,9 @@ final class Fetcher implements RouteUser {
         if (problem == QueryError.DAMAGED || ++assignment.refusals > REFUSALS_TOLERATED) {
             route.suspect(this, Reason.CANNOT_SERVE, "it cannot serve " + assignment.cursor.name + ": " + problem);
         }
+        if (problem == QueryError.UNKNOWN_PARTITION && assignment.refusals > REFUSALS_TOLERATED) {
+            subscriber.stopIfTopicIsLost(assignment);
+        }
         refused.add(assignment);
         retry.setIn(scheduler.jittered(2 * QUIET_MICROS));
     }

@@ -102,6 +102,10 @@ final class RecoveryCheck {
                     answers -> !known.lacksKept(partition),
                     answers -> {
                         askedAbout.remove(assignment);
+                        if (known.lacksKept(partition)) {
+                            // A liar may go on serving a partition that no other member knows.
+                            subscriber.stopIfTopicIsLost(assignment);
+                        }
                         proceed(assignment);
                     });
         }

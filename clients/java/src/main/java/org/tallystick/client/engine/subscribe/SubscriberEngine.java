@@ -31,6 +31,7 @@ import org.tallystick.client.engine.verify.ProvenCheckpoint;
 import org.tallystick.client.engine.verify.ProvenHead;
 import org.tallystick.client.engine.verify.TrustedRoster;
 import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Gap;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.MessageHandler;
@@ -211,9 +212,9 @@ public final class SubscriberEngine {
             }
         };
         if (isEarliest) {
-            QuorumQuery.run(assignment.fetcher.route, inquiry::question, check, quorum, whenDone);
+            QuorumQuery.run(assignment.fetcher.route, inquiry, check, whenDone);
         } else {
-            QuorumQuery.runPatiently(assignment.fetcher.route, inquiry::question, check, whenDone);
+            QuorumQuery.runPatiently(assignment.fetcher.route, inquiry, check, whenDone);
         }
     }
 
@@ -302,6 +303,17 @@ public final class SubscriberEngine {
             if (!assignment.isRetired && !assignment.isForbidden) {
                 assignment.isForbidden = true;
                 stop(assignment, error);
+            }
+        });
+    }
+
+    /** Call it when members do not know the partition. It stops only if a quorum shows that a recovery has lost its topic. */
+    void stopIfTopicIsLost(Assignment assignment) {
+        topics.denials.checkNotLost(assignment.cursor.partition, assignment, error -> {
+            if (!assignment.isRetired && !assignment.isStopped) {
+                stop(
+                        assignment,
+                        error.failure() == Failure.NO_SUCH_TOPIC ? assignment.cursor.lostWithItsTopic() : error);
             }
         });
     }

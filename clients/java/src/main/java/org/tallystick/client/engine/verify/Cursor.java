@@ -240,6 +240,17 @@ public final class Cursor {
         }
     }
 
+    /** Why reading ends if a recovery has lost the creation of the topic. */
+    public ClientException lostWithItsTopic() {
+        Position reached = head != null ? positionAfter(head) : origin;
+        return reached != null && reached.batch().height() > 0
+                ? diverged(reached)
+                : new ClientException(
+                        Failure.NO_SUCH_TOPIC,
+                        "A recovery has lost the creation of the topic of " + name
+                                + ", and with it the topic's messages. Subscribe again once it has been created again.");
+    }
+
     /** Where the batch that was left is merely in doubt, a gap is warning enough. */
     private void checkJumps() {
         KeptHead kept = known.keptOf(partition);

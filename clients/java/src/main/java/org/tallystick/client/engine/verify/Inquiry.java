@@ -10,4 +10,9 @@ public interface Inquiry {
 
     /** Checks an answer and takes what it proves. Returns false if it is not an answer to the question. */
     boolean accept(ToClient answer) throws InvalidProofException;
+
+    /** How many of the answers that are not possibly stale name a recovery on which f + 1 members have yet to agree. */
+    default int dissenters() {
+        return 0;
+    }
 }

@@ -36,6 +36,11 @@ public final class ProvenCheckpoint implements Inquiry {
     }
 
     @Override
+    public int dissenters() {
+        return witnesses.dissenters();
+    }
+
+    @Override
     public ToNode question(long id) {
         return new ToNode.CheckpointQuery(
                 id, partition, saved == null ? 0 : saved.batch().height());
@@ -88,7 +93,7 @@ public final class ProvenCheckpoint implements Inquiry {
         if (!(answer instanceof ToClient.LatestCheckpoint reply)) {
             return false;
         }
-        witnesses.hear(reply.kept());
+        witnesses.hear(reply.kept(), true);
         CertifiedCheckpoint proof = reply.proof();
         if (proof == null) {
             return true;

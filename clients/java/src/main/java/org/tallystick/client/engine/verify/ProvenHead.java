@@ -76,6 +76,11 @@ public final class ProvenHead implements Inquiry {
     }
 
     @Override
+    public int dissenters() {
+        return witnesses.dissenters();
+    }
+
+    @Override
     public ToNode question(long id) {
         return new ToNode.HeadProofQuery(id, known.partition());
     }
@@ -96,7 +101,7 @@ public final class ProvenHead implements Inquiry {
             trusted.verifier().verify(proof);
             proofs.add(proof);
         }
-        witnesses.hear(reply.kept());
+        witnesses.hear(reply.kept(), !reply.possiblyStale());
         return true;
     }
 }
