@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,6 +20,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.client.engine.verify.RecoveryWitnesses;
 import org.tallystick.ledger.audit.AuditReport;
 import org.tallystick.ledger.audit.AuditedLog;
 import org.tallystick.ledger.audit.ChainAudit;
@@ -27,7 +29,9 @@ import org.tallystick.ledger.governance.PlacementProof;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.KeptHead;
 import org.tallystick.ledger.proof.ProofCache;
+import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.Verifier;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.ToClient;
@@ -50,6 +54,9 @@ public final class Auditor {
     // So that one node's trouble is not waited for again in each of thousands of partitions.
     private final Set<Node> late = ConcurrentHashMap.newKeySet();
     private final Map<Node, String> silent = new ConcurrentHashMap<>();
+
+    /** What f + 1 members say that the last recovery kept. A lost batch keeps its certificate. */
+    private final Map<AuditedLog, KeptHead> keptByLog = new ConcurrentHashMap<>();
 
     public Auditor(Supplier<Roster> rosters, MemberQueries memberQueries) {
         this(rosters, memberQueries, System::nanoTime);
@@ -115,16 +122,24 @@ public final class Auditor {
         }
     }
 
-    /** The highest that any member proves. Only a quorum's answers show that nothing acknowledged lies above it. */
+    /**
+     * The highest that any member proves, and that no recovery has given up. Only a quorum's answers show that nothing acknowledged
+     * lies above it, and that there has been no further recovery.
+     */
     private long provenHeight(AuditedLog log, AuditReport report) {
-        long height = 0;
+        var group = roster().group(log.group());
+        var witnesses = new RecoveryWitnesses(group.maxFaulty());
+        var heads = new TreeMap<Integer, CertifiedHeader>();
         int answers = 0;
         String refusal = "no answer";
         for (int member : membersFor(log)) {
             try {
                 ToClient answer = await(log, member, id -> new ToNode.HeadProofQuery(id, log.partition()));
                 if (answer instanceof ToClient.HeadProof head) {
-                    height = Math.max(height, heightIn(log, head.proof()));
+                    if (head.proof() != null) {
+                        heads.put(member, verified(log, head.proof()));
+                    }
+                    witnesses.hear(head.kept(), !head.possiblyStale());
                     answers += head.possiblyStale() ? 0 : 1;
                 } else if (answer instanceof ToClient.Failed failed) {
                     refusal = failed.problem().toString();
@@ -133,23 +148,56 @@ public final class Auditor {
                 onFlaw(log, member, flaw, report);
             }
         }
-        if (answers < roster().group(log.group()).quorum()) {
+        if (witnesses.agreed() != null) {
+            keptByLog.put(log, witnesses.agreed());
+        }
+        long height = highestKept(log, heads, report);
+        if (answers < group.quorum()) {
             report.onProblem("In " + log.name() + ", only " + answers + " members say how far it has come (others: "
                     + refusal + "), so it may go on beyond height " + height + ".");
+        } else if (answers - witnesses.dissenters() < group.quorum()) {
+            report.onProblem("In " + log.name() + ", the members do not agree on the last recovery, so batches that it"
+                    + " gave up may pass for the log. Try again once they have all enacted it.");
         }
         return height;
     }
 
-    private long heightIn(AuditedLog log, @Nullable CertifiedHeader proof) throws MemberCopy.Flaw {
-        try {
-            if (proof != null) {
-                log.checkHolds(proof.header());
-                verifierOf(log).verify(proof);
+    private long highestKept(AuditedLog log, Map<Integer, CertifiedHeader> heads, AuditReport report) {
+        long height = 0;
+        for (var head : heads.entrySet()) {
+            try {
+                requireNotLost(log, head.getValue().certificate());
+                if (!mayBeLost(log, head.getValue().certificate())) {
+                    height = Math.max(height, head.getValue().header().height());
+                }
+            } catch (MemberCopy.Flaw flaw) {
+                onFlaw(log, head.getKey(), flaw, report);
             }
-            return proof == null ? 0 : proof.header().height();
+        }
+        return height;
+    }
+
+    private CertifiedHeader verified(AuditedLog log, CertifiedHeader proof) throws MemberCopy.Flaw {
+        try {
+            log.checkHolds(proof.header());
+            verifierOf(log).verify(proof);
+            return proof;
         } catch (InvalidProofException e) {
             throw new MemberCopy.Flaw("claims a head that it cannot prove: " + e.getMessage(), false);
         }
+    }
+
+    void requireNotLost(AuditedLog log, QuorumProof certificate) throws MemberCopy.Flaw {
+        KeptHead kept = keptByLog.get(log);
+        if (kept != null && kept.surelyGivesUp(certificate)) {
+            throw new MemberCopy.Flaw("shows batches that recovery " + kept.recovery() + " gave up", false);
+        }
+    }
+
+    /** Also true for some certificates that an honest member may hold. A later one then covers the same batches. */
+    boolean mayBeLost(AuditedLog log, QuorumProof certificate) {
+        KeptHead kept = keptByLog.get(log);
+        return kept != null && kept.givesUp(certificate);
     }
 
     ToClient await(AuditedLog log, int member, LongFunction<ToNode> question) throws MemberCopy.Flaw {

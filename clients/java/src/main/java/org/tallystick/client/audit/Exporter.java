@@ -111,7 +111,8 @@ final class Exporter {
                             "skips offset " + fromOffset + " without proof that it has expired", false);
                 }
                 write(range, out);
-                isDone = range.last().header().nextOffset() >= endOffset;
+                isDone =
+                        range.last().header().nextOffset() >= endOffset && !auditor.mayBeLost(log, range.certificate());
             }
         }
         return true;

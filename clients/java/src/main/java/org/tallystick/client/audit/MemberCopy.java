@@ -103,12 +103,13 @@ final class MemberCopy {
         }
     }
 
-    private CertifiedRange take(CertifiedRange range) throws InvalidProofException {
+    private CertifiedRange take(CertifiedRange range) throws InvalidProofException, Flaw {
         check(
                 range.first().height() == height + 1,
                 ChainAudit.placeOf(range.first().header()) + " comes where height " + (height + 1) + " should");
         log.checkHolds(range.first().header());
         requireKeysInUse(range);
+        auditor.requireNotLost(log, range.certificate());
         chain.add(range);
         ranges++;
         height = range.last().height();
@@ -128,13 +129,18 @@ final class MemberCopy {
         }
     }
 
-    private void jumpTo(CertifiedCheckpoint proof) throws InvalidProofException {
+    private void jumpTo(CertifiedCheckpoint proof) throws InvalidProofException, Flaw {
         log.checkHolds(proof.batch().header());
         ChainHead start = proof.checkpoint().start().head();
         check(
                 start.height() > height,
                 "it says that height " + (height + 1) + " has expired, which its own checkpoint keeps");
         auditor.verifierOf(log).verify(proof);
+        if (auditor.mayBeLost(log, proof.batch().certificate())) {
+            throw new Flaw(
+                    "says that height " + (height + 1) + " has expired, by a checkpoint that a recovery gave up",
+                    false);
+        }
         chain = auditor.chainOf(log, start);
         height = start.height();
         trimPoint = start;

@@ -3,6 +3,7 @@ package org.tallystick.ledger.proof;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
@@ -29,6 +30,12 @@ public record KeptHead(int recovery, List<Leaf> line, List<Integer> doubted) imp
         // The base itself is kept, even if it was certified in a recovery that this one has passed over.
         boolean isBase = !line.isEmpty() && line.get(0).batchHash().equals(hash);
         return !isBase && givesUp(since, height, hash, null);
+    }
+
+    /** True if the certificate, or the anchor on which it rests, is of such a batch. */
+    public boolean surelyGivesUp(QuorumProof certificate) {
+        return Stream.of(certificate.leaf(), certificate.anchorLeaf())
+                .anyMatch(leaf -> givesUp(LeaderSchedule.recoveryOf(leaf.view()), leaf.height(), leaf.batchHash()));
     }
 
     /** @param proven if given, it is also true where that proof may be a lost rival's */
