@@ -12,6 +12,6 @@ An application that dealt with each error then waited for ever on the partitions
 **Cost.** None.
 
 **Second reading.** By reading only: an error's cost is given back when it is thrown, and neither a seek nor a pause removes one. The engine is paused at once unless other calls wait for its thread. If they do, and over 32,768 partitions' errors are handed over in that one turn,
-the rest would still be dropped. That was not tried.
+the rest would still be dropped. That is [NEW-CLIENT-31](bug-new-client-31.md).
 
 **Third reading.** By reading only: each error's cost is added and taken off once, and pausing or discarding a partition leaves errors alone. Nothing was found.

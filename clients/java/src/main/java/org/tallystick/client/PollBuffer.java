@@ -25,12 +25,6 @@ final class PollBuffer {
     private static final int MESSAGE_OVERHEAD_BYTES = 256;
     private static final int MAX_POLL_MESSAGES = 500;
 
-    /**
-     * Errors fill the buffer as messages do, and the engine then holds back those of stopped partitions. So only calls that have failed
-     * can pass this, and their futures tell of them too.
-     */
-    private static final int MAX_ERRORS = 2 * FULL_BYTES / MESSAGE_OVERHEAD_BYTES;
-
     /** A message, a gap or an error. */
     record Item(
             @Nullable Message message,
@@ -56,7 +50,6 @@ final class PollBuffer {
     private final Map<TopicPartition, List<Item>> setAside = new HashMap<>();
 
     private long bytes;
-    private int errors;
     private volatile boolean isFull;
     private boolean isPaused;
     private boolean isClosed;
@@ -80,13 +73,12 @@ final class PollBuffer {
         });
     }
 
+    /**
+     * None is dropped, or an application could wait for ever on a partition that has stopped. Errors fill the buffer as messages do,
+     * and there is at most one for each call that the application has made and each partition that it has sought.
+     */
     void add(ClientException error) {
-        change(() -> {
-            if (errors < MAX_ERRORS) {
-                errors++;
-                enqueue(new Item(null, null, error));
-            }
-        });
+        change(() -> enqueue(new Item(null, null, error)));
     }
 
     void discard(Predicate<TopicPartition> partitions) {
@@ -132,7 +124,6 @@ final class PollBuffer {
                 }
                 bytes -= costOf(items.remove());
                 if (next.error != null) {
-                    errors--;
                     throw next.error;
                 }
                 if (next.gap != null) {
