@@ -260,8 +260,16 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-client-10](bug-new-client-10.md) | NEW-CLIENT-10: RECEIPT_EXPIRED was said of a message that was never logged, if the app reused a session |
 | [bug-new-client-20](bug-new-client-20.md) | NEW-CLIENT-20: after a loss, `nextSequence` told a running publisher a number that the log had lost |
 | [bug-new-client-21](bug-new-client-21.md) | NEW-CLIENT-21: a made-up anchor passed a lost governance log off as the new one |
-| [bug-new-client-22](bug-new-client-22.md) | NEW-CLIENT-22: a process that reuses a session can be acknowledged by a lost proof |
-| [bug-new-client-23](bug-new-client-23.md) | NEW-CLIENT-23: a replaced process's resend of a lost number is never answered |
+| [bug-new-client-22](bug-new-client-22.md) | NEW-CLIENT-22: a process that reused a session could be acknowledged by a lost proof |
+| [bug-new-client-23](bug-new-client-23.md) | NEW-CLIENT-23: a replaced process's resend of a lost number was never answered |
+| [bug-new-client-24](bug-new-client-24.md) | NEW-CLIENT-24: a liar could still have `nextSequence` answer with a lost number |
+| [bug-new-client-25](bug-new-client-25.md) | NEW-CLIENT-25: a replaced process that had learnt of a loss fenced its successor |
+| [bug-new-client-26](bug-new-client-26.md) | NEW-CLIENT-26: a quorum in which only one member knew of a loss confirmed a lost head |
+| [bug-new-client-27](bug-new-client-27.md) | NEW-CLIENT-27: a subscriber was not told that a recovery had lost its topic |
+| [bug-new-client-28](bug-new-client-28.md) | NEW-CLIENT-28: two liars and a member that had missed a recovery could acknowledge a lost message |
+| [bug-new-client-29](bug-new-client-29.md) | NEW-CLIENT-29: an export or an audit took lost batches for the log |
+| [bug-new-client-30](bug-new-client-30.md) | NEW-CLIENT-30: a look-up that raced a trim failed at its timeout |
+| [bug-new-client-31](bug-new-client-31.md) | NEW-CLIENT-31: `poll` dropped errors beyond the 32,768th |
 | [bug-new-commands-1](bug-new-commands-1.md) | NEW-COMMANDS-1: a node started with a heap that two liars could fill |
 | [bug-new-commands-2](bug-new-commands-2.md) | NEW-COMMANDS-2: small faults of the commands and the node's process |
 | [bug-new-core-1](bug-new-core-1.md) | NEW-CORE-1: in a following group, a restored backup made another member vote twice |
@@ -288,6 +296,7 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-core-22](bug-new-core-22.md) | NEW-CORE-22: a liar can lead another group's running nodes onto a lost branch of the governance log (open) |
 | [bug-new-core-23](bug-new-core-23.md) | NEW-CORE-23: a node that enacted late stored a certificate with a forged view, and did not abstain |
 | [bug-new-core-25](bug-new-core-25.md) | NEW-CORE-25: a trim point under a forged view stopped a subscriber with a false `DIVERGED` |
+| [bug-new-core-30](bug-new-core-30.md) | NEW-CORE-30: a subscriber that had read a lost batch did not stop |
 | [bug-new-disks-1](bug-new-disks-1.md) | NEW-DISKS-1: two failed reads at a start made a node forget its last votes, and not know it |
 | [bug-new-disks-2](bug-new-disks-2.md) | NEW-DISKS-2: two failed reads made an archive pass or a move destroy a good copy |
 | [bug-new-disks-4](bug-new-disks-4.md) | NEW-DISKS-4: the scrub skipped the journal's frames |
@@ -354,7 +363,7 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-sim-5](bug-new-sim-5.md) | NEW-SIM-5: after a loss, a register was read as a lost message, even another publisher's |
 | [bug-new-sim-6](bug-new-sim-6.md) | NEW-SIM-6: a subscriber waited for ever at the head of a lost branch |
 | [bug-new-sim-7](bug-new-sim-7.md) | NEW-SIM-7: a client that had read lost decisions called honest members liars |
-| [bug-new-sim-8](bug-new-sim-8.md) | NEW-SIM-8: a lost position passes unnoticed where the new log is trimmed at its offset |
+| [bug-new-sim-8](bug-new-sim-8.md) | NEW-SIM-8: a lost position passed unnoticed where the new log was trimmed at its offset |
 | [bug-new-sim-9](bug-new-sim-9.md) | NEW-SIM-9: a member that held a lost topic was told to supply it, and could never sign |
 | [bug-new-sim-10](bug-new-sim-10.md) | NEW-SIM-10: a member whose head had been certified twice could not sign a recovery |
 | [bug-new-sim-11](bug-new-sim-11.md) | NEW-SIM-11: questions that wait through a long outage keep a node busy |

@@ -102,6 +102,10 @@ final class RecoveryCheck {
                     answers -> !known.lacksKept(partition),
                     answers -> {
                         askedAbout.remove(assignment);
+                        if (known.lacksKept(partition)) {
+                            // A liar may go on serving a partition that no other member knows.
+                            subscriber.stopIfTopicIsLost(assignment);
+                        }
                         proceed(assignment);
                     });
         }
@@ -134,7 +138,7 @@ final class RecoveryCheck {
         }
     }
 
-    /** A position does not say in which recovery it was saved, and the new log may never grow long enough to contradict it. */
+    /** The new log may never grow long enough to contradict a lost position. */
     private void checkStart(Assignment assignment) {
         if (assignment.isStartChecked || !assignment.cursor.mayAwaitALostBatch()) {
             return;

@@ -18,16 +18,20 @@ import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
-import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.Submission;
+import org.tallystick.ledger.proof.SliceProof;
 import org.tallystick.ledger.wire.Refusal;
+import org.tallystick.ledger.wire.Standing;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
 /** A recovery loses an acknowledged message, whose proof stays valid. Two liars, the home among them, show that and deny the recovery. */
 class LostProofsTest {
+    /** Above any that is taken from the clock. */
+    private static final long GIVEN_SESSION = 1L << 60;
+
     private final ScriptedExchange exchange = new ScriptedExchange();
     private final App app = exchange.app();
     private final PublisherEngine publisher = app.publisher();
@@ -110,11 +114,34 @@ class LostProofsTest {
                 .isZero();
     }
 
+    /** It cannot tell these three from those of the next test, so it must wait for two more. */
     @Test
-    void aRestartedAppThatReachesOnlyThreeMembersFindsItsNumber() {
+    void aRestartedAppThatReachesOnlyThreeMembersFindsItsNumberOnceItReachesFive() {
         exchange.nodes.subList(3, 7).forEach(node -> node.isFrozen = true);
+        var receipt = restarted().send(text("new"));
+        exchange.runFor(30_000);
 
-        assertThat(exchange.await(restarted().send(text("new"))).sequence()).isEqualTo(2);
+        exchange.nodes.subList(3, 5).forEach(node -> node.isFrozen = false);
+
+        assertThat(exchange.await(receipt).sequence()).isEqualTo(2);
+        assertThat(exchange.loggedTexts(FIRST_ID)).containsExactly("kept", "lost", "new");
+    }
+
+    /** The third is honest. It took no part in the recovery, and too few have told it since. */
+    @Test
+    void twoLiarsAndAMemberThatHasYetToEnactTheRecoveryAcknowledgeNothing() {
+        ToClient lost = lastProof();
+        denyTheRecovery(exchange.nodes.subList(0, 3));
+        exchange.nodes.subList(0, 3).forEach(node -> node.answersInstead = slice -> lost);
+        loseTheLast();
+        exchange.nodes.subList(3, 7).forEach(node -> node.isFrozen = true);
+        var receipt = restarted().send(text("lost").withSequence(1));
+        exchange.runFor(30_000);
+
+        exchange.nodes.forEach(node -> node.isFrozen = false);
+
+        assertThat(exchange.await(receipt).offset()).isEqualTo(2);
+        assertThat(exchange.loggedTexts(FIRST_ID)).containsExactly("kept", "another app's", "lost");
     }
 
     @ParameterizedTest
@@ -162,27 +189,175 @@ class LostProofsTest {
         assertThat(exchange.await(receipt).sequence()).isEqualTo(2);
     }
 
-    /** Its slice is the lost one, byte for byte, so the lost proof passes for its own acknowledgement. */
+    /** Its slice has the lost one's header, so only the signature tells the lost proof from its own acknowledgement. */
     @Test
-    @KnownBug("NEW-CLIENT-22")
     void aProcessThatIsGivenTheSameSessionHasTheLostMessageLoggedToo() {
         long session = ((ToClient.Logged) lastProof()).proof().header().session();
         loseTheLastAndDenyIt();
-        app.engine.close();
-        PublisherEngine twin = exchange.secondProcessOf(app, ClientOptions.DEFAULT)
-                .engine
-                .newPublisher(PublisherOptions.DEFAULT.withId(0, PublisherId.NO_EXPIRY, session));
 
-        exchange.await(twin.send(text("lost").withSequence(1)));
+        exchange.await(processWithSession(session).send(text("lost").withSequence(1)));
 
         assertThat(exchange.loggedTexts(FIRST_ID)).containsExactly("kept", "another app's", "lost");
     }
 
+    /** Both sign the very same headers, one to a request, and the second slice of each is the lost one. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void alsoIfBothWereGivenItAndTheFirstAcknowledgementWasTrue(boolean isTrimmed) {
+        PublisherEngine first = processWithSession(GIVEN_SESSION);
+        exchange.await(first.send(text("third").withSequence(2)));
+        exchange.await(first.send(text("fourth").withSequence(3)));
+        if (isTrimmed) {
+            exchange.trimEverything(FIRST_ID);
+        }
+        ToClient lost = lastProof();
+        exchange.log.recover(FIRST_ID, 2);
+        liars.forEach(liar -> liar.answersInstead = slice -> slice.header().firstSequence() == 3 ? lost : null);
+
+        PublisherEngine twin = processWithSession(GIVEN_SESSION);
+        exchange.await(twin.send(text("third").withSequence(2)));
+        exchange.await(twin.send(text("fourth").withSequence(3)));
+
+        assertThat(exchange.loggedTexts(FIRST_ID)).containsExactly("kept", "lost", "third", "fourth");
+    }
+
+    @Test
+    void aProcessThatIsGivenItsSessionStillPublishesThroughOneMember() {
+        exchange.log.recover(FIRST_ID, 2);
+        exchange.nodes.subList(1, 7).forEach(ScriptedNode::crashes);
+        PublisherEngine given = processWithSession(GIVEN_SESSION);
+
+        assertThat(exchange.await(given.send(text("third").withSequence(2))).offset())
+                .isEqualTo(2);
+        assertThat(exchange.await(given.send(text("fourth"))).offset()).isEqualTo(3);
+    }
+
+    @Test
+    void andIsGivenTheReceiptOfWhatItsTwinHasLogged() {
+        exchange.await(processWithSession(GIVEN_SESSION).send(text("third").withSequence(2)));
+
+        Receipt receipt = exchange.await(
+                processWithSession(GIVEN_SESSION).send(text("third").withSequence(2)));
+
+        assertThat(receipt.offset()).isEqualTo(2);
+        assertThat(exchange.loggedTexts(FIRST_ID)).containsExactly("kept", "lost", "third");
+    }
+
+    private PublisherEngine processWithSession(long session) {
+        app.engine.close();
+        return exchange.secondProcessOf(app, ClientOptions.DEFAULT)
+                .engine
+                .newPublisher(PublisherOptions.DEFAULT.withId(0, PublisherId.NO_EXPIRY, session));
+    }
+
     /** The members answer with the later process's slice, which lies below what the first believes to be logged. */
     @Test
-    @KnownBug("NEW-CLIENT-23")
     void aResendOfALostNumberIsAnsweredThoughALaterProcessHasTakenOver() {
-        exchange.runUntil(resendAfterATakeOver()::isDone);
+        assertThat(exchange.failureOf(resendAfterATakeOver()).failure()).isEqualTo(Failure.OUTCOME_UNKNOWN);
+    }
+
+    /** The members then show a slice from before the recovery, or only the session of a trimmed one. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void alsoIfItTookOverBeforeTheLossAndTwoLiarsSayNothing(boolean isTrimmed) {
+        PublisherEngine later =
+                exchange.secondProcessOf(app, ClientOptions.DEFAULT).publisher();
+        exchange.await(later.send(text("taken over")));
+        exchange.await(later.send(text("lost too")));
+        assertThat(exchange.await(publisher.nextSequence(FIRST))).isEqualTo(4);
+        denyTheRecovery(liars);
+        liars.forEach(liar -> liar.answersInstead = slice -> new ToClient.Pong(0));
+        exchange.log.recover(FIRST_ID, 3);
+        if (isTrimmed) {
+            exchange.trimEverything(FIRST_ID);
+        }
+
+        assertThat(exchange.failureOf(publisher.send(text("lost too").withSequence(3)))
+                        .failure())
+                .isEqualTo(Failure.OUTCOME_UNKNOWN);
+    }
+
+    @Test
+    void aLiarThatShowsAKeptSliceOfALaterProcessFailsNoResend() {
+        PublisherEngine later =
+                exchange.secondProcessOf(app, ClientOptions.DEFAULT).publisher();
+        exchange.await(later.send(text("taken over")));
+        ToClient earlier = lastProof();
+        exchange.await(later.send(text("kept too")));
+        assertThat(exchange.await(publisher.nextSequence(FIRST))).isEqualTo(4);
+        exchange.log.recover(FIRST_ID, 4);
+        liars.forEach(liar -> liar.answersInstead = slice -> earlier);
+
+        assertThat(exchange.await(publisher.send(text("kept too").withSequence(3)))
+                        .offset())
+                .isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aProcessThatWasReplacedAfterTheLossStaysFencedOnceItHasLearntOfThat(boolean isTrimmed) {
+        exchange.log.recover(FIRST_ID, 0);
+        PublisherEngine later =
+                exchange.secondProcessOf(app, ClientOptions.DEFAULT).publisher();
+        exchange.await(later.send(text("taken over")));
+        if (isTrimmed) {
+            exchange.trimEverything(FIRST_ID);
+        }
+        assertThat(exchange.await(publisher.nextSequence(FIRST))).isOne();
+
+        assertThat(exchange.failureOf(publisher.send(text("stale"))).failure()).isEqualTo(Failure.FENCED);
+        assertThat(exchange.await(later.send(text("goes on"))).sequence()).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLostNumberIsNotGivenWhileNobodySaysWhatWasKept(boolean isRestarted) {
+        showTheLastAndLoseIt(liars);
+        exchange.nodes.forEach(node -> node.hears = request ->
+                request instanceof ToNode.HeadProofQuery query && query.partition() == FIRST_ID && !liars.contains(node)
+                        ? null
+                        : request);
+
+        var next = (isRestarted ? restarted() : publisher).nextSequence(FIRST);
+        exchange.runFor(5_000);
+        exchange.nodes.forEach(node -> node.hears = request -> request);
+
+        assertThat(exchange.await(next)).isOne();
+    }
+
+    /** The liars and three honest members have enacted it. Of the first five answers only one names the recovery. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norOnTheWordOfTwoLiarsAndTwoMembersThatHaveYetToEnactTheRecovery(boolean isRestarted) {
+        denyTheRecovery(exchange.nodes.subList(0, 4));
+        showTheLastAndLoseIt(exchange.nodes.subList(0, 4));
+        exchange.nodes.subList(5, 7).forEach(ScriptedNode::crashes);
+
+        var next = (isRestarted ? restarted() : publisher).nextSequence(FIRST);
+        exchange.runFor(3_000);
+        for (ScriptedNode honest : exchange.nodes.subList(2, 7)) {
+            honest.isDown = false;
+            honest.says = message -> message;
+            honest.becomes(Standing.CURRENT);
+        }
+
+        assertThat(exchange.await(next)).isOne();
+    }
+
+    private static void denyTheRecovery(List<ScriptedNode> nodes) {
+        nodes.forEach(node -> node.says = message ->
+                message instanceof ToClient.StandingIs is ? new ToClient.StandingIs(is.standing(), 0) : message);
+    }
+
+    private void showTheLastAndLoseIt(List<ScriptedNode> nodes) {
+        SliceProof lost = ((ToClient.Logged) lastProof()).proof();
+        for (ScriptedNode node : nodes) {
+            ScriptedNode.Filter<ToClient> other = node.says;
+            node.says = message -> message instanceof ToClient.Latest latest
+                    ? new ToClient.Latest(latest.id(), latest.partition(), lost, null)
+                    : other.apply(message);
+        }
+        loseTheLast();
     }
 
     @Test
