@@ -287,16 +287,23 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-core-13](bug-new-core-13.md) | NEW-CORE-13: a further recovery forgot that its base was doubted |
 | [bug-new-core-14](bug-new-core-14.md) | NEW-CORE-14: a subscriber delivered a lost batch that lay below the base |
 | [bug-new-core-15](bug-new-core-15.md) | NEW-CORE-15: a liar stopped a subscriber with a batch of a recovery that had been undone |
-| [bug-new-core-16](bug-new-core-16.md) | NEW-CORE-16: after a lost trim, nodes disagree about every checkpoint (open) |
-| [bug-new-core-17](bug-new-core-17.md) | NEW-CORE-17: after a lost revocation, another credential of that member can be barred (open) |
+| [bug-new-core-16](bug-new-core-16.md) | NEW-CORE-16: after a lost trim, nodes disagreed about every checkpoint |
+| [bug-new-core-17](bug-new-core-17.md) | NEW-CORE-17: after a lost revocation, another credential of that member can be barred (open for large losses) |
 | [bug-new-core-18](bug-new-core-18.md) | NEW-CORE-18: a head that a liar never supplied made the plan drop an honest member's lock |
 | [bug-new-core-19](bug-new-core-19.md) | NEW-CORE-19: a plan hid a loss that a receipt proved |
 | [bug-new-core-20](bug-new-core-20.md) | NEW-CORE-20: a lost branch of the governance log passed for one that has the roster's last change |
 | [bug-new-core-21](bug-new-core-21.md) | NEW-CORE-21: a liar could put a rebuilt node back on the lost branch of the governance log, every time |
-| [bug-new-core-22](bug-new-core-22.md) | NEW-CORE-22: a liar can lead another group's running nodes onto a lost branch of the governance log (open) |
+| [bug-new-core-22](bug-new-core-22.md) | NEW-CORE-22: a liar could lead another group's running nodes onto a lost branch of the governance log |
 | [bug-new-core-23](bug-new-core-23.md) | NEW-CORE-23: a node that enacted late stored a certificate with a forged view, and did not abstain |
 | [bug-new-core-25](bug-new-core-25.md) | NEW-CORE-25: a trim point under a forged view stopped a subscriber with a false `DIVERGED` |
+| [bug-new-core-26](bug-new-core-26.md) | NEW-CORE-26: a node could jump to a lost trim point and never see the checkpoint after it |
+| [bug-new-core-28](bug-new-core-28.md) | NEW-CORE-28: a lost revocation also barred the apps of decisions that were kept |
+| [bug-new-core-29](bug-new-core-29.md) | NEW-CORE-29: the fix of NEW-CORE-22 could halt a following group while group 0 was down |
 | [bug-new-core-30](bug-new-core-30.md) | NEW-CORE-30: a subscriber that had read a lost batch did not stop |
+| [bug-new-core-31](bug-new-core-31.md) | NEW-CORE-31: a node that had jumped on the word of a lost checkpoint trimmed nothing more |
+| [bug-new-core-32](bug-new-core-32.md) | NEW-CORE-32: an honest node served a false anchor, and passed for a liar |
+| [bug-new-core-33](bug-new-core-33.md) | NEW-CORE-33: a node that had taken a forged view could not serve that batch while the partition was idle |
+| [bug-new-core-34](bug-new-core-34.md) | NEW-CORE-34: a node anchored kept batches in a checkpoint that a recovery had lost |
 | [bug-new-disks-1](bug-new-disks-1.md) | NEW-DISKS-1: two failed reads at a start made a node forget its last votes, and not know it |
 | [bug-new-disks-2](bug-new-disks-2.md) | NEW-DISKS-2: two failed reads made an archive pass or a move destroy a good copy |
 | [bug-new-disks-4](bug-new-disks-4.md) | NEW-DISKS-4: the scrub skipped the journal's frames |
@@ -423,3 +430,4 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [the-tests-fail-without-their-fixes](the-tests-fail-without-their-fixes.md) | The tests fail without their fixes |
 | [two-invariants-that-were-wrong](two-invariants-that-were-wrong.md) | Two of the simulator's checks objected to what the protocol allows |
 | [what-the-fixes-cost](what-the-fixes-cost.md) | What the fixes cost |
+| [the-sixth-reading-of-the-core](the-sixth-reading-of-the-core.md) | The sixth reading of the safety core |
