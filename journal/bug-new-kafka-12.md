@@ -4,7 +4,7 @@
 
 **Cause.** Each topic was judged alone.
 
-**Fix.** `TopicCreationRules.objectionsTo` counts the earlier topics of the request towards the member's limits. The room in a group, which other members' topics take too, is still judged for each topic alone.
+**Fix.** `TopicCreationRules.objectionsTo` counts the earlier topics of the request towards the member's limits. For the room in a group see [NEW-KAFKA-17](bug-new-kafka-17.md).
 
 **Test.** `GatewayTest#aDryRunCountsAllOfItsTopicsTowardsTheMembersLimits`. It was seen to fail only with the fix of GW-17 reverted too.
 

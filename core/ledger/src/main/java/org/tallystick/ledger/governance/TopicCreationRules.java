@@ -2,6 +2,7 @@ package org.tallystick.ledger.governance;
 
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -56,23 +57,39 @@ public final class TopicCreationRules {
                 + MotionEffect.of(List.of(), catalog).whoCanGrant() + " can raise");
     }
 
-    /** Why each would be refused, by name, if the app sent them in this order. Those before it count towards its member's limits. */
+    /**
+     * Why each would be refused, by name, if the app sent them in this order. Those before it count towards its member's limits and the
+     * groups' room.
+     */
     public static Map<String, String> objectionsTo(List<CreateTopic> commands, AppId app, Catalog catalog) {
         var objections = new HashMap<String, String>();
-        TopicTable.Holdings held = null;
+        var approved = new HashSet<String>();
+        TopicTable counts = catalog.topicTable().copyOfCounts();
         for (CreateTopic command : commands) {
+            if (approved.contains(command.name())) {
+                continue;
+            }
             String objection = byApp(command, app, catalog).objection();
             if (objection == null) {
                 String owner = catalog.roster().memberName(app.member());
-                held = held == null ? catalog.topicTable().heldBy(owner) : held;
-                objection = excess(command, owner, held, catalog);
-                held = objection == null ? held.plus(isCommon(command, owner), command.partitionCount()) : held;
+                Topic topic =
+                        counts.place(command, owner, catalog.head().height()).orElse(null);
+                objection = topic == null ? noRoomFor(command) : excess(command, owner, counts.heldBy(owner), catalog);
+                if (topic != null && objection == null) {
+                    counts.reserve(topic);
+                    approved.add(command.name());
+                }
             }
             if (objection != null) {
                 objections.put(command.name(), objection);
             }
         }
+        objections.keySet().removeAll(approved);
         return objections;
+    }
+
+    private static String noRoomFor(CreateTopic command) {
+        return "no group has room for " + command.partitionCount() + " more partitions";
     }
 
     static ChangeEffect byMotion(CreateTopic command, Catalog catalog) {
@@ -98,7 +115,7 @@ public final class TopicCreationRules {
                 .place(command, owner, catalog.head().height())
                 .orElse(null);
         if (topic == null) {
-            return ChangeEffect.impossible("no group has room for " + command.partitionCount() + " more partitions");
+            return ChangeEffect.impossible(noRoomFor(command));
         }
         Access access = topic.access();
         String terms = command.partitionCount() + " partitions over at most " + command.spread() + " groups, retention "

@@ -113,6 +113,27 @@ final class TopicTable {
 
     void add(Topic topic) {
         enter(topic, topic.createdAtHeight());
+        count(topic);
+    }
+
+    /** For a dry run. It has no topics, but places new ones as this table would. */
+    TopicTable copyOfCounts() {
+        var copy = new TopicTable();
+        copy.holdings.putAll(holdings);
+        copy.partitionsByGroup = partitionsByGroup.clone();
+        copy.deletedByGroup = deletedByGroup.clone();
+        copy.nextPartition = nextPartition;
+        copy.recovery = recovery;
+        return copy;
+    }
+
+    /** Takes the topic's room in a {@link #copyOfCounts}. */
+    void reserve(Topic topic) {
+        nextPartition += topic.partitionCount();
+        count(topic);
+    }
+
+    private void count(Topic topic) {
         topic.groups().forEach(group -> partitionsByGroup[group] += partitionsIn(topic, group));
         holdings.put(topic.owner(), heldBy(topic.owner()).plus(topic.isCommon(), topic.partitionCount()));
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallystick.knownbugs.KnownBug;
@@ -77,6 +78,38 @@ class DeletedTopicsRoomTest {
 
         assertThat(log(CUSTOMS, new CreateTopic("customs.more", NAMES.size())))
                 .containsExactly("no group has room for 7 more partitions");
+    }
+
+    @Test
+    void aDryRunCountsItsEarlierTopicsTowardsTheGroupsRoom() {
+        enact(new SetLimit(Limit.PARTITIONS, "customs", Catalog.MAX_HOSTED_PER_GROUP));
+
+        assertDryRunAgreesWithTheLog(IntStream.range(0, 7)
+                .mapToObj(n -> new CreateTopic("customs.t" + n, 9_000))
+                .toList());
+    }
+
+    @Test
+    void andCountsATopicThatIsNamedTwiceOnlyOnce() {
+        int limit = (int) catalog.rules().limit(Limit.PARTITIONS, "customs");
+        var twice = new CreateTopic("customs.twice", limit / 2);
+
+        assertDryRunAgreesWithTheLog(
+                List.of(twice, twice, new CreateTopic("customs.fits", limit / 2), new CreateTopic("customs.over", 2)));
+    }
+
+    private void assertDryRunAgreesWithTheLog(List<CreateTopic> commands) {
+        Set<String> refused = TopicCreationRules.objectionsTo(
+                        commands, new AppId(CUSTOMS, "admin", appKeys.publicKeys()), catalog)
+                .keySet();
+
+        commands.forEach(command -> log(CUSTOMS, command));
+
+        assertThat(commands.stream()
+                        .map(CreateTopic::name)
+                        .filter(name -> catalog.topic(name).isEmpty()))
+                .isNotEmpty()
+                .containsExactlyInAnyOrderElementsOf(refused);
     }
 
     @Test
