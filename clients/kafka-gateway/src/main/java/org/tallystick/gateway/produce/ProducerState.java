@@ -20,6 +20,7 @@ import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.gateway.wire.StepQueue;
 import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Records;
@@ -49,17 +50,16 @@ final class ProducerState {
         RecentBatches.Room room();
     }
 
-    /** @param hash of its records without their timestamps */
+    /** @param hash of its records without their timestamps. They may be more than one slice holds */
     private record Try(SequenceRun run, long position, Digest hash) {
         static Try of(SequenceRun run, long position, List<Content> contents) {
             return new Try(
                     run,
                     position,
-                    Records.of(contents.stream()
-                                    .map(one -> new Content(one.key(), one.value(), one.headers(), null)
-                                            .encode(Compression.NONE))
-                                    .toList())
-                            .root());
+                    MerkleTree.rootOf(contents.stream()
+                            .map(one -> new Content(one.key(), one.value(), one.headers(), null))
+                            .map(unstamped -> Records.hashOf(unstamped.encode(Compression.NONE)))
+                            .toList()));
         }
     }
 

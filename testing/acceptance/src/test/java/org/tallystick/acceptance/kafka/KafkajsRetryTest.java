@@ -17,6 +17,7 @@ import org.tallystick.client.model.LogSpan;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.knownbugs.KnownBug;
+import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
 
 /** kafkajs stamps a record that has no timestamp anew at each try. Kafka knows a retry by its numbers alone. */
@@ -120,6 +121,20 @@ class KafkajsRetryTest {
         gatewayRig.killAndRestartGateway();
 
         assertThat(produce(topic, 0, 2_000, "a")).as("an unknown offset").isEqualTo("-1000000");
+    }
+
+    /** In a topic that is limited by bytes the gateway hashes each batch, whatever its size. */
+    @Test
+    void aBatchOfSeveralSlicesIsAcknowledgedInATopicThatCanTrim() throws IOException {
+        String topic = gatewayRig.name("limited");
+        gatewayRig
+                .client
+                .createTopic(topic, 1, new Retention(Retention.DEFAULT.millis(), 1L << 30))
+                .join();
+        String[] values = GatewayRig.messages(0, Limits.MAX_SLICE_RECORDS + 1).toArray(String[]::new);
+
+        assertThat(produce(topic, 0, 1_000, values)).isEqualTo("0");
+        assertThat(produce(topic, values.length, 9_000, "next")).isEqualTo(Integer.toString(values.length));
     }
 
     private static String topicWhoseFirstBatchIsTrimmed() throws IOException {
