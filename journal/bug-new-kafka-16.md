@@ -8,8 +8,7 @@ Over a minute after the recovery the gateway was still running, and had logged n
 **Fix.** When a quorum shows fewer writes than it had certified, and refuses the next as a gap, the gateway gives the claim up and says why. It does not go on from what was kept, because its runs and tables are ahead of the log too.
 A gateway for one app exits. One with several users drops that app, and claims it again at the next login.
 
-**What it does not cover.** A gateway learns of the loss only when it next writes its claim. If the claim was kept and only messages were lost, then by reading the producers that follow those get errors, and the gateway goes on.
-The [recovery guide](../docs/guides/recovery.md#what-can-be-lost) still says to restart both.
+**What it did not cover.** A gateway whose claim was kept, and one whose successor had made up for the lost writes. See [NEW-KAFKA-19](bug-new-kafka-19.md).
 
 **Test.** `GatewayAfterALossTest`, on real processes.
 

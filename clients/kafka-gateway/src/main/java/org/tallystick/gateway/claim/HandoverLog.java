@@ -155,8 +155,9 @@ public final class HandoverLog {
         return entries;
     }
 
+    /** Also after a write that has failed. */
     boolean hasUnwritten() {
-        return !unwritten.isEmpty() || isNoteUnwritten;
+        return !unwritten.isEmpty() || isNoteUnwritten || !beingWritten.isEmpty();
     }
 
     byte[] encode() {

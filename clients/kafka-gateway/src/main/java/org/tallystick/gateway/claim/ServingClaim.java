@@ -2,6 +2,7 @@ package org.tallystick.gateway.claim;
 
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
@@ -261,22 +262,38 @@ public final class ServingClaim {
         return handover.restore(Holder.of(last).handover, thread).thenComposeAsync(_ -> write(last), thread);
     }
 
+    /**
+     * A recovery can lose writes, and a successor can then make as many again. So after any time without a look, which a recovery
+     * takes, it is not enough to count them.
+     */
     private CompletableFuture<Void> keep(Version held) {
-        if (mustReread) {
-            // Whoever wrote has a later session, so this process needs a new one.
-            register.close();
-            return register.latest()
-                    .thenComposeAsync(
-                            found -> {
-                                Version last = found.writes() > held.writes() ? found : held;
-                                Holder holder = Holder.of(last);
+        return mustReread || !isValid() ? reread(held) : writeOrLook(held);
+    }
+
+    private CompletableFuture<Void> reread(Version held) {
+        // Whoever wrote has a later session, so this process needs a new one.
+        register.close();
+        return register.latest()
+                .thenComposeAsync(
+                        found -> {
+                            if (found.writes() > held.writes()) {
+                                Holder holder = Holder.of(found);
                                 if (holder.process != process && holder.process != Holder.UNKNOWN.process) {
                                     throw replacedBy(holder);
                                 }
-                                return write(last).exceptionallyCompose(error -> stopIfLost(error, found, held));
-                            },
-                            thread);
-        }
+                                return write(found);
+                            }
+                            boolean isOther = found.value() != null && !Arrays.equals(found.value(), held.value());
+                            if (found.writes() < held.writes() || isOther) {
+                                throw lostInARecovery();
+                            }
+                            mustReread = false;
+                            return writeOrLook(held);
+                        },
+                        thread);
+    }
+
+    private CompletableFuture<Void> writeOrLook(Version held) {
         if (handover.hasUnwritten()) {
             return write(held);
         }
@@ -284,9 +301,8 @@ public final class ServingClaim {
         return register.countWrites()
                 .thenComposeAsync(
                         writes -> {
-                            mustReread = writes > held.writes();
-                            if (mustReread) {
-                                return keep(held);
+                            if (writes != held.writes()) {
+                                return reread(held);
                             }
                             validUntilNanos = startNanos + VALIDITY.toNanos();
                             return DONE;
@@ -294,19 +310,11 @@ public final class ServingClaim {
                         thread);
     }
 
-    /**
-     * P8: a quorum has shown fewer writes than were certified, and says that the next one skips numbers. So no write of this process
-     * can ever succeed. Nor may it go on from what was kept, since its runs and tables are ahead of the log too.
-     */
-    private CompletableFuture<Void> stopIfLost(Throwable error, Version found, Version held) {
-        return CompletableFuture.failedFuture(
-                found.writes() < held.writes() && KafkaErrors.is(Failure.SEQUENCE_GAP, error)
-                        ? new ServedElsewhereException(
-                                "A recovery has lost what this gateway had stored for "
-                                        + app.name()
-                                        + ", so it has stopped serving that app. Acknowledged messages and commits may be"
-                                        + " lost too: see `tally recover list`. Restart the gateway, and then its idempotent producers.")
-                        : error);
+    /** A quorum's answer covers every certified write. This process may not go on from what was kept, since its runs are ahead of that. */
+    private ServedElsewhereException lostInARecovery() {
+        return new ServedElsewhereException("A recovery has lost what this gateway had stored for " + app.name()
+                + ", so it has stopped serving that app. Acknowledged messages and commits may be"
+                + " lost too: see `tally recover list`. Restart the gateway, and then its idempotent producers.");
     }
 
     private CompletableFuture<Void> write(Version last) {

@@ -58,7 +58,7 @@ final class OffsetStore {
     /** A native reader of the same name may have saved at any time, since it needs no claim for that. */
     private CompletableFuture<Bookmarks> readStored(String group) {
         return tableOf(group)
-                .read()
+                .readKept()
                 .thenCombine(
                         app.client().savedPositions(group).loadOwn(),
                         (table, saved) -> table.get(group).unlessFollowedBy(saved));
@@ -74,7 +74,7 @@ final class OffsetStore {
     }
 
     CompletableFuture<List<String>> names() {
-        return forConsumers(Futures.forEach(tables, table -> table.read().thenApply(GroupTable::groups))
+        return forConsumers(Futures.forEach(tables, table -> table.readKept().thenApply(GroupTable::groups))
                 .thenApply(each -> each.stream().flatMap(Set::stream).toList()));
     }
 

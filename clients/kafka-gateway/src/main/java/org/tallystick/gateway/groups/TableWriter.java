@@ -27,7 +27,7 @@ import org.tallystick.gateway.wire.KafkaErrors;
  * Reads and writes one {@link GroupTable} for the gateway that holds the claim. Its thread does all the work.
  *
  * <p>Every write is a compare-and-set. Before it relies on the table, a gateway writes it back as it is. That proves that it has
- * read the latest one, and makes any write fail that an earlier gateway still has under way. From then on it reads from memory.
+ * read the latest one, and makes any write fail that an earlier gateway still has under way. From then on it keeps the table in memory.
  * One write is under way at a time, and the next holds all the commits that have come meanwhile.
  */
 final class TableWriter {
@@ -63,6 +63,26 @@ final class TableWriter {
 
     CompletableFuture<GroupTable> read() {
         return held().thenApply(Held::table);
+    }
+
+    /**
+     * Like {@link #read}, but asks a quorum whether the register still has that write. A recovery may have lost it together with the
+     * messages that it had passed, and a group that resumed from it would skip those that have taken their offsets.
+     */
+    CompletableFuture<GroupTable> readKept() {
+        CompletableFuture<Held> known = held();
+        if (!known.isDone() || known.isCompletedExceptionally()) {
+            return known.thenApply(Held::table);
+        }
+        return register.countWrites()
+                .thenComposeAsync(
+                        writes -> {
+                            if (writes < known.resultNow().version.writes() && known.equals(held)) {
+                                held = null;
+                            }
+                            return read();
+                        },
+                        thread);
     }
 
     private CompletableFuture<Held> held() {

@@ -46,6 +46,9 @@ final class SharedIds {
     /** An ID under which a batch has failed is not passed on, and this bounds its replacements. */
     private static final int MAX_IDS = 64;
 
+    /** A quorum of members must stop their nodes, report, sign and enact. */
+    private static final Duration SHORTER_THAN_A_RECOVERY = Duration.ofSeconds(2);
+
     private static final SecureRandom RANDOM = new SecureRandom();
 
     /** The client library uses up a session at each refusal. */
@@ -59,6 +62,8 @@ final class SharedIds {
         final StepQueue takers = new StepQueue(thread);
         int waiting;
         long takenAt;
+        long heldSinceNanos;
+        boolean isAheadOfTheLog;
 
         @Nullable
         SequenceRun holder;
@@ -68,7 +73,7 @@ final class SharedIds {
         }
 
         boolean isUsable() {
-            return holder == null || holder.isCertain();
+            return holder == null || (holder.isCertain() && !isAheadOfTheLog);
         }
 
         /** An ID that nobody has taken yet goes to anyone, which saves a row. */
@@ -163,16 +168,35 @@ final class SharedIds {
         return slot.takers
                 .then(() -> {
                     SequenceRun last = slot.holder;
-                    return (last == null ? CompletableFuture.completedFuture(null) : last.end()).thenCompose(_ -> {
+                    CompletableFuture<Void> free = last == null
+                            ? CompletableFuture.completedFuture(null)
+                            : last.end().thenCompose(_ -> checkAgainstTheLog(partition, slot, last));
+                    return free.thenCompose(_ -> {
+                        if (slot.isAheadOfTheLog) {
+                            return beginRun(partition, position, isNewcomer, begin);
+                        }
                         if (!slot.isUsable()) {
                             throw tryAgain();
                         }
+                        slot.heldSinceNanos = System.nanoTime();
                         slot.holder = new SequenceRun(
                                 slot.id, position, last == null ? 0 : last.sequenceAt(last.sentUpTo()), true);
                         return begin.apply(slot.holder);
                     });
                 })
                 .whenComplete((_, _) -> slot.waiting--);
+    }
+
+    /**
+     * P8: a recovery may have lost the last run's slices. A run that followed them would skip numbers, and could not move to another ID
+     * before this one expires, as a liar may yet have them all logged. An ID that is passed on quickly is spared the question.
+     */
+    private CompletableFuture<Void> checkAgainstTheLog(TopicPartition partition, Slot slot, SequenceRun last) {
+        if (!slot.isUsable() || System.nanoTime() - slot.heldSinceNanos < SHORTER_THAN_A_RECOVERY.toNanos()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return Futures.on(thread, publisherOf(slot.id).nextSequence(partition))
+                .thenAccept(next -> slot.isAheadOfTheLog = next < last.sequenceAt(last.sentUpTo()));
     }
 
     private Slot choose(TopicPartition partition, boolean isNewcomer) {

@@ -1,13 +1,24 @@
 package org.tallystick.acceptance.kafka;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.IntFunction;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.assertj.core.api.SoftAssertions;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.acceptance.cli.TallyProcess;
@@ -17,15 +28,18 @@ import org.tallystick.client.model.Message;
 import org.tallystick.faults.control.Fault;
 import org.tallystick.node.local.ExchangeFolder;
 
-/** A gateway that keeps running while all members go back to their backups, which lack the last write of its claim. */
+/** A gateway that keeps running while all members go back to their backups. */
+@Tag("split")
 class GatewayAfterALossTest {
     private static final List<Integer> ALL = List.of(0, 1, 2, 3, 4, 5, 6);
+    private static final long NOT_IDEMPOTENT = -1;
 
     @TempDir
     Path folder;
 
     private final int port = GatewayRig.freePort();
 
+    /** The backups lack the last write of its claim. */
     @Test
     void itStopsAndSaysWhyAndTheNextOneServes() throws Exception {
         try (var gatewayRig = new GatewayRig(folder)) {
@@ -51,6 +65,118 @@ class GatewayAfterALossTest {
             try (var reader = TallyClient.connect(app, ClientOptions.DEFAULT.withRequestTimeout(GatewayRig.PATIENCE))) {
                 assertThat(GatewayRig.log(reader, topic)).map(Message::text).containsExactly("kept", "new");
             }
+        }
+    }
+
+    /** Its successor's question and takeover bring the register back to as many writes as it had. */
+    @Test
+    void itAlsoStopsIfASuccessorHasMadeUpForTheLostWrites() throws Exception {
+        try (var gatewayRig = new GatewayRig(folder)) {
+            String topic = gatewayRig.topic(1);
+            Path app = gatewayRig.newProfile(0, "app");
+            try (TallyProcess first = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
+                assertThat(produce(topic, 1, "kept")).isEqualTo("0");
+                backUp(gatewayRig);
+                assertThat(produceUntilItIsAnswered(topic, 2, "lost")).isEqualTo("1");
+                assertThat(produceUntilItIsAnswered(topic, 3, "lost too")).isEqualTo("2");
+                first.signal("STOP");
+                restoreAndRecover(gatewayRig);
+
+                try (var _ = gatewayRig.startGateway(GatewayRig.freePort(), app).awaitOutput("ready:")) {
+                    first.signal("CONT");
+
+                    first.awaitExit().failedSaying("gateway");
+                }
+            }
+        }
+    }
+
+    /** Between the backup and the loss no run begins and no consumer joins, so the claim is not written. */
+    @Test
+    void ifItsClaimIsKeptItGoesOnFromWhatTheLogHolds() throws Exception {
+        try (var gatewayRig = new GatewayRig(folder)) {
+            String read = gatewayRig.topic(1);
+            String continued = gatewayRig.topic(1);
+            String retried = gatewayRig.topic(1);
+            String plain = gatewayRig.topic(1);
+            List<String> topics = List.of(read, continued, retried, plain);
+            var partition = new TopicPartition(read, 0);
+            Path app = gatewayRig.newProfile(0, "app");
+            String address = "bootstrap.servers=127.0.0.1:" + port;
+            String patience = "default.api.timeout.ms=" + GatewayRig.PATIENCE.toMillis();
+            try (var _ = gatewayRig.startGateway(port, app).awaitOutput("ready:");
+                    var consumer = gatewayRig.consumer(address, patience, "group.id=g", "enable.auto.commit=false");
+                    Admin admin = Admin.create(gatewayRig.settings(address, patience))) {
+                for (String topic : topics) {
+                    assertThat(send(topic, topic.equals(plain) ? NOT_IDEMPOTENT : 1, 0, 0, "kept"))
+                            .isEqualTo("0");
+                }
+                consumer.assign(List.of(partition));
+                consumer.seek(partition, 0);
+                GatewayRig.poll(consumer, 1);
+                consumer.commitSync();
+                backUp(gatewayRig);
+                for (String topic : topics) {
+                    assertThat(send(topic, topic.equals(plain) ? NOT_IDEMPOTENT : 1, 0, 1, "lost"))
+                            .isEqualTo("1");
+                }
+                GatewayRig.poll(consumer, 1);
+                consumer.commitSync();
+                restoreAndRecover(gatewayRig);
+
+                var softly = new SoftAssertions();
+                softly.assertThat(admin.listConsumerGroupOffsets("g")
+                                .partitionsToOffsetAndMetadata()
+                                .get()
+                                .get(partition))
+                        .as("the commit that was kept")
+                        .isEqualTo(new OffsetAndMetadata(1));
+                softly.assertThat(send(read, 2, 0, 0, "new"))
+                        .as("a new producer")
+                        .isEqualTo("1");
+                softly.assertThat(send(retried, 1, 0, 1, "lost")).as("a retry").isEqualTo("1");
+                softly.assertThat(send(plain, NOT_IDEMPOTENT, 0, 0, "new")).isEqualTo("1");
+                softly.assertThat(send(continued, 1, 0, 2, "next"))
+                        .as("a batch that follows a lost one")
+                        .isEqualTo("OUT_OF_ORDER_SEQUENCE_NUMBER");
+                softly.assertThat(send(continued, 1, 1, 0, "next"))
+                        .as("renumbered")
+                        .isEqualTo("1");
+                softly.assertAll();
+
+                assertThat(send(read, 2, 0, 1, "newer")).isEqualTo("2");
+                assertThatThrownBy(() -> GatewayRig.poll(consumer, 1)).hasMessageContaining("corrupt");
+                consumer.seek(partition, 1);
+                assertThat(GatewayRig.poll(consumer, 2))
+                        .map(ConsumerRecord::value)
+                        .containsExactly("new", "newer");
+                consumer.commitSync();
+            }
+            try (var reader = TallyClient.connect(app, ClientOptions.DEFAULT.withRequestTimeout(GatewayRig.PATIENCE))) {
+                assertThat(topics)
+                        .map(topic -> GatewayRig.log(reader, topic).stream()
+                                .map(Message::text)
+                                .collect(joining(" ")))
+                        .containsExactly("kept new newer", "kept next", "kept lost", "kept new");
+            }
+        }
+    }
+
+    /** Like Kafka's Java producer, it sends the batch again while the answer asks for that. */
+    private String send(String topic, long producer, int epoch, int sequence, String value) throws IOException {
+        MemoryRecords records = producer == NOT_IDEMPOTENT
+                ? MemoryRecords.withRecords(
+                        Compression.NONE, new SimpleRecord(1, value.getBytes(StandardCharsets.UTF_8)))
+                : RawKafkaClient.records(Compression.NONE, producer, epoch, sequence, value);
+        long deadline = System.nanoTime() + GatewayRig.PATIENCE.toNanos();
+        try (var client = new RawKafkaClient(port)) {
+            client.introduceAs("apache-kafka-java");
+            String outcome;
+            do {
+                outcome = client.produce(topic, records);
+            } while (List.of("REQUEST_TIMED_OUT", "NOT_ENOUGH_REPLICAS").contains(outcome)
+                    && System.nanoTime() - deadline < 0);
+            return outcome;
         }
     }
 
