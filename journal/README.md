@@ -338,6 +338,9 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-kafka-14](bug-new-kafka-14.md) | NEW-KAFKA-14: the handover log dropped a run whose batch could still come again |
 | [bug-new-kafka-15](bug-new-kafka-15.md) | NEW-KAFKA-15: after a restart, a kafkajs producer stops at a retry of a trimmed batch |
 | [bug-new-kafka-16](bug-new-kafka-16.md) | NEW-KAFKA-16: after a recovery with a loss, a gateway held its idempotent producers up without a word |
+| [bug-new-kafka-17](bug-new-kafka-17.md) | NEW-KAFKA-17: a dry run approved topics for which no group had room, and counted a name twice |
+| [bug-new-kafka-18](bug-new-kafka-18.md) | NEW-KAFKA-18: a large kafkajs batch was logged and refused, in a topic that can trim |
+| [bug-new-kafka-19](bug-new-kafka-19.md) | NEW-KAFKA-19: a gateway that outlived a recovery with a loss went on from what was lost |
 | [bug-new-library-1](bug-new-library-1.md) | NEW-LIBRARY-1: `Register.replace` could overwrite a value that `latest` had not shown |
 | [bug-new-library-2](bug-new-library-2.md) | NEW-LIBRARY-2: `proveExtension` called the start of a log expired |
 | [bug-new-library-3](bug-new-library-3.md) | NEW-LIBRARY-3: one member could make an export or an audit last for weeks |
