@@ -1,11 +1,14 @@
-# NEW-SIM-11: questions that wait through a long outage keep a node busy
+# NEW-SIM-11: a node polled its log for every question that waited for a certificate
 
-It is open, and no fix has been tried.
+**How it showed.** On 3e3eefa7, seeds 8100108 and 8100481, and 8400033 with `--losses --registers --expiring-ids`, reached the simulator's limit of five million events after about three minutes of storm.
 
-**How it shows.** On 617b77c9, seeds 8100108 and 8100481 reach the simulator's limit of five million events, after more than three minutes of storm. So does 8400033 with `--losses --registers --expiring-ids`, which was not examined.
-No check of the log had failed by then.
+**Cause.** A node answers a question that a quorum is asked only once it holds all that it has attested, or after a second. It waited by handing the read to a reader again and again, 21 times in that second.
+In the second seed every attestation was lost for the whole storm, so every question waited in vain, and its client put it again. The simulated apps call `nextSequence` once a second and give it an hour, so the calls piled up, to about 600 questions a second.
+A real call gives up after 30 s, but many apps would have the same effect: a node's prompt readers would be busiest just while its group is in trouble.
 
-**Cause.** In samples of the first two runs, about seven events in ten came from reads that a node tries again on a short timer. The trace is full of publishers' questions for their sequence numbers, at a rate that grows for as long as the
-outage lasts. So it seems that a node polls each question that it cannot answer yet, and that those pile up. What that costs a real node has not been measured.
+**Fix.** A question waits in `OwedHeights`, and takes no reader until the certificate is announced or the second is over. All waits of a shard share one timer. Only what has been announced and is not yet stored is still polled for.
 
-**Test.** `FailingSeedsTest#questionsThatWaitThroughALongOutageCostLittle`, which is the second seed, and is marked as expected to fail. The limit is unchanged.
+**Test.** `QueryHandlerTest#aQuestionTakesNoReaderWhileItWaitsForACertificate`, which counts the looks at the log. `eachWaitingQuestionIsAnsweredOnceWhatWasOwedToItIsCertified` is its control.
+The three seeds pass on 3e3eefa7 with this change alone. The limit is unchanged.
+
+**Cost.** None was measured. An answer now follows its certificate at once, and not at the next poll. If the certificate comes and the disk then stalls, the question fails after 10 s like any other, where it used to be answered as possibly stale.

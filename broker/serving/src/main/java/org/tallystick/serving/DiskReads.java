@@ -22,17 +22,10 @@ final class DiskReads {
 
     private static final long MAX_RETRIES = NodeDurations.GIVE_UP_MICROS / (NodeDurations.TURN_MICROS << MAX_DOUBLINGS);
 
-    private static final long RETRIES_FOR_WANTED =
-            MAX_DOUBLINGS + NodeDurations.CERTIFICATE_MICROS / (NodeDurations.TURN_MICROS << MAX_DOUBLINGS);
-
-    /**
-     * @param wantedHeight is waited for too, but only for a while, because it may never be certified
-     * @param work runs on a reader, and returns what to do with its result on the shard's thread
-     */
+    /** @param work runs on a reader, and returns what to do with its result on the shard's thread */
     private record Read(
             int partition,
             long height,
-            long wantedHeight,
             Function<LogReader, Runnable> work,
             Consumer<QueryError> onFailure,
             int retries) {}
@@ -78,7 +71,7 @@ final class DiskReads {
                 Consumer<T> onResult,
                 Consumer<QueryError> onFailure) {
             if (takePlace(onFailure)) {
-                enqueue(new Read(partition, height, height, bind(work, onResult), onFailure, 0));
+                enqueue(new Read(partition, height, bind(work, onResult), onFailure, 0));
             }
         }
 
@@ -91,9 +84,8 @@ final class DiskReads {
                 Consumer<QueryError> onFailure) {
             if (takePlace(onFailure)) {
                 shard.owedHeights.ask(partition, owed -> {
-                    long wanted = owed == Long.MAX_VALUE ? height : owed;
-                    enqueue(new Read(
-                            partition, height, wanted, bind(log -> work.apply(log, owed), onResult), onFailure, 0));
+                    long needed = Math.max(height, Math.min(owed, shard.heights.of(partition)));
+                    enqueue(new Read(partition, needed, bind(log -> work.apply(log, owed), onResult), onFailure, 0));
                 });
             }
         }
@@ -175,8 +167,7 @@ final class DiskReads {
         var log = new LogReader(shard.history, shard.inspector::roster);
         Runnable outcome = () -> read.onFailure().accept(QueryError.UNAVAILABLE);
         try {
-            long stored = log.height(read.partition());
-            if (stored >= read.height() && (stored >= read.wantedHeight() || read.retries() >= RETRIES_FOR_WANTED)) {
+            if (log.height(read.partition()) >= read.height()) {
                 shard.servingCounters.diskReads.increment();
                 outcome = read.work().apply(log);
             } else if (read.retries() < MAX_RETRIES) {
@@ -210,13 +201,7 @@ final class DiskReads {
     private void retryLater(Queue queue, Read read) {
         queue.count(1);
         long delayMicros = NodeDurations.TURN_MICROS << Math.min(read.retries(), MAX_DOUBLINGS);
-        var again = new Read(
-                read.partition(),
-                read.height(),
-                read.wantedHeight(),
-                read.work(),
-                read.onFailure(),
-                read.retries() + 1);
+        var again = new Read(read.partition(), read.height(), read.work(), read.onFailure(), read.retries() + 1);
         shard.thread.schedule(delayMicros, () -> queue.enqueue(again));
     }
 }

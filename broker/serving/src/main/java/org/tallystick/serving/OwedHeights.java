@@ -1,5 +1,6 @@
 package org.tallystick.serving;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -13,17 +14,30 @@ import java.util.function.LongConsumer;
  * has attested it, so any quorum that a client asks holds an honest member that owes it. So no quorum denies what was acknowledged.
  */
 final class OwedHeights {
+    /** A wait for a certificate ends after this many rings of the one timer that all waits share. */
+    private static final int SWEEPS_PER_WAIT = 16;
+
+    private record Wait(long owed, long lastSweep, LongConsumer caller) {}
+
     private final Shard shard;
     /** By partition. The callers bound their number. */
     private Map<Integer, List<LongConsumer>> waiting = new TreeMap<>();
 
+    /** By partition, oldest first. In an outage every question waits here, so a wait costs nothing until it ends. */
+    private final Map<Integer, ArrayDeque<Wait>> uncertified = new TreeMap<>();
+
     private boolean isAsking;
+    private boolean isSweepDue;
+    private long sweeps;
 
     OwedHeights(Shard shard) {
         this.shard = shard;
     }
 
-    /** Calls back on the shard's thread, with what the replica owed at some moment after this call. */
+    /**
+     * Calls back on the shard's thread, with what the replica owed at some moment after this call. It waits until that has been
+     * announced, but only for a while, because it may never be certified.
+     */
     void ask(int partition, LongConsumer onHeight) {
         waiting.computeIfAbsent(partition, _ -> new ArrayList<>(1)).add(onHeight);
         askReplica();
@@ -46,11 +60,56 @@ final class OwedHeights {
     private void onHeights(Map<Integer, List<LongConsumer>> asked, long[] heights) {
         isAsking = false;
         int index = 0;
-        for (List<LongConsumer> callers : asked.values()) {
+        for (Map.Entry<Integer, List<LongConsumer>> callers : asked.entrySet()) {
             long height = heights[index++];
-            callers.forEach(caller -> caller.accept(height));
+            callers.getValue().forEach(caller -> awaitCertificate(callers.getKey(), height, caller));
         }
         askReplica();
+        shard.settle();
+    }
+
+    /** A replica that has forgotten what it attested owes any height, and no certificate would change that. */
+    private void awaitCertificate(int partition, long owed, LongConsumer caller) {
+        if (owed == Long.MAX_VALUE || owed <= shard.heights.of(partition)) {
+            caller.accept(owed);
+            return;
+        }
+        uncertified
+                .computeIfAbsent(partition, _ -> new ArrayDeque<>(1))
+                .add(new Wait(owed, sweeps + SWEEPS_PER_WAIT, caller));
+        sweepLater();
+    }
+
+    void onAnnounced(int partition) {
+        if (!uncertified.isEmpty()) {
+            endWaits(partition);
+        }
+    }
+
+    private void endWaits(int partition) {
+        ArrayDeque<Wait> waits = uncertified.get(partition);
+        while (waits != null && !waits.isEmpty()) {
+            Wait first = waits.getFirst();
+            if (first.owed() > shard.heights.of(partition) && first.lastSweep() > sweeps) {
+                return;
+            }
+            waits.removeFirst().caller().accept(first.owed());
+        }
+        uncertified.remove(partition);
+    }
+
+    private void sweepLater() {
+        if (!isSweepDue && !uncertified.isEmpty()) {
+            isSweepDue = true;
+            shard.thread.schedule(NodeDurations.CERTIFICATE_MICROS / SWEEPS_PER_WAIT, this::sweep);
+        }
+    }
+
+    private void sweep() {
+        isSweepDue = false;
+        sweeps++;
+        List.copyOf(uncertified.keySet()).forEach(this::endWaits);
+        sweepLater();
         shard.settle();
     }
 }

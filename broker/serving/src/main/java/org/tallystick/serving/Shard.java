@@ -106,6 +106,7 @@ public final class Shard {
         for (int i = 0, count = turn.announcements.size(); i < count; i++) {
             int partition = turn.partitions[i];
             heights.raise(partition, turn.lastHeights[i]);
+            owedHeights.onAnnounced(partition);
             if (subscriptionIndex.hasSubscribers(partition)) {
                 subscriptionIndex.onCertified(turn.announcements.get(i));
             }

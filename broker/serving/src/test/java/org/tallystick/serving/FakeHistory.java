@@ -31,6 +31,7 @@ final class FakeHistory implements History {
     final Set<Integer> damaged = new HashSet<>();
     Runnable beforeNextRead = () -> {};
     int reads;
+    int looksAtHeights;
 
     void add(CertifiedRange range) {
         ranges.computeIfAbsent(range.partition(), _ -> new ArrayList<>()).add(range);
@@ -38,6 +39,7 @@ final class FakeHistory implements History {
 
     @Override
     public long height(int partition) {
+        looksAtHeights++;
         List<CertifiedRange> known = ranges.get(partition);
         return known == null ? 0 : known.getLast().last().height();
     }

@@ -212,4 +212,37 @@ class QueryHandlerTest {
                 .containsExactly(
                         new ToClient.HeadProof(2, 2, null, null, true), new ToClient.Latest(1, 1, null, null, true));
     }
+
+    /** While nothing is certified every question waits, and each is put again for as long as its caller has time. */
+    @Test
+    void aQuestionTakesNoReaderWhileItWaitsForACertificate() {
+        int questions = 1_000;
+        node.heightsOwed.put(1, 1L);
+        for (int id = 1; id <= questions; id++) {
+            client.ask(new ToNode.SequenceQuery(id, node.customs.publisher(), 1));
+        }
+        node.runFor(5_000);
+        assertThat(node.history.looksAtHeights).isZero();
+
+        node.runFor(25_000);
+        assertThat(client.received(ToClient.Latest.class)).hasSize(questions).allMatch(ToClient.Latest::possiblyStale);
+        assertThat(node.history.looksAtHeights).isLessThanOrEqualTo(3 * questions);
+    }
+
+    @Test
+    void eachWaitingQuestionIsAnsweredOnceWhatWasOwedToItIsCertified() {
+        for (long owed = 1; owed <= 2; owed++) {
+            node.heightsOwed.put(1, owed);
+            client.ask(new ToNode.SequenceQuery(owed, node.customs.publisher(), 1));
+            node.run();
+        }
+
+        for (int certified = 1; certified <= 2; certified++) {
+            node.certify(node.slice(node.customs, 1, certified - 1, "a"));
+            node.syncAndRun();
+            assertThat(client.received(ToClient.Latest.class))
+                    .hasSize(certified)
+                    .noneMatch(ToClient.Latest::possiblyStale);
+        }
+    }
 }
