@@ -1,8 +1,13 @@
-# NEW-SIM-12: a node refused a recovery while the roster was changing
+# NEW-SIM-12: a node with an old roster refused a recovery, and did not say why
 
-It is open, and has not been traced.
+**How it showed.** On 3e3eefa7, seed 8300263 with `--groups 2 --recoveries --amnesia --rosters` broke `HONEST_MEMBERS_CAN_RECOVER`. A node said that a recovery takes the present authority keys of five members.
 
-**How it shows.** On 617b77c9, seed 8300263 with `--groups 2 --recoveries --amnesia --rosters` breaks `HONEST_MEMBERS_CAN_RECOVER` after 3 s. A node of group 1 says that a recovery takes the present authority keys of five members whose nodes have reported.
-The simulated members may have signed with a key that was no longer the present one, and then the refusal is right.
+**Cause.** The simulated operators were wrong, and the refusal was right. An authority's key was changed after two members had enacted the recovery, so the members signed it again. But only the next operator updated its node's roster.
+The one after that offered approvals of epoch 1 to a stopped node of epoch 0, which cannot check them.
 
-**Test.** `FailingSeedsTest#aRecoveryAmongChangesOfTheRosterCanBeEnacted`, which is that seed, and is marked as expected to fail.
+**Fix.** Every simulated operator updates the roster before it enacts. Any refusal still fails the run.
+A real operator would have been as lost, since neither the error nor the guide named that step. Both now do.
+
+**Test.** `AuthorityChangedDuringARecoveryTest`, both of whose tests failed before. The seed passes on 3e3eefa7 with this change and that of [NEW-PROGRESS-14](bug-new-progress-14.md).
+
+**Cost.** None.

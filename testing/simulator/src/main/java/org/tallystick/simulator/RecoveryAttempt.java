@@ -284,10 +284,10 @@ final class RecoveryAttempt {
         if (roster().epoch() > signedInEpoch) {
             // Those who went first have changed the roster since, perhaps an authority's key.
             sign(Objects.requireNonNull(outcome));
-            machine.storage().keep(roster());
-        } else if (!machine.isHonest()) {
-            machine.storage().keep(roster());
         }
+        // The approvals are by the latest keys, so every operator needs that roster, and not only the first after a
+        // change.
+        machine.storage().keep(roster());
         if (!machine.isHonest()) {
             try {
                 machine.whileStopped(this::enactOn);

@@ -95,7 +95,7 @@ public final class Partition {
     /** The governance height at which its topic was created. */
     final long createdAt;
     /** That of the checkpoint which placed its topic. No replica has the partition before. */
-    final long placedAt;
+    public final long placedAt;
 
     /** Its leaves in unfinished rounds, lowest first. This and the next two are only a list of work, which is safe to lose. */
     final List<Slot> slots = new ArrayList<>(2);

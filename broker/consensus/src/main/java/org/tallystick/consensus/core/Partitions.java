@@ -107,7 +107,7 @@ public final class Partitions {
     }
 
     /** The lowest governance height that this replica accepts in a new batch. */
-    long minGovernanceHeight() {
+    public long minGovernanceHeight() {
         return settled.at(clock.now());
     }
 

@@ -76,7 +76,7 @@ public final class Peer {
     /** True while it accuses this node and asks it for a survey, as it does for as long as it does not hear this node. */
     boolean missesThisNode;
 
-    /** In a following group: how much of the governance log it says that it has on its disk. */
+    /** How much of the governance log it says that it has. In a following group that is on its disk. */
     long governanceHeight;
     /** What it held when contact began and this replica still lacks. Null until it has said. */
     @Nullable

@@ -154,6 +154,7 @@ public final class RequestTimers {
                 return Math.max(oldest, isSound ? waited : 0);
             } else if (lag.isBehind(queue.partition)
                     || waitsForClocks(queue.partition)
+                    || requests.isAheadOfItsLeader(queue)
                     || (oldest == 0 && !queue.first().slice().provesSigned())) {
                 queues.remove();
             } else {

@@ -518,6 +518,28 @@ public final class Requests {
                 && isValidAt(partition, publisher, env.wallMillis() + marginMillis);
     }
 
+    /**
+     * True if the first slice rests on a decision that its leader may not have yet, such as a new topic or right. Liars can keep one
+     * from an honest leader for a second or two. A leader's word on that counts only until it must have the decision anyway.
+     */
+    boolean isAheadOfItsLeader(PublisherQueue queue) {
+        Partition partition = queue.partition;
+        PublisherQueue.Request first = queue.first();
+        long announced = peers.get(partition.leader()).governanceHeight();
+        long height =
+                Math.max(Math.min(announced, partitions.governanceHeightToPropose()), partitions.minGovernanceHeight());
+        return height < partitions.governanceHeight()
+                && (height < partition.placedAt
+                        || first.slice().isIssuedAfter(epochs.at(height))
+                        || partition.chain.sequences().isFullFor(first.header(), height)
+                        || !partitions
+                                .rights()
+                                .allows(
+                                        partition.restrictedTopic(),
+                                        first.submission().slice(),
+                                        height));
+    }
+
     /** A chain's time never falls, so a leader whose clock is behind it dates the next batch by the chain. */
     private static boolean isValidAt(Partition partition, PublisherId publisher, long clockMillis) {
         return publisher.isValidAt(

@@ -220,7 +220,13 @@ public final class StoppedReplica {
         } else if (plan.number() == status.enacted().number() && !bases.equals(status.enacted())) {
             return "the node has enacted another recovery with that number";
         }
-        return recovery.objectionIn(seat.roster());
+        String unapproved = recovery.objectionIn(seat.roster());
+        return unapproved == null
+                ? null
+                : unapproved + ". This node's roster is of epoch "
+                        + seat.roster().epoch()
+                        + ". If an authority's key has changed since, run `tally roster update` on that roster."
+                        + " A member that approved with a key which has been replaced must sign again";
     }
 
     private void requireKept(RecoveredPartition stored, RecoveryBases bases) {
