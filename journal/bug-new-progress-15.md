@@ -1,0 +1,22 @@
+# NEW-PROGRESS-15: where rounds are slow, a flood of two liars gets an honest leader accused
+
+It is open. It breaks no promise: see "Speed under attack" in [the threat model](../docs/threat-model.md).
+
+**How it showed.** A developer wrote a test for what [NEW-PROGRESS-13](bug-new-progress-13.md) had left untested. Two liars relay 87 MiB of their apps' valid slices to one leader, and cast no votes. An honest app then writes to twelve of its other partitions.
+
+| A round takes about | The honest slices waited | The leader |
+|---|---|---|
+| 14 ms | 137 ms | was not accused |
+| 60 ms | 360 ms | was not accused |
+| 180 ms | 961 ms | was accused, and 51 partitions changed their leader |
+
+Every slice was logged. Batches that get stuck did no such harm at any of these speeds: the leader withdrew 32 MiB of falsely tagged slices within a round.
+
+**Cause.** A leader takes 48 MiB from each peer, has 16 MiB under way, and serves partitions in the order in which they became ready. So a flood puts six rounds ahead of everyone else. Slices that are late in eight partitions count against a leader, even if it owns up to the delay.
+
+**What was weighed.** Neither was built.
+
+- The leader could serve members in turn. That would shorten the honest slices' wait. But the liars can show the last of their own slices to an honest member, who cannot see what is ahead of those, and counts them.
+- A leader that owns up could be spared in any number of partitions. It would still lose each one that is late, and the liars choose those. And a leader that is truly slow would lose its partitions one by one, each after a delay, and be handed them back.
+
+**Test.** `FilledWindowTest#norWhereRoundsAreLong`, marked as expected to fail. The other two tests of that class pass.
