@@ -1,6 +1,6 @@
 # NEW-PROGRESS-14: liars could have a leader accused by keeping a new topic from it
 
-**How it showed.** On 3e3eefa7, seeds 8100041 and 8102281 broke `LIARS_CANNOT_HARM_A_STANDING`. With f liars, one honest accuser takes a member's partitions away for 20 s. Nothing is lost.
+**How it showed.** The simulator found it. On 3e3eefa7, seeds 8100041 and 8102281 broke `LIARS_CANNOT_HARM_A_STANDING`. With f liars, one honest accuser takes a member's partitions away for 20 s. Nothing is lost.
 
 **Cause.** It was the same in both. Liars kept the checkpoint that placed a new topic from an honest member, and then answered none of its queries, which holds it up for a second each.
 A client published to a partition that this member was to lead. The member did not know the partition, so it could neither propose the slice nor own up to it, and the slice's home counted the wait against it.

@@ -1,6 +1,6 @@
 # NEW-SIM-11: a node polled its log for every question that waited for a certificate
 
-**How it showed.** On 3e3eefa7, seeds 8100108 and 8100481, and 8400033 with `--losses --registers --expiring-ids`, reached the simulator's limit of five million events after about three minutes of storm.
+**How it showed.** The simulator found it. On 3e3eefa7, seeds 8100108 and 8100481, and 8400033 with `--losses --registers --expiring-ids`, reached the simulator's limit of five million events after about three minutes of storm.
 
 **Cause.** A node answers a question that a quorum is asked only once it holds all that it has attested, or after a second. It waited by handing the read to a reader again and again, 21 times in that second.
 In the second seed every attestation was lost for the whole storm, so every question waited in vain, and its client put it again. The simulated apps call `nextSequence` once a second and give it an hour, so the calls piled up, to about 600 questions a second.

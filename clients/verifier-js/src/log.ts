@@ -74,6 +74,7 @@ function readSliceStart(reader: Reader) {
   const expiresAtMillis = reader.u64();
   const partition = reader.u32();
   reader.u64(); // session
+  reader.u64(); // previous session
   return { member, app, signingKey, encodedApp, instance, expiresAtMillis, partition, firstSequence: reader.u64() };
 }
 

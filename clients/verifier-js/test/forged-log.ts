@@ -74,6 +74,7 @@ export class ForgedLog {
       u64(flaws.u64("publisher's expiry", 0n)),
       u32(flaws.u32("slice's partition", this.partition)),
       u64(flaws.u64("session", 7n)),
+      u64(flaws.u64("previous session", 6n)),
       u64(flaws.u64("first sequence", 5n)),
     );
     const header = concat(start, u16(flaws.small("slice's count", count)), recordsRoot);

@@ -164,10 +164,14 @@ final class MemoryGroup {
 
     /** One request, with the same record for each of the partitions. */
     void submit(int home, long session, long sequence, List<Integer> partitions, byte[] record) {
+        submit(home, session, SliceHeader.ANY_SESSION, sequence, partitions, record);
+    }
+
+    void submit(int home, long session, long previousSession, long sequence, List<Integer> partitions, byte[] record) {
         var records = Records.of(List.of(record));
         var publisher = new PublisherId(credential.app(), 0);
         List<SliceHeader> headers = partitions.stream()
-                .map(id -> new SliceHeader(publisher, id, session, sequence, 1, records.root()))
+                .map(id -> new SliceHeader(publisher, id, session, previousSession, sequence, 1, records.root()))
                 .toList();
         List<Authorship> authorships = Authorship.sign(roster.exchange(), credential, appKeys.signing(), headers);
         Host host = hosts.get(home);

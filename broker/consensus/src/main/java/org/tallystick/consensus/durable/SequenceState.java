@@ -10,9 +10,21 @@ public record SequenceState(long session, long nextSequence) {
         return new SequenceState(slice.session(), slice.nextSequence());
     }
 
-    /** The one rule behind exactly-once (P4) and each publisher's order (P2). */
+    /**
+     * The one rule behind exactly-once (P4) and each publisher's order (P2). A recovery can lose a session, and an earlier one can
+     * then take its numbers. The lost session's later slices must not follow those, so a slice names the session before it.
+     */
     public boolean isFollowedBy(SliceHeader slice) {
-        return slice.firstSequence() == nextSequence && slice.session() >= session;
+        return slice.firstSequence() == nextSequence
+                && slice.session() >= session
+                && (slice.previousSession() == SliceHeader.ANY_SESSION || slice.previousSession() == session);
+    }
+
+    /** True if the session that the slice names cannot be what keeps it out when its turn comes, unless it is passed by then. */
+    public boolean leadsTo(SliceHeader slice) {
+        return slice.previousSession() == SliceHeader.ANY_SESSION
+                || (slice.previousSession() == session && slice.session() == session)
+                || isFollowedBy(slice);
     }
 
     /** True if the slice can never follow, whatever else is logged. */

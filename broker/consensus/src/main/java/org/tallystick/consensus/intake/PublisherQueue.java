@@ -47,6 +47,9 @@ final class PublisherQueue {
     /** Peers' slices below this sequence number have been passed on to the leader. */
     long passedOnUpTo;
 
+    /** Slices below this sequence number may have come before the session that they follow was known. */
+    long outOfLineUpTo;
+
     boolean isLeaderReminded;
     /** When it was last sent to the leader again for being late. */
     long resentAt = Clock.NEVER;
@@ -62,6 +65,11 @@ final class PublisherQueue {
 
     Request first() {
         return byFirstSequence.firstEntry().getValue();
+    }
+
+    /** The leader could not tell such a slice from a rival that can never be logged, and may have kept that instead. */
+    boolean mayHaveLostToARival() {
+        return first().header().firstSequence() < outOfLineUpTo;
     }
 
     void restartTimer(long now) {

@@ -146,6 +146,7 @@ public final class RequestTimers {
             if (queue.byFirstSequence.isEmpty()
                     || !requests.isLoggable(queue)
                     || queue.wasHeldBack
+                    || queue.mayHaveLostToARival()
                     || !requests.isValidForEveryLeader(queue)) {
                 queues.remove();
             } else if (waited <= lateness.allowanceMicros(leader) || !peers.isCaughtUp() || !peers.isQuorumVoting()) {

@@ -146,7 +146,7 @@ public final class Requests {
         PublisherQueue.Request rival = queue == null ? null : queue.byFirstSequence.get(header.firstSequence());
         // A rival that has ceased to fit gives way, or the others would time this leader for a slice that it never
         // took.
-        if (rival != null && fitsSharesNow(partition, rival) && !replaces(request, rival)) {
+        if (rival != null && fitsSharesNow(partition, rival) && !replaces(partition, request, rival)) {
             return;
         }
         boolean isNext = isNext(partition, request);
@@ -176,6 +176,9 @@ public final class Requests {
             release(rival);
         }
         queue.byFirstSequence.put(header.firstSequence(), request);
+        if (!isInLine(partition, request)) {
+            queue.outOfLineUpTo = Math.max(queue.outOfLineUpTo, header.nextSequence());
+        }
         if (beginsTurn) {
             waiting.restart(queue, env.now());
             queue.wasHeldBack = !isNext;
@@ -234,7 +237,11 @@ public final class Requests {
     }
 
     /** Of two slices for one sequence number only one can be logged, and its proof answers both. */
-    private boolean replaces(PublisherQueue.Request request, PublisherQueue.Request rival) {
+    private boolean replaces(Partition partition, PublisherQueue.Request request, PublisherQueue.Request rival) {
+        boolean isInLine = isInLine(partition, request);
+        if (isInLine != isInLine(partition, rival)) {
+            return isInLine;
+        }
         int bySession = Long.compare(request.header().session(), rival.header().session());
         if (bySession != 0) {
             return bySession > 0;
@@ -245,6 +252,13 @@ public final class Requests {
             return isLocal(request);
         }
         return !isSame && request.isSigned() && !rival.isSigned();
+    }
+
+    /** False if it follows a session that this replica does not know to be the last. That may be a lost one, however high. */
+    private static boolean isInLine(Partition partition, PublisherQueue.Request request) {
+        SliceHeader header = request.header();
+        return partition.chain.certifiedSequence(header.publisher()).leadsTo(header)
+                || partition.chain.sequences().atTip(header.publisher()).leadsTo(header);
     }
 
     private void keepEarly(PublisherQueue.Request request) {
@@ -416,6 +430,7 @@ public final class Requests {
         // long as it likes.
         // Nor does one count whose ID a slower clock did not allow yet: the leader had to wait for it to be repeated.
         boolean wasAwaited = !queue.wasHeldBack
+                && !queue.mayHaveLostToARival()
                 && logged.header()
                         .publisher()
                         .isValidAt(env.wallMillis() - 2 * env.tuning().clockToleranceMillis())

@@ -51,6 +51,8 @@ public final class PackedBatch {
                 VarLongs.write(out, header.publisher().expiresAtMillis());
             }
             VarLongs.write(out, header.session());
+            // It is nearly always the same session, which then takes one byte.
+            VarLongs.write(out, header.session() ^ header.previousSession());
             VarLongs.write(out, header.firstSequence());
             slices.get(i).writeAuthorshipAndRecords(out, number == AppNumbers.UNKNOWN);
         }
@@ -109,7 +111,11 @@ public final class PackedBatch {
                 app.publisher().writeApp(out);
                 out.i64(VarLongs.read(in)).i64(VarLongs.read(in));
             }
-            out.u32(header.partition()).i64(VarLongs.read(in)).i64(VarLongs.read(in));
+            long session = VarLongs.read(in);
+            out.u32(header.partition())
+                    .i64(session)
+                    .i64(session ^ VarLongs.read(in))
+                    .i64(VarLongs.read(in));
             int authorship = in.position();
             Authorship.skipToIssuerSignature(in);
             out.raw(bytes, base + authorship, in.position() - authorship);

@@ -14,8 +14,8 @@ import org.tallystick.ledger.crypto.Signature;
  * <p>It is passed on far more often than it is looked into, so it keeps the bytes that it came as.
  */
 public final class Slice implements Encodable {
-    /** The partition, session and first sequence number. */
-    private static final int PLACE_BYTES = 20;
+    /** The partition, both sessions and the first sequence number. */
+    private static final int PLACE_BYTES = 28;
 
     private final SliceHeader header;
 
@@ -50,6 +50,7 @@ public final class Slice implements Encodable {
                 .put(header.publisher())
                 .u32(header.partition())
                 .i64(header.session())
+                .i64(header.previousSession())
                 .i64(header.firstSequence())
                 .put(authorship)
                 .array();
@@ -103,12 +104,14 @@ public final class Slice implements Encodable {
         var publisher = PublisherId.read(in);
         int partition = in.u32();
         long session = in.u64();
+        long previousSession = in.u64();
         long firstSequence = in.u64();
         Authorship.skip(in);
         byte[] lead = in.copyFrom(start);
         var records = Records.read(in);
         return new Slice(
-                new SliceHeader(publisher, partition, session, firstSequence, records.count(), records.root()),
+                new SliceHeader(
+                        publisher, partition, session, previousSession, firstSequence, records.count(), records.root()),
                 lead,
                 records);
     }

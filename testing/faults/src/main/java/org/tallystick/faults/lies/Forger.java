@@ -159,6 +159,7 @@ final class Forger {
                 real.publisher(),
                 real.partition(),
                 real.session(),
+                real.previousSession(),
                 real.firstSequence(),
                 records.count(),
                 records.root());

@@ -82,6 +82,7 @@ public final class ReceiptVerifier {
         byte[] publisherId = in.since(sliceStart);
         int partition = in.u32();
         in.u64(); // the session
+        in.u64(); // the previous session
         long firstSequence = in.u64();
         int count = in.u16();
         require(

@@ -160,6 +160,10 @@ final class LogAudit {
             Invariant.P2_PUBLISHER_ORDER.require(
                     header.firstSequence() == expected && (before == null || header.session() >= before.session()),
                     () -> TraceFormat.slice(header) + " is logged where number " + expected + " belongs");
+            Invariant.P2_PUBLISHER_ORDER.require(
+                    header.previousSession() == SliceHeader.ANY_SESSION
+                            || (before != null && header.previousSession() == before.session()),
+                    () -> TraceFormat.slice(header) + " follows another session than it names");
         }
     }
 

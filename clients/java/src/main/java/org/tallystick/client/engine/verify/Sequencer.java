@@ -131,6 +131,9 @@ public final class Sequencer<M extends OutgoingRecord> {
     /** The last recovery before the batch that proved {@link #provenNextSequence}. */
     private long provenInRecovery;
 
+    /** The session of the slice that ends at {@link #provenNextSequence}. */
+    private long sessionBeforeNext;
+
     private int renumberings;
 
     public Sequencer(int partition, TrustedRoster trusted, Ids ids, Results<M> results, Listener<M> listener) {
@@ -250,13 +253,23 @@ public final class Sequencer<M extends OutgoingRecord> {
         var bodies = new ArrayList<byte[]>(messages.size());
         messages.forEach(message -> bodies.add(message.bytes));
         Records records = Records.of(bodies);
-        var header = new SliceHeader(publisher, partition, session, sequence, messages.size(), records.root());
+        var header = new SliceHeader(
+                publisher, partition, session, sessionBefore(sequence), sequence, messages.size(), records.root());
         var slice = new InFlightSlice<>(header, records, messages, !isResend && sequence > nextSequence);
         (isResend ? resends : pipeline).add(slice);
         if (!isResend && !slice.maySkip) {
             nextSequence = header.nextSequence();
         }
         return slice;
+    }
+
+    /** P2: naming it keeps a slice from following another process's messages, should a recovery lose what it was meant to follow. */
+    private long sessionBefore(long sequence) {
+        InFlightSlice<M> last = pipeline.peekLast();
+        if (last != null && last.header.nextSequence() == sequence) {
+            return last.header.session();
+        }
+        return sequence > 0 && sequence == provenNextSequence ? sessionBeforeNext : SliceHeader.ANY_SESSION;
     }
 
     private List<M> take(int maxBytes) {
@@ -357,6 +370,7 @@ public final class Sequencer<M extends OutgoingRecord> {
     private void learn(long loggedSession, long loggedNextSequence, long recovery) {
         if (loggedNextSequence > provenNextSequence) {
             provenInRecovery = recovery;
+            sessionBeforeNext = loggedSession;
         }
         provenNextSequence = Math.max(provenNextSequence, loggedNextSequence);
         provenSession = Math.max(provenSession, loggedSession);
