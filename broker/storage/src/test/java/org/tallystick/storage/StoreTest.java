@@ -187,11 +187,11 @@ class StoreTest {
         testStore.start();
         var stamp = ByteBuffer.allocate(512);
         testStore.disk.read(FolderStamp.FILE, 0, stamp);
-        stamp.putShort(8, (short) 10).putInt(124, Checksums.of(stamp.array(), 0, 124));
+        stamp.putShort(8, (short) 99).putInt(124, Checksums.of(stamp.array(), 0, 124));
         testStore.disk.write(FolderStamp.FILE, 0, stamp.flip());
 
         assertThatThrownBy(testStore::start)
                 .isInstanceOf(StorageException.class)
-                .hasMessageContaining("in format 10");
+                .hasMessageContaining("in format 99");
     }
 }
