@@ -146,7 +146,7 @@ public final class Requests {
         PublisherQueue.Request rival = queue == null ? null : queue.byFirstSequence.get(header.firstSequence());
         // A rival that has ceased to fit gives way, or the others would time this leader for a slice that it never
         // took.
-        if (rival != null && fitsSharesNow(partition, rival) && !replaces(request, rival)) {
+        if (rival != null && fitsSharesNow(partition, rival) && !replaces(partition, request, rival)) {
             return;
         }
         boolean isNext = isNext(partition, request);
@@ -176,6 +176,9 @@ public final class Requests {
             release(rival);
         }
         queue.byFirstSequence.put(header.firstSequence(), request);
+        if (!isInLine(partition, request)) {
+            queue.outOfLineUpTo = Math.max(queue.outOfLineUpTo, header.nextSequence());
+        }
         if (beginsTurn) {
             waiting.restart(queue, env.now());
             queue.wasHeldBack = !isNext;
@@ -234,7 +237,11 @@ public final class Requests {
     }
 
     /** Of two slices for one sequence number only one can be logged, and its proof answers both. */
-    private boolean replaces(PublisherQueue.Request request, PublisherQueue.Request rival) {
+    private boolean replaces(Partition partition, PublisherQueue.Request request, PublisherQueue.Request rival) {
+        boolean isInLine = isInLine(partition, request);
+        if (isInLine != isInLine(partition, rival)) {
+            return isInLine;
+        }
         int bySession = Long.compare(request.header().session(), rival.header().session());
         if (bySession != 0) {
             return bySession > 0;
@@ -245,6 +252,13 @@ public final class Requests {
             return isLocal(request);
         }
         return !isSame && request.isSigned() && !rival.isSigned();
+    }
+
+    /** False if it follows a session that this replica does not know to be the last. That may be a lost one, however high. */
+    private static boolean isInLine(Partition partition, PublisherQueue.Request request) {
+        SliceHeader header = request.header();
+        return partition.chain.certifiedSequence(header.publisher()).leadsTo(header)
+                || partition.chain.sequences().atTip(header.publisher()).leadsTo(header);
     }
 
     private void keepEarly(PublisherQueue.Request request) {
@@ -416,6 +430,7 @@ public final class Requests {
         // long as it likes.
         // Nor does one count whose ID a slower clock did not allow yet: the leader had to wait for it to be repeated.
         boolean wasAwaited = !queue.wasHeldBack
+                && !queue.mayHaveLostToARival()
                 && logged.header()
                         .publisher()
                         .isValidAt(env.wallMillis() - 2 * env.tuning().clockToleranceMillis())
@@ -516,6 +531,28 @@ public final class Requests {
         long marginMillis = 2 * env.tuning().clockToleranceMillis();
         return isValidAt(partition, publisher, env.wallMillis() - marginMillis)
                 && isValidAt(partition, publisher, env.wallMillis() + marginMillis);
+    }
+
+    /**
+     * True if the first slice rests on a decision that its leader may not have yet, such as a new topic or right. Liars can keep one
+     * from an honest leader for a second or two. A leader's word on that counts only until it must have the decision anyway.
+     */
+    boolean isAheadOfItsLeader(PublisherQueue queue) {
+        Partition partition = queue.partition;
+        PublisherQueue.Request first = queue.first();
+        long announced = peers.get(partition.leader()).governanceHeight();
+        long height =
+                Math.max(Math.min(announced, partitions.governanceHeightToPropose()), partitions.minGovernanceHeight());
+        return height < partitions.governanceHeight()
+                && (height < partition.placedAt
+                        || first.slice().isIssuedAfter(epochs.at(height))
+                        || partition.chain.sequences().isFullFor(first.header(), height)
+                        || !partitions
+                                .rights()
+                                .allows(
+                                        partition.restrictedTopic(),
+                                        first.submission().slice(),
+                                        height));
     }
 
     /** A chain's time never falls, so a leader whose clock is behind it dates the next batch by the chain. */
