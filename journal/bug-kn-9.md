@@ -18,3 +18,5 @@ Placement still counts deleted partitions, so that they do not gather in one gro
 
 **Second reading.** By reading only: heartbeats, status replies, reports and bases all take the new bound, and the largest survey fits a frame of 32 MiB. It is larger than the 8 MiB that may wait for a peer, so it is sent, but votes for that peer are dropped until
 part of it has left. The TypeScript verifier has no copy of the rules of placement.
+
+Tests then showed that such a survey was also repeated without end: see [NEW-PROGRESS-20](bug-new-progress-20.md).

@@ -11,10 +11,14 @@ import org.tallystick.consensus.env.Environment;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.PackedHeights;
+import org.tallystick.consensus.message.RecoveryBases;
 import org.tallystick.ledger.governance.Catalog;
 
 /** Tells each peer that this node is alive and which partitions have moved, so that any gap is soon noticed. */
 public final class Heartbeats {
+    /** A survey that lists no more heights and bases than this is soon across, so it is sent as often as it is asked for. */
+    private static final int SMALL_SURVEY_ENTRIES = 8192;
+
     private final Environment env;
     private final Core core;
     private final HeightTable certified;
@@ -77,6 +81,9 @@ public final class Heartbeats {
             List<Height> heights = survey == null ? changed : certified.all();
             boolean wantsSurvey = !peer.isSurveyed || !peers.isAlive(peer.member);
             peer.wantsSurvey = false;
+            if (survey != null && isLarge(survey, heights)) {
+                peer.largeSurveyNumber = number;
+            }
             var opinion = new Heartbeat.Opinion(
                     accused,
                     peers.isLeaving,
@@ -84,11 +91,29 @@ public final class Heartbeats {
                     queueMicros,
                     env.now(),
                     env.now() + peer.clockOffsetMicros,
-                    peer.boot + (mayConfirm ? peer.heartbeatNumber : 0),
+                    peer.boot + (mayConfirm ? peer.heartbeatNumber : -peer.heartbeatNumber),
                     fitness);
             env.effects()
                     .send(peer.member, new Heartbeat(env.boot(), number, isFit, wantsSurvey, survey, opinion, heights));
         }
+    }
+
+    private static boolean isLarge(Heartbeat.Survey survey, List<Height> heights) {
+        // A recovery's earlier ones may list more than it does.
+        int bases = survey.recovery().bases().size()
+                + survey.recovery().earlier().stream()
+                        .mapToInt(RecoveryBases::weight)
+                        .sum();
+        return heights.size() + bases > SMALL_SURVEY_ENTRIES;
+    }
+
+    /**
+     * A peer goes on asking while a large survey is on its way, and takes the wait for a silence. To answer each time would fill the
+     * line with surveys for good (P8). So a question counts only once the peer has had that heartbeat, or a later one in its place.
+     */
+    private boolean isSurveyOnItsWay(Peer peer, Heartbeat question) {
+        long heardNumber = Math.abs(question.opinion().heard() - env.boot());
+        return peer.largeSurveyNumber > 0 && (heardNumber < peer.largeSurveyNumber || heardNumber > number);
     }
 
     private boolean hasRoom() {
@@ -119,12 +144,13 @@ public final class Heartbeats {
     public void receive(Peer peer, Heartbeat heartbeat) {
         if (heartbeat.boot() != peer.boot) {
             peer.boot = heartbeat.boot();
+            peer.largeSurveyNumber = 0;
             peer.loseTouch(env.now());
         } else if (heartbeat.number() != peer.heartbeatNumber + 1) {
             peer.isSurveyed = false;
         }
         peer.heartbeatNumber = heartbeat.number();
-        peer.wantsSurvey |= heartbeat.wantsSurvey();
+        peer.wantsSurvey |= heartbeat.wantsSurvey() && !isSurveyOnItsWay(peer, heartbeat);
         peer.missesThisNode = heartbeat.wantsSurvey() && (heartbeat.opinion().accused() >> env.self() & 1) != 0;
         peers.onSaidFit(peer, heartbeat.fitToLead());
         peer.hear(heartbeat.opinion(), env.now());

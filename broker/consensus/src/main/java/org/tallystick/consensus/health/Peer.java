@@ -73,6 +73,9 @@ public final class Peer {
 
     boolean wantsSurvey;
 
+    /** The heartbeat that last took a large survey to its present start, or 0. */
+    long largeSurveyNumber;
+
     /** True while it accuses this node and asks it for a survey, as it does for as long as it does not hear this node. */
     boolean missesThisNode;
 

@@ -64,7 +64,7 @@ public record Heartbeat(
      * @param clockMicros the sender's monotonic time
      * @param echoMicros the receiver's last such time, plus how long the sender has had it, which shows the round trip
      * @param heard the boot of the receiver's last heartbeat that the sender has had, plus that heartbeat's number. It shows
-     *     without any clock that this one was sent later
+     *     without any clock that this one was sent later. The number is negative if the sender does not confirm its heights by it
      * @param fitness only for what operators are shown
      */
     public record Opinion(

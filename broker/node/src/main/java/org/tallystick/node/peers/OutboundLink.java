@@ -27,6 +27,7 @@ final class OutboundLink implements ConnectionHandler {
     private static final long SETTLED_NANOS = TimeUnit.MICROSECONDS.toNanos(NodeDurations.PROBE_MICROS);
 
     private final Lane lane;
+    private final int maxQueuedBytes;
     private final Supplier<String> peerName;
     private final Loop loop;
     private final Consumer<ConnectionHandler> dial;
@@ -35,8 +36,13 @@ final class OutboundLink implements ConnectionHandler {
     private long retryMicros = NodeDurations.STEP_MICROS;
     private long openedNanos;
 
-    OutboundLink(Lane lane, Supplier<String> peerName, Loop loop, Consumer<ConnectionHandler> dial) {
+    /** A survey can be larger than the whole queue. It must not push out the heartbeats behind it, whose loss calls for another. */
+    private int lastSurveyBytes;
+
+    OutboundLink(
+            Lane lane, int maxQueuedBytes, Supplier<String> peerName, Loop loop, Consumer<ConnectionHandler> dial) {
         this.lane = lane;
+        this.maxQueuedBytes = maxQueuedBytes;
         this.peerName = peerName;
         this.loop = loop;
         this.dial = dial;
@@ -65,9 +71,14 @@ final class OutboundLink implements ConnectionHandler {
     }
 
     /** False if the frame was dropped. See {@link Connection#afterWritten}. */
-    boolean send(WireFrame frame, @Nullable Runnable whenWritten) {
-        if (connection == null || !connection.send(frame)) {
+    boolean send(WireFrame frame, boolean isSurvey, @Nullable Runnable whenWritten) {
+        if (connection == null
+                || connection.queuedBytes() > maxQueuedBytes + lastSurveyBytes
+                || !connection.send(frame)) {
             return false;
+        }
+        if (isSurvey) {
+            lastSurveyBytes = frame.sizeBytes();
         }
         if (whenWritten != null) {
             connection.afterWritten(whenWritten);

@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.Lane;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.ledger.log.Limits;
@@ -57,7 +58,9 @@ public final class OutboundPeers implements PeerSender {
         for (Lane lane : Lane.values()) {
             Transport transport = loops.forSending(lane);
             Loop loop = transport.nextLoop();
-            var limits = new LinkLimits(0, maxQueuedBytes(lane), maxQueuedBytes(lane), HANDSHAKE_TIMEOUT);
+            // Each link keeps to the lane's own bound, beside which it may have a survey.
+            var limits = new LinkLimits(
+                    0, maxQueuedBytes(lane), maxQueuedBytes(lane) + Limits.MAX_FRAME_BYTES, HANDSHAKE_TIMEOUT);
             var links = new TreeMap<Integer, OutboundLink>();
             for (int member = 0; member < seat.size(); member++) {
                 if (member != seat.member()) {
@@ -75,7 +78,13 @@ public final class OutboundPeers implements PeerSender {
                             limits,
                             handler);
                     links.put(
-                            member, new OutboundLink(lane, () -> self.roster().memberName(peer.member()), loop, dial));
+                            member,
+                            new OutboundLink(
+                                    lane,
+                                    maxQueuedBytes(lane),
+                                    () -> self.roster().memberName(peer.member()),
+                                    loop,
+                                    dial));
                 }
             }
             routes.add(new Route(loop, links, new AtomicInteger()));
@@ -124,9 +133,10 @@ public final class OutboundPeers implements PeerSender {
             route.unencoded.decrementAndGet();
             WireFrame frame = route.loop.encodeForNow(message);
             long skipped = message.isPerishable() ? absent : 0;
+            boolean isSurvey = message instanceof Heartbeat heartbeat && heartbeat.survey() != null;
             route.links.forEach((peer, outboundLink) -> {
                 if ((member == EVERYONE || member == peer) && (skipped >> peer & 1) == 0) {
-                    write(outboundLink, frame, whenWritten);
+                    write(outboundLink, frame, isSurvey, whenWritten);
                 }
             });
         });
@@ -141,8 +151,8 @@ public final class OutboundPeers implements PeerSender {
         return () -> sendTimes.accept(clock.getAsLong() - sentAtMicros);
     }
 
-    private void write(OutboundLink outboundLink, WireFrame frame, @Nullable Runnable whenWritten) {
-        if (outboundLink.send(frame, whenWritten)) {
+    private void write(OutboundLink outboundLink, WireFrame frame, boolean isSurvey, @Nullable Runnable whenWritten) {
+        if (outboundLink.send(frame, isSurvey, whenWritten)) {
             bytesSent.increment(frame.sizeBytes());
         } else {
             dropped.increment();
