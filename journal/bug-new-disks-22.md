@@ -9,3 +9,5 @@
 **Test.** `PassingReadFailureTest#alsoIfThePowerFailsMeanwhile`, which cuts the power at every step of the start, and failed before the fix.
 
 **Cost.** None.
+
+**Second reading.** By reading, a cut while a start sets aside the files beyond a lost journal is safe too, since the mark of the loss stays until that is done. A test showed that a missing segment hid those after it: see [NEW-DISKS-24](bug-new-disks-24.md).

@@ -129,6 +129,24 @@ class PassingReadFailureTest {
         assertThat(testStore.files("set-aside-")).contains("set-aside-" + file, "set-aside-" + segment);
     }
 
+    /** A repair of the file system that damages a directory may well take a file too. */
+    @Test
+    void alsoThoseAfterOneThatIsMissing() throws IOException {
+        withKeptSegments(longJournal()).close();
+        String second = testStore.files("history-").stream()
+                .filter(file -> file.endsWith(".1"))
+                .findFirst()
+                .orElseThrow();
+        String file = second.substring(0, second.length() - 2);
+        testStore.disk.delete(file + ".0");
+        testStore.disk.flipBit(file, testStore.disk.size(file) - 1);
+        testStore.index.clear();
+
+        start();
+
+        assertThat(testStore.files("set-aside-")).contains("set-aside-" + second);
+    }
+
     /** A start deletes the segments that have no file. */
     @Test
     void alsoIfThePowerFailsMeanwhile() throws IOException {

@@ -127,9 +127,7 @@ public final class Archive {
     /** Takes a file, which may be gone already, and its kept segments out of use. Nothing is deleted, as it may be the last copy. */
     void setAside(long number) throws IOException {
         var files = new ArrayList<>(List.of(HistoryFile.NAMES.name(number)));
-        for (int segment = 0; disk.exists(KeptSegments.name(number, segment)); segment++) {
-            files.add(KeptSegments.name(number, segment));
-        }
+        files.addAll(KeptSegments.allOf(disk, number));
         // The file goes last, since a start after a power cut would delete the segments that it had left behind.
         for (String file : files.reversed()) {
             if (disk.exists(file)) {

@@ -3,6 +3,7 @@ package org.tallystick.storage.archive;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.TreeMap;
@@ -29,6 +30,15 @@ final class KeptSegments {
 
     static String name(long file, int index) {
         return HistoryFile.NAMES.name(file) + "." + index;
+    }
+
+    /** Those that are there, by rising index. Damage may have taken any of them. */
+    static List<String> allOf(Disk disk, long file) throws IOException {
+        String prefix = HistoryFile.NAMES.name(file) + ".";
+        return disk.list().stream()
+                .filter(name -> name.startsWith(prefix) && NAME.matcher(name).matches())
+                .sorted(Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()))
+                .toList();
     }
 
     /** The incoming blocks that are to stay where they are in the journal, if any. */
