@@ -21,3 +21,5 @@ If decisions are lost all the same, a node logs that a certified batch contradic
 **Second reading.** A test showed that a change of the roster after such a loss made the other group's kept messages fail to verify: see [NEW-CORE-6](bug-new-core-6.md).
 
 A further reading looked at a report's word that there are other groups. A liar can use it to have `sign` ask for copies that nobody has, and the authorities must then do without them. It does not change the plan.
+
+**Without the fix.** With the plan made to ignore the other group's copies, `OtherGroupsAfterALossOfGovernanceTest` failed: a message to that group's next topic was never acknowledged.

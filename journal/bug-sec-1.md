@@ -16,3 +16,5 @@ is left out.
 **Cost.** One blocked thread for each silent host. After a host has moved, a dial may try its old address while the lookup is slow.
 
 **Second reading.** With four threads and no joining of lookups, `ResolverTest` fails. A search found no other lookup of another member's host in a running node or client.
+
+**Without the fix.** With the old four threads and their queue put back, `SilentNameServersTest` failed: the restarted node stayed cut off.

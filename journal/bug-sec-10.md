@@ -15,3 +15,5 @@ that it cannot decode. All output is UTF-8. Headers are a list.
 **Cost.** An argument cannot hold a true U+FFFD. Each command runs `locale` once.
 
 **Second reading.** By reading, a header is split at its first `=` as before, and the refusal comes before any command runs. Nothing was found.
+
+**Without the fix.** With the launcher's locale, the refusal, the UTF-8 output and the list of headers struck out, all four cases of `PublishArgumentsTest` failed as described above.

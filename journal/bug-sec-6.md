@@ -13,3 +13,5 @@ dropped each vector's roster together with its files. It now chooses the roster 
 **Cost.** The roster cannot be dropped together with the files.
 
 **Second reading.** By reading, no drop replaces a roster that the page has, and the changed tour expects the same verdicts of the same vectors. No browser was run for this.
+
+**Without the fix.** With the page's old sources built against today's verifier, both cases of `SmuggledRosterTest` failed with "Valid receipt". The old built page passed them, since it takes today's receipt for invalid under that roster too, so the test now also checks that the forgery verifies once that roster is chosen.

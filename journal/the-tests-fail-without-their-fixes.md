@@ -177,5 +177,5 @@ These have no test, and need none:
 
 These pages say that their authors saw the test fail, and it was not tried again: CI-2, OPS-1, SEC-8, NEW-CLIENT-1, NEW-CORE-1 to 4, 7 and 9, NEW-KAFKA-1 and 5, and NEW-OPERATOR-1 and 3.
 
-These have tests on real processes, which were not run without their fixes for lack of cores: GW-1 to GW-5, GW-7, GW-11, GW-14 to GW-16, CHK-7, SEC-1, SEC-6, SEC-10 and REC-5. The same goes for the second tests of LIB-2 and SEC-7.
+These have tests on real processes, which were not run without their fixes for lack of cores: GW-1 to GW-5, GW-7, GW-11, GW-14 to GW-16, and CHK-7. (Those of [SEC-1](bug-sec-1.md), [SEC-6](bug-sec-6.md), [SEC-10](bug-sec-10.md) and [REC-5](bug-rec-5.md) have been since, as their pages say.) The same goes for the second tests of LIB-2 and SEC-7.
 Their first reproducers failed on e44506e5, but most have been shortened since.

@@ -24,6 +24,10 @@ try {
   await drop(page, { "releases-0-7.receipt": vector("receipts/plain.receipt"), ...smuggled });
   await sees(page, "releases-0-7.receipt", ".verdict");
   console.log((await page.locator(".verdict h3, .notice").allInnerTexts()).join("\n"));
+
+  // The control: the forgery would have passed under that roster.
+  await page.getByLabel("Choose a roster").setInputFiles(join(ROOT, "docs/vectors/roster-harbour-0.json"));
+  await sees(page, "Valid receipt", ".verdict.good");
 } finally {
   await browser.close();
 }
