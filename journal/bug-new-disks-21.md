@@ -12,3 +12,5 @@ The plan called them strayed, so `sign` would have told them to report from an e
 **Test.** `RecoveryTest#butNotOneThatHasYetToSupplyTheTopicsCreation`, which failed before the fix. The order of `sign`'s errors has no test of its own.
 
 **Cost.** None.
+
+**Second reading.** By reading, a liar gains nothing by proving more of the governance log, since it must then supply that or be named. But the creation may also lie in another group's copy, which `sign` asked for too late: see [NEW-DISKS-23](bug-new-disks-23.md).

@@ -1,6 +1,6 @@
 # NEW-DISKS-24: a history file that was set aside lost the segments after a missing one
 
-**How it showed.** In the store's rig, after reading the fix of [NEW-DISKS-22](bug-new-disks-22.md). A file's directory was damaged and its first kept segment was gone. The start set the file aside and deleted its other segments, so only peers had their batches.
+**How it showed.** The second reading of the fix of [NEW-DISKS-22](bug-new-disks-22.md) found it, and it showed in the store's rig. A file's directory was damaged and its first kept segment was gone. The start set the file aside and deleted its other segments, so only peers had their batches.
 
 **Cause.** The segments were found by counting up to the first that did not exist. The rest were then orphans.
 

@@ -1,6 +1,6 @@
 # NEW-PROGRESS-20: a large survey was sent again and again, and pushed out the votes behind it
 
-**How it showed.** In two tests, written after reading the fix of [KN-9](bug-kn-9.md). After two recoveries of a full group a survey has 11 to 12 MB. On a line of 20 MB a second it was sent 7 times, and on one of 2 MB a second 101 times in 12 s.
+**How it showed.** The second reading of the fix of [KN-9](bug-kn-9.md) found it, and it showed in two tests. After two recoveries of a full group a survey has 11 to 12 MB. On a line of 20 MB a second it was sent 7 times, and on one of 2 MB a second 101 times in 12 s.
 On a real link, the heartbeat behind one such survey was dropped. Either way the peer asks for another, so votes may never get through (P8).
 
 **Cause.** A peer asks with every heartbeat until its survey has arrived, and each question was answered. A survey that travels for over a second also counts as a silence, after which the peer asks anew.

@@ -76,6 +76,7 @@ final class RecoverSignCommand implements Callable<Integer> {
         show(review, roster);
         requireComplete(review, roster, signer);
         requireGovernanceCopies(review, roster);
+        requireNobodyStrayed(review, roster, signer);
         if (checksOnly) {
             System.out.println(
                     "Nothing was signed. Compare the plan's fingerprint with the other members, and your report's with your operator.");
@@ -169,7 +170,10 @@ final class RecoverSignCommand implements Callable<Integer> {
                             + " that is not valid mostly comes of an old roster, yours or theirs, or of another number: see docs/guides/recovery.md. Only if"
                             + " theirs cannot be had, add --without " + names.replace(" ", "") + ".");
         }
-        // Last, since what another member has yet to report or supply may save a topic that seems lost (P1).
+    }
+
+    /** It comes last, since a report, a supply or another group's copy that is still to come may save a topic that seems lost (P1). */
+    private void requireNobodyStrayed(RecoveryReview review, Roster roster, int signer) {
         var strayed = new ArrayList<>(review.strayed());
         strayed.removeIf(member -> member != signer && without.contains(roster.memberName(member)));
         if (!strayed.isEmpty()) {
