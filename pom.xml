@@ -244,6 +244,8 @@
 
   <profiles>
     <!-- What tools/run-tests needs to run the tests without Maven. ./check turns it on. -->
+    <!-- It is off because a plain build has no use for it. Turn it on to run that script by hand. The profile's own
+         gain was not measured. journal/how-long-the-check-takes.md has the times of both ways to run the tests. -->
     <profile>
       <id>check</id>
       <dependencies>
@@ -274,6 +276,8 @@
       </build>
     </profile>
     <!-- Static analysis. ./check turns it on; a plain build leaves it off to stay quick. -->
+    <!-- Turn it on before a commit, to find mistakes that the compiler lets through. Neither its gain nor its cost was
+         measured, and no journal entry covers this switch. -->
     <profile>
       <id>lint</id>
       <build>

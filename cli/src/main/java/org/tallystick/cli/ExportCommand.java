@@ -45,6 +45,9 @@ final class ExportCommand implements Callable<Integer> {
     @Option(names = "--to", paramLabel = "OFFSET", description = "The last offset. Default: the newest.")
     private @Nullable Long to;
 
+    // Off at 0, because the file's reader would see messages that were not meant for it. Raise it to export a range
+    // that begins or ends inside a batch, if that reader may see the rest. The gain was not measured, and no journal
+    // entry covers this switch.
     @Option(
             names = "--allow-extra",
             paramLabel = "N",

@@ -47,6 +47,10 @@ final class GatewayCommand implements Callable<Integer> {
             description = "The name by which clients reach it. Default: that of --host.")
     private @Nullable String advertised;
 
+    // Off by default. It lets Kafka clients on other machines in, each as its own app. It is off because it needs a
+    // certificate and passwords, which a gateway on loopback can do without. Turn it on for any other --host, or if not
+    // every user of this machine may act as the app. The gain was not measured. No journal entry covers this switch,
+    // though journal/one-gateway-for-an-app.md has the limits among users.
     @Option(
             names = "--users",
             paramLabel = "FILE",

@@ -20,6 +20,9 @@ import picocli.CommandLine.Parameters;
 final class KeysCommand {
     private static final String OUT = "The secret key file to write. Default: ${DEFAULT-VALUE}.";
 
+    // --encrypt is off by default. With it a copied key file is useless without its passphrase. It is off because every
+    // start then needs that passphrase, typed or in a file. Turn it on for an authority's key, and wherever others can
+    // read the disk or its backups. The gain was not measured, and no journal entry covers this switch.
     private static final String ENCRYPT =
             "Protect it with a passphrase: typed, or in the file that TALLY_PASSPHRASE_FILE names.";
 

@@ -20,6 +20,9 @@ final class ProfileOptions {
             description = "The app's credential and exchange. Default: TALLY_PROFILE from the environment.")
     private @Nullable Path file;
 
+    // Off by default, because one member can withhold data unnoticed. Turn it on to see what that member serves, or if
+    // no other can be reached. The gain was not measured, and no journal entry is about this switch. See
+    // ClientOptions.withOnlyMember.
     @Option(
             names = "--only-member",
             paramLabel = "NAME",

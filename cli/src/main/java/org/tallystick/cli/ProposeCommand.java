@@ -120,6 +120,9 @@ final class ProposeCommand {
     void authority(
             @Parameters(paramLabel = "KEY", description = "From `tally keys authority`. Only its public half is sent.")
                     Path file,
+            // Off by default, because it cuts off all of the member's apps that have no new credential yet. Turn it on
+            // once they have, or at once if the old key was stolen: it ends that key's power to issue credentials. The
+            // gain was not measured, and no journal entry covers this switch.
             @Option(
                             names = "--void-credentials",
                             description =

@@ -61,12 +61,19 @@ final class PublishCommand implements Callable<Integer> {
     @Option(names = "--whole", description = "Publish all of stdin as one message, byte for byte.")
     private boolean isWhole;
 
+    // Off by default, because splitting binary input at line feeds could destroy it. Turn it on to publish lines in
+    // another encoding, or with control characters. The gain was not measured, and no journal entry covers this switch.
     @Option(names = "--any-lines", description = "Split stdin at line feeds even if it is not UTF-8 text.")
     private boolean splitsAnything;
 
+    // Off by default, because it costs CPU at both ends and saves nothing on small or encrypted messages. Turn it on to
+    // save network and disk with large text. The gain was not measured, and no journal entry covers this switch.
     @Option(names = "--compression", paramLabel = "KIND", description = "none (the default), lz4 or zstd.")
     private Compression compression = Compression.NONE;
 
+    // Off by default, because a named ID keeps its part of the member's budget until it is retired. Turn it on if runs
+    // must share one sequence of numbers, and a new one must fence the old. The gain was not measured. See
+    // journal/publisher-ids-that-end.md.
     @Option(
             names = "--instance",
             paramLabel = "N",

@@ -51,6 +51,9 @@ final class RecoverSignCommand implements Callable<Integer> {
             description = "The charters, if any group was added after the founding.")
     private @Nullable Path charters;
 
+    // Off by default, because acknowledged messages that only the named member holds are lost. It lets a recovery go
+    // ahead without that member, so use it only if its report or batches cannot be had. The gain was not measured. See
+    // journal/recovering-beyond-f.md.
     @Option(
             names = "--without",
             paramLabel = "MEMBER",
@@ -58,6 +61,9 @@ final class RecoverSignCommand implements Callable<Integer> {
             description = "Sign although this member's report or batches cannot be had. What it alone holds is lost.")
     private List<String> without = new ArrayList<>();
 
+    // Off by default, because the plan may then lose decisions that other groups have acted on, whose nodes must be
+    // rebuilt. It lets a recovery of group 0 go ahead without their copies, so use it only if those cannot be had. The
+    // gain was not measured. See journal/bug-rec-5.md.
     @Option(
             names = "--without-other-groups",
             description = "Sign for group 0 although the other groups' copies of the governance log cannot be had.")

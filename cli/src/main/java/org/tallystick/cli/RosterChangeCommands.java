@@ -22,6 +22,10 @@ import picocli.CommandLine.Parameters;
 
 /** The subcommands of {@code tally roster} for an exchange that is running. */
 final class RosterChangeCommands {
+    // --overlap is off by default. It lets a change of the roster go ahead while the last is not complete. It is off
+    // because both seats then count among the f that may fail or lie. Turn it on only if the last change cannot
+    // complete, or the next cannot wait. The gain was not measured, and no journal entry covers this switch. In
+    // journal/changing-the-roster.md a change was complete after 5.3 to 13.7 s.
     static final String OVERLAP =
             "Go on although the roster's last change is not complete. Both seats then count as faulty.";
 
@@ -43,6 +47,7 @@ final class RosterChangeCommands {
         @Parameters(paramLabel = "NUMBER", description = "The proposal's.")
         private int number;
 
+        // Off by default: see OVERLAP.
         @Option(names = "--overlap", description = OVERLAP)
         private boolean overlaps;
 

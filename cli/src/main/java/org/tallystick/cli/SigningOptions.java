@@ -36,6 +36,7 @@ final class SigningOptions {
             description = "Send nothing. Save what is signed, for `tally proposal submit`.")
     private @Nullable Path out;
 
+    // Off by default: see RosterChangeCommands.OVERLAP.
     @Option(names = "--overlap", description = RosterChangeCommands.OVERLAP)
     private boolean overlaps;
 

@@ -53,6 +53,9 @@ final class SubscribeCommand implements Callable<Integer> {
             description = "Start at this certified time, such as 2027-01-31T09:00:00Z, or this long ago, such as 15m.")
     private @Nullable Long sinceMillis;
 
+    // Off by default, because expired messages cannot be had again, and what follows them still can. Turn it on in a
+    // script that must not go on past a missed message. The gain was not measured, and no journal entry covers this
+    // switch.
     @Option(
             names = "--fail-on-gap",
             description = "Exit 1 if messages expired before they were read. Default: say so on stderr, and go on.")

@@ -24,6 +24,9 @@ final class TopicOptions {
             description = "How long messages are kept, such as 12h, or 'unlimited'. Default: 30d.")
     private long millis = Retention.DEFAULT.millis();
 
+    // Off by default. It bounds a partition's room on the disks. It is off because any publisher could then push
+    // others' messages out before their time. Set it where room matters more than age, and the publishers are trusted.
+    // The gain was not measured. See journal/shares-that-come-back.md.
     @Option(
             names = "--retention-bytes",
             paramLabel = "SIZE",
@@ -31,11 +34,15 @@ final class TopicOptions {
             description = "Older messages go once a partition holds this much, such as 10GiB. Default: unlimited.")
     private long bytes = Retention.UNLIMITED;
 
+    // Off by default, because one run took 17.5 cores with it and 12.1 without. Turn it on where no sender may disown a
+    // message, a gain that was not measured. See CreateTopic, and journal/tags-in-place-of-signatures.md.
     @Option(
             names = "--check-signatures",
             description = "Every member checks every signature, so that no sender can disown a message. Slower.")
     private boolean checksSignatures;
 
+    // Off at 1, because each client needs a connection to each of the topic's groups. Raise it to carry more than one
+    // group can. That gain was reckoned on paper, and not measured. See CreateTopic, and journal/many-groups.md.
     @Option(
             names = "--spread",
             paramLabel = "N",

@@ -101,6 +101,12 @@ public record NodeConfig(
         }
     }
 
+    /**
+     * "any" is off by default. It lets a node start with a heap under 6.4 GB, and so on a machine under 12 GiB. It is
+     * off because two liars could fill a smaller heap under the founding limits (P9). Turn it on for small machines, if
+     * a quorum lowers the limit "partitions" straight after the founding. Those sizes were calculated, and the gain was
+     * not measured: see journal/bug-new-commands-1.md and journal/bug-new-disks-14.md.
+     */
     private static boolean parseHeap(JsonSection in) {
         return switch (in.has("heap") ? in.text("heap") : "safe") {
             case "safe" -> false;
@@ -157,6 +163,12 @@ public record NodeConfig(
                 in.has("tuning") ? in.section("tuning", NodeConfig::parseTuning) : Tuning.DEFAULT);
     }
 
+    /**
+     * "messages" is off by default. It lets an operator read the contents of messages in the console. It is off because
+     * the console has no login: a machine has other users, and a sidecar makes every caller look local. Turn it on
+     * where all who can reach the port from this machine may read what the member's app "console" may. The gain was not
+     * measured. See journal/a-console-without-a-login.md.
+     */
     private static ConsoleAccess parseConsole(JsonSection in) {
         return switch (in.has("console") ? in.text("console") : "headers") {
             case "off" -> ConsoleAccess.OFF;

@@ -29,6 +29,8 @@ record Campaign(List<FuzzTarget> targets, Path folder) {
                 .<Callable<Boolean>>map(fuzzTarget -> () -> {
                     Path folder = Path.of(args[0], fuzzTarget.label());
                     int seconds = Integer.parseInt(args[1]);
+                    // Off by default, because edits are then not guided by coverage. Turn it on for a short run of the
+                    // lying targets: they make 21 to 47 runs a second in place of about 1. See journal/fuzzing.md.
                     Outcome outcome = System.getenv("FUZZ_BLIND") != null
                                     && fuzzTarget.label().startsWith("lying")
                             ? UnguidedRun.run(fuzzTarget, folder, seconds)

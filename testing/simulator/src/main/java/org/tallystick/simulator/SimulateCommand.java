@@ -34,34 +34,56 @@ public final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--groups", description = "How many groups each exchange has. Default: ${DEFAULT-VALUE}.")
     private int groups = 1;
 
+    // Each mode from here to --losses is off by default, so that a seed without it replays as it did before the mode
+    // was added. A mode gains coverage and not speed, so its comment says what it has found. What each adds to a run's
+    // time was not measured.
+
+    // Turn it on after a change to rights or governance. In 400 seeds its liars smuggled slices 85 times, and with the
+    // check of rights taken out seed 13 failed. See journal/rights-under-a-lying-leader.md.
     @Option(
             names = "--politics",
             description = "Change rights and retention, and revoke credentials, during the faults.")
     private boolean hasPolitics;
 
+    // Turn it on after a change to keys, epochs or certificates. It caught four planted bugs, at seeds 1, 4, 21 and 34.
+    // See journal/changing-the-roster.md.
     @Option(names = "--rosters", description = "Change keys and machines during the faults, and leak the retired keys.")
     private boolean changesRoster;
 
+    // Turn it on after a change to how a node rejoins. It was added since plain seeds had missed CON-1. How much more
+    // it finds was not measured. See journal/bug-con-1.md.
     @Option(names = "--amnesia", description = "Lose disks in every storm, also while few know of a new topic.")
     private boolean losesManyDisks;
 
+    // Turn it on after a change to checkpoints or retention. It was added for KN-2, and gives expired data 110 s more
+    // to go. How much more it finds was not measured. See journal/bug-kn-2.md.
     @Option(
             names = "--clocks-apart",
             description = "Leave the members' clocks up to 28 s apart after the faults, and not 2 s.")
     private boolean leavesClocksApart;
 
+    // Turn it on after a change to publisher IDs. It allows two minutes more for progress. Without a recovery it found
+    // nothing in the runs of journal/simulating-recoveries.md, and its gain was not measured by itself.
     @Option(names = "--expiring-ids", description = "Add publishers whose IDs expire, and outages that outlast those.")
     private boolean hasExpiringIds;
 
+    // Turn it on after a change to reads of the latest value. Without a recovery it found nothing in the runs of
+    // journal/simulating-recoveries.md, and its gain was not measured by itself.
     @Option(names = "--registers", description = "Have other processes read back what has just been acknowledged.")
     private boolean readsRegisters;
 
+    // Turn it on after a change to timeouts or pacing. No check then forbids accusations. Without a recovery it found
+    // nothing in the runs of journal/simulating-recoveries.md, and its gain was not measured by itself.
     @Option(names = "--links", description = "Give each member a distance of its own, and each link a width.")
     private boolean variesLinks;
 
+    // Turn it on after a change to recovery. With --losses it found ten bugs, NEW-SIM-1 to 10, in over 4,000 seeds. See
+    // journal/simulating-recoveries.md.
     @Option(names = "--recoveries", description = "Lose more disks than a group can bear, and recover without a loss.")
     private boolean recovers;
 
+    // Turn it on after a change to recovery, or to what a client does after a loss. Some checks then allow more. It
+    // shares those ten finds with --recoveries. See journal/simulating-recoveries.md.
     @Option(names = "--losses", description = "Lose any number of disks, and recover what is left.")
     private boolean losesBatches;
 

@@ -38,6 +38,8 @@ public final class StoryCommand implements Callable<Integer> {
     @Option(names = "--thinning", description = "How many messages one stands for. 1 is the truest, and the slowest.")
     private @Nullable Integer thinning;
 
+    // Off by default, so a story's machines are all alike. Turn it on to come nearer to a real fleet: with two slow
+    // members, peak had a p99 of 3 to 4 s, much as real runs did. See journal/stories-with-costs.md.
     @Option(
             names = "--slow",
             paramLabel = "MEMBER",

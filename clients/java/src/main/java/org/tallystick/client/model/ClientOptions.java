@@ -33,10 +33,23 @@ public record ClientOptions(
         return new ClientOptions(member, homeOnly, proofs, requestTimeout, listener);
     }
 
+    /**
+     * Off by default. It shows what one member serves, and needs no other within reach. It is off because that member
+     * can then withhold data unnoticed, its refusals stand, and nothing takes over when it fails. Turn it on to examine
+     * one member, or where no other can be reached. The gain was not measured, and no journal entry is about this
+     * switch. journal/bug-new-client-7.md names one wait that it spares.
+     */
     public ClientOptions withOnlyMember(int member) {
         return new ClientOptions(member, true, proofs, requestTimeout, listener);
     }
 
+    /**
+     * Off by default. Clients that share a cache check each signature once between them, and no check's outcome
+     * changes. It is off because only the application knows which clients share a process. Turn it on where many do.
+     * With 17,200 clients, a message and its four deliveries cost 126 to 215 microseconds of CPU with it, and 1,776
+     * without. Those runs were at different rates, 30,000 to 50,000 a second against 5,000, so the gain was not
+     * measured by itself. See journal/cheap-clients.md.
+     */
     public ClientOptions withProofs(ProofCache proofs) {
         return new ClientOptions(home, homeOnly, proofs, requestTimeout, listener);
     }

@@ -70,12 +70,21 @@ public record PublisherOptions(
     /**
      * Publishes under a named ID, for an app that numbers its messages itself and resumes after a crash. Each partition that it
      * uses remembers the ID until it is retired or the app is revoked, so use few.
+     *
+     * <p>Off by default, because a named ID keeps its part of the member's budget, and a second process with it fences
+     * the first. Turn it on where a resend after a crash must not be logged twice. The gain was not measured. See
+     * journal/publisher-ids-that-end.md and journal/resuming-a-publisher.md.
      */
     public PublisherOptions withInstance(long instance) {
         return withId(instance, PublisherId.NO_EXPIRY);
     }
 
-    /** Publishes under this one expiring ID, and never renews it. The expiry may be at most an hour ahead. */
+    /**
+     * Publishes under this one expiring ID, and never renews it. The expiry may be at most an hour ahead.
+     *
+     * <p>Off by default, because publishing fails once the ID has expired. Turn it on for a short job that must resume
+     * after a crash, and leave no ID behind. The gain was not measured. See journal/publisher-ids-that-end.md.
+     */
     public PublisherOptions withId(long instance, long expiresAtMillis) {
         return withId(instance, expiresAtMillis, 0);
     }
@@ -83,6 +92,9 @@ public record PublisherOptions(
     /**
      * For processes that have an order of their own. This one never goes above a later one's session, so once that has logged a
      * message, nothing of this one can follow, however long it was frozen. Each refusal uses up a session: leave wide gaps.
+     *
+     * <p>Off by default, because the application must then never give two processes the same session. The gain was not
+     * measured. journal/bug-new-client-10.md shows what a reused one did.
      */
     public PublisherOptions withId(long instance, long expiresAtMillis, long session) {
         return with(new FixedId(instance, expiresAtMillis, session));
@@ -97,6 +109,11 @@ public record PublisherOptions(
         return new PublisherOptions(ids, compression, bufferBytes, maxBlock, deliveryTimeout);
     }
 
+    /**
+     * Off by default. It saves network, disk and the member's share for messages that pack well. It is off because each
+     * message is packed by itself, which costs the publisher and every subscriber CPU, and saves nothing on small or
+     * encrypted ones. Turn it on for large text. The gain was not measured, and no journal entry covers this switch.
+     */
     public PublisherOptions withCompression(Compression compression) {
         return new PublisherOptions(ids, compression, bufferBytes, maxBlock, deliveryTimeout);
     }
@@ -109,6 +126,11 @@ public record PublisherOptions(
         return new PublisherOptions(ids, compression, bufferBytes, maxBlock, deliveryTimeout);
     }
 
+    /**
+     * Off by default. It bounds the wait for a message's future. It is off because a slice that has been sent cannot be
+     * withdrawn, so the future may end with {@link Failure#OUTCOME_UNKNOWN}. Turn it on if the application must answer
+     * in time, and can deal with that. The gain was not measured. See journal/resuming-a-publisher.md.
+     */
     public PublisherOptions withDeliveryTimeout(@Nullable Duration deliveryTimeout) {
         return new PublisherOptions(ids, compression, bufferBytes, maxBlock, deliveryTimeout);
     }

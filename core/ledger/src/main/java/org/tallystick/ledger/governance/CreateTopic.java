@@ -11,10 +11,15 @@ import org.tallystick.ledger.roster.Names;
  * Asks for a topic. An app may log it as a record by itself, for its own member and within that member's limits. As part
  * of a motion it needs a name in some member's namespace, and a quorum can let it exceed the limits.
  *
- * @param checksSignatures makes every replica check every publisher's signature, so that no sender can disown a message.
- *     It costs each node about 50 microseconds a request.
- * @param spread over how many groups its partitions go, at most. More suits a topic too busy for one group, and costs each
- *     of its clients a connection to each.
+ * @param checksSignatures makes every replica check every publisher's signature, so that no sender can disown a
+ *     message. It is off by default, because it costs each node about 50 microseconds a request. In one run at 25,000
+ *     messages a second the brokers took 17.5 cores against 12.1, and the median second's p99 was 131 ms against 38.
+ *     Turn it on where a message must be held against its sender. The gain is one of proof, and was not measured. See
+ *     journal/tags-in-place-of-signatures.md
+ * @param spread over how many groups its partitions go, at most. The default of 1 turns spreading off, because it costs
+ *     each of the topic's clients a connection to each group. Raise it for a topic too busy for one group. The gain was
+ *     not measured: on paper, four groups carry under three times what one does if the busiest topic of peak.yaml is
+ *     not spread. See journal/many-groups.md
  * @param publishers if null, the default: see {@link #accessFor}
  */
 public record CreateTopic(

@@ -12,7 +12,13 @@ public enum Limit {
     COMMON_TOPICS(5_000),
     /** How many partitions they may have, deleted ones included, for each of the exchange's first 40 groups. Two members at this limit leave half of all the room. */
     PARTITIONS(12_500),
-    /** The longest retention that a member may choose alone, in milliseconds. */
+    /**
+     * The longest retention that a member may choose alone, in milliseconds.
+     *
+     * <p>It is off at the founding, since {@link #RETAINED_BYTES} is what bounds the disks. A quorum sets it if no
+     * member is to keep messages beyond some age on its own say. The gain was not measured.
+     * journal/shares-that-come-back.md says why a rate and a longest retention do not bound the disks well.
+     */
     RETENTION(Retention.UNLIMITED),
     /** How many bytes a second all of a member's apps together may publish in one group. */
     MEMBER_RATE(1024L * Limits.MIB),

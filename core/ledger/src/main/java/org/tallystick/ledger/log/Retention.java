@@ -17,7 +17,13 @@ public record Retention(long millis, long bytes) implements Encodable {
     /** As far as honest clocks may be apart (P8). */
     public static final long MAX_CLOCK_SLACK_MILLIS = 30_000;
 
+    /**
+     * The limit by size is off. It would bound a partition's room on the disks, but any publisher could then push
+     * others' messages out before their time. Set one where room matters more than age, and the publishers are trusted.
+     * The gain was not measured. See journal/shares-that-come-back.md.
+     */
     public static final Retention DEFAULT = new Retention(30L * 24 * 60 * 60 * 1000, UNLIMITED);
+
     public static final Retention FOREVER = new Retention(UNLIMITED, UNLIMITED);
 
     public static final Retention SHORTEST = new Retention(1000, Limits.KIB);

@@ -55,6 +55,8 @@ public final class TargetsCommand {
                 description = "Replaces the target's scale, or the search for one.")
         private @Nullable String scale;
 
+        // Off by default, because the data takes much room. Turn it on to examine a run afterwards, or to spare the
+        // wait for its deletion. The gain was not measured, and no journal entry covers this switch.
         @Option(names = "--keep", description = "Leaves the nodes' data. Kafka's takes a minute to delete.")
         private boolean keep;
 

@@ -33,6 +33,8 @@ public final class BenchCommand extends RunSteps implements Callable<Integer> {
     @Mixin
     private PlanOptions options = new PlanOptions();
 
+    // Off by default, because the data takes much room. Turn it on to examine a run afterwards. The gain was not
+    // measured, and no journal entry covers this switch.
     @Option(names = "--keep", description = "Leaves the nodes' data and the history in DIR/work.")
     private boolean keep;
 

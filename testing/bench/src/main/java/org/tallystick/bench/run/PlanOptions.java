@@ -32,12 +32,19 @@ final class PlanOptions {
     @Option(names = "--groups", paramLabel = "N", description = "How many groups of seven nodes. Default: 1.")
     private int groups = 1;
 
+    // Off by default, because real clients share no results, and workloads/README.md says that these must not. Turn it
+    // on when the clients would otherwise take the cores that the brokers need. A message and its four deliveries cost
+    // the clients 126 to 215 microseconds of CPU with it, at 30,000 to 50,000 a second, and 1,776 without, at 5,000.
+    // The rates differ, so the gain was not measured by itself. See journal/cheap-clients.md.
     @Option(names = "--share-verification", description = "Clients in one process share checked certificates.")
     private boolean shareVerification;
 
     @Option(names = "--load-processes", paramLabel = "N", description = "By default, as many as files and rates need.")
     private @Nullable Integer loadProcesses;
 
+    // Off by default, because a message that the members have lost could then go unnoticed. Turn it on for repeated
+    // runs that only measure speed. The read-back once took 25 to 30 s of each run, while the nodes paced its readers
+    // by mistake: see journal/measuring-a-run.md. That entry has no later figure, so today's gain is not measured.
     @Option(names = "--skip-read-back", description = "Quicker, but does not check what the members hold at the end.")
     private boolean skipReadBack;
 

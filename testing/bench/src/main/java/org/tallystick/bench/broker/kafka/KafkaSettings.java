@@ -84,6 +84,9 @@ record KafkaSettings(Workload workload, boolean syncs) {
             settings.put("log.segment.delete.delay.ms", 1_000);
             settings.put("log.initial.task.delay.ms", 1_000);
         }
+        // Off unless the target is kafka-fsync, because Kafka does not sync by default. Turn it on to compare the two
+        // where both sync before they acknowledge. That gain in durability was not measured. It cost a p50 of 4.5 s at
+        // 2,000 messages a second. See "With syncs" in journal/running-kafka-beside-it.md.
         if (syncs) {
             settings.put("log.flush.interval.messages", 1);
             settings.put("num.io.threads", 32);
