@@ -38,6 +38,9 @@ final class ReadAhead {
                     C.CLOSE.invokeExact(descriptor);
                 }
             }
+        } catch (LinkageError unlinked) {
+            // Linking opens a library. If that fails once, as when descriptors have run out, it fails for good. Reads
+            // need no hint.
         } catch (Throwable e) {
             throw new IllegalStateException("A call to the C library failed", e);
         }

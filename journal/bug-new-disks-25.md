@@ -1,0 +1,12 @@
+# NEW-DISKS-25: a moment without file descriptors could end a node's reads of its history
+
+**How it showed.** A developer found it on real processes, by taking all descriptors from one of four nodes for 9 s at a time, under load. In one of 14 rounds a read of history failed with "A call to the C library failed".
+That node then stopped anyway, since it had a file to make. In a test, a process that lives on fails every later call in the same way, so it would serve no archived batch to readers or peers until it was restarted.
+
+**Cause.** The first read of history links the call that asks Linux to read ahead, and linking opens a library. Java remembers that a class failed to initialize, and the failure was passed on to the read.
+
+**Fix.** Reading ahead is only a hint, so a read goes on without it if it cannot be linked.
+
+**Test.** `OutOfDescriptorsTest`, which failed before the fix.
+
+**Cost.** Such a node reads old history without the hint until its next start.
