@@ -24,4 +24,6 @@ That second person also read the fixes of NEW-CORE-16, -17, -22 and -26, and loo
 | [NEW-CORE-28](bug-new-core-28.md) | A lost revocation barred the apps of kept decisions. | A loss of governance | fixed |
 | [NEW-CORE-34](bug-new-core-34.md) | An anchor rested on a lost checkpoint. | The loss of a trim, and three changes of keys | fixed |
 
+Fresh simulator seeds, run for that review, found [NEW-CORE-35](bug-new-core-35.md).
+
 Like the five before it, this reading found further bugs, so more are likely.

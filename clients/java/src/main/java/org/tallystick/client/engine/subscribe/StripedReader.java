@@ -168,7 +168,9 @@ final class StripedReader {
             }
         }
         Fetched next = first.fetched.poll();
-        if (next != null) {
+        if (next != null && reading.cursor.isOfAnEarlierRecovery(next.range)) {
+            end(COOL_OFF_MICROS);
+        } else if (next != null) {
             heldBytes -= next.bytes;
             trialBytes += next.bytes;
             fetcher.take(reading, next.range, next.bytes, next.source);

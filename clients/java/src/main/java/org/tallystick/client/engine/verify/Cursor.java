@@ -324,8 +324,26 @@ public final class Cursor {
         if (!(start instanceof Position position)) {
             InvalidProofException.check(wantsNothingUpTo(first.head()), "it skipped the place that was asked for");
         } else if (!first.head().equals(position.batch()) || first.header().firstOffset() > nextOffset) {
-            throw diverged(position);
+            throw contradicted(position, trusted.viewOf(range));
         }
+    }
+
+    /**
+     * The position's recovery may have given up a proof from before it. Until a quorum has said what was kept, that shows only that its
+     * server may be stale (P6).
+     */
+    private ClientException contradicted(Position position, long byView) throws InvalidProofException {
+        long recovery = LeaderSchedule.recoveryOf(position.view());
+        if (LeaderSchedule.recoveryOf(byView) < recovery && !known.isSureOf(partition)) {
+            throw InvalidProofException.outdated(
+                    "it serves batches that recovery " + recovery + " seems to have given up");
+        }
+        return diverged(position);
+    }
+
+    /** True if its proof is from before the recovery of the last batch verified. So if it does not join on, it may be the lost one. */
+    public boolean isOfAnEarlierRecovery(VerifiedRange range) {
+        return LeaderSchedule.recoveryOf(range.view()) < LeaderSchedule.recoveryOf(view);
     }
 
     /**
@@ -396,7 +414,7 @@ public final class Cursor {
             throw diverged(positionAfter(head));
         }
         if (head == null && start instanceof Position position && contradicts(trim, position.batch())) {
-            throw diverged(position);
+            throw contradicted(position, checkpointView);
         }
         boolean missesSome = !wantsNothingUpTo(trim);
         long fromOffset = nextOffset;
