@@ -218,6 +218,15 @@ public final class Sequencer<M extends OutgoingRecord> {
         return message.sequence != null && message.sequence < provenNextSequence;
     }
 
+    /** P2: naming it keeps a slice from following another process's messages, should a recovery lose what it was meant to follow. */
+    private long sessionBefore(long sequence) {
+        InFlightSlice<M> last = pipeline.peekLast();
+        if (last != null && last.header.nextSequence() == sequence) {
+            return last.header.session();
+        }
+        return sequence > 0 && sequence == provenNextSequence ? sessionBeforeNext : SliceHeader.ANY_SESSION;
+    }
+
     private boolean shouldRenew() {
         return !publisher.equals(ids.current(partition))
                 && (!hasLooseSlices || ids.hasSurelyExpired(publisher, partition));
@@ -261,15 +270,6 @@ public final class Sequencer<M extends OutgoingRecord> {
             nextSequence = header.nextSequence();
         }
         return slice;
-    }
-
-    /** P2: naming it keeps a slice from following another process's messages, should a recovery lose what it was meant to follow. */
-    private long sessionBefore(long sequence) {
-        InFlightSlice<M> last = pipeline.peekLast();
-        if (last != null && last.header.nextSequence() == sequence) {
-            return last.header.session();
-        }
-        return sequence > 0 && sequence == provenNextSequence ? sessionBeforeNext : SliceHeader.ANY_SESSION;
     }
 
     private List<M> take(int maxBytes) {
