@@ -11,6 +11,7 @@ import org.tallystick.consensus.catchup.CatchUp;
 import org.tallystick.consensus.catchup.GovernanceFetcher;
 import org.tallystick.consensus.catchup.LockExchange;
 import org.tallystick.consensus.catchup.RecoveryBaseFetcher;
+import org.tallystick.consensus.catchup.SummaryFetcher;
 import org.tallystick.consensus.catchup.UncertifiedBytes;
 import org.tallystick.consensus.core.Core;
 import org.tallystick.consensus.core.CoreListener;
@@ -136,6 +137,7 @@ public final class Replica {
     private final LockExchange locks;
     private final AbandonedBatches abandoned;
     private final RecoveryBaseFetcher recoveryBases;
+    private final SummaryFetcher summaries;
     /** Null in group 0. */
     private final @Nullable GovernanceFetcher governanceFetcher;
 
@@ -197,7 +199,8 @@ public final class Replica {
         locks = new LockExchange(env, core, disk, uncertifiedBytes, timeout, lanes);
         abandoned = new AbandonedBatches(env, core, timeout);
         recoveryBases = new RecoveryBaseFetcher(env, peers);
-        governanceFetcher = seat.ordersGovernance() ? null : new GovernanceFetcher(env, core, peers, disk);
+        summaries = new SummaryFetcher(env, core, peers);
+        governanceFetcher = seat.ordersGovernance() ? null : new GovernanceFetcher(env, core, peers, pacemaker, disk);
 
         core.restore(recovered);
         followCatalog(partitions.all());
@@ -305,9 +308,10 @@ public final class Replica {
             when reply.purpose() == HistoryQuery.Purpose.COMPARISON -> evidence.onAnswer(sender, reply);
             case HistoryReply reply -> {
                 if (governanceFetcher != null && governanceFetcher.hearsPeers()) {
-                    follow(reply);
+                    follow(sender, false, reply);
                 }
                 catchUp.onReply(peer, reply);
+                summaries.onReply(sender, reply);
             }
         }
     }
@@ -326,13 +330,13 @@ public final class Replica {
     public void onGovernance(InspectedMessage inspected) {
         core.learn(inspected.roster());
         if (inspected.message() instanceof HistoryReply reply) {
-            follow(reply);
+            follow(inspected.sender(), true, reply);
         }
     }
 
-    private void follow(HistoryReply reply) {
+    private void follow(int member, boolean isFromParent, HistoryReply reply) {
         if (governanceFetcher != null) {
-            governanceFetcher.onReply(reply);
+            governanceFetcher.onReply(member, isFromParent, reply);
             followUpGovernance();
         }
     }
@@ -401,9 +405,11 @@ public final class Replica {
             locks.askForMissedStarts();
             if (governanceFetcher != null) {
                 governanceFetcher.step();
+                followUpGovernance();
             }
             rejoins.step();
             recoveryBases.step();
+            summaries.step();
             evidence.step();
             preferredLeaders.step();
             shutdown.step();

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.tallystick.client.engine.metadata.TopicDirectory;
 import org.tallystick.client.engine.metadata.TopicDirectory.Place;
@@ -25,7 +26,6 @@ import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Header;
 import org.tallystick.client.model.LogSpan;
 import org.tallystick.client.model.OutgoingMessage;
-import org.tallystick.client.model.Position;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.governance.PlacementProof;
@@ -70,11 +70,11 @@ public final class LogQueries {
                     ProvenCheckpoint checkpoint = some.inquiry();
                     ProvenHead end = heads.inquiry();
                     // The two are asked side by side, so the checkpoint may be the newer.
-                    var newest = checkpoint.head().height() > end.head().height() ? checkpoint.head() : end.head();
+                    var newest = checkpoint.head().height() > end.head().height()
+                            ? checkpoint.positionIn(place.name())
+                            : end.positionIn(place.name());
                     var span = new LogSpan(
-                            Position.after(place.name(), checkpoint.trimPoint()),
-                            Position.after(place.name(), newest),
-                            heads.answers() < trusted.members.quorum());
+                            checkpoint.trimPointIn(place.name()), newest, heads.answers() < trusted.members.quorum());
                     return new Extent(span, end);
                 });
     }
@@ -86,7 +86,7 @@ public final class LogQueries {
                 place -> extent(place).thenCompose(extent -> {
                     LogSpan span = extent.span();
                     if (span.holds(offset)) {
-                        return receiptAt(place, offset, extent.heads()).thenApply(Optional::of);
+                        return receiptAt(place, offset, extent.heads());
                     }
                     if (span.possiblyStale() && offset >= span.end().nextOffset()) {
                         throw tooFew(place);
@@ -95,8 +95,9 @@ public final class LogQueries {
                 }));
     }
 
-    private CompletableFuture<Receipt> receiptAt(Place place, long offset, ProvenHead heads) {
-        return rangeAt(place, offset, heads).thenApply(range -> topics.receiptFor(range.recordAt(offset)));
+    private CompletableFuture<Optional<Receipt>> receiptAt(Place place, long offset, ProvenHead heads) {
+        return rangeAt(place, offset, heads, trimOffset -> {})
+                .thenApply(found -> found.map(range -> topics.receiptFor(range.recordAt(offset))));
     }
 
     /** The proof of the partition's topic and group, under the present keys of group 0. */
@@ -108,14 +109,25 @@ public final class LogQueries {
         });
     }
 
-    private CompletableFuture<VerifiedRange> rangeAt(Place place, long offset, ProvenHead heads) {
+    /**
+     * Empty if the offset is trimmed while it is being looked for.
+     *
+     * @param onTrimPoint hears the first offset that is kept, whenever that is proved anew
+     */
+    private CompletableFuture<Optional<VerifiedRange>> rangeAt(
+            Place place, long offset, ProvenHead heads, LongConsumer onTrimPoint) {
         return new BatchLookup(
                         scheduler,
                         trusted,
                         routes.main(place.group()),
                         place.partition(),
                         id -> new ToNode.Locate(id, place.partition(), offset),
-                        range -> range.firstBatchHolds(offset) && !heads.disowns(range))
+                        range -> range.firstBatchHolds(offset) && !heads.disowns(range),
+                        () -> extent(place).thenApply(later -> {
+                            long trimOffset = later.span().start().nextOffset();
+                            onTrimPoint.accept(trimOffset);
+                            return offset < trimOffset;
+                        }))
                 .start();
     }
 
@@ -141,7 +153,8 @@ public final class LogQueries {
                                     routes.main(place.group()),
                                     place.partition(),
                                     id -> new ToNode.LocateTime(id, place.partition(), asked),
-                                    range -> !extent.heads().disowns(range))
+                                    range -> !extent.heads().disowns(range),
+                                    () -> CompletableFuture.completedFuture(false))
                             .start()
                             .thenCompose(claimed -> search.narrow(claimed, true));
                 }));
@@ -163,8 +176,8 @@ public final class LogQueries {
             this.high = extent.span().end().nextOffset();
         }
 
-        CompletableFuture<Long> narrow(VerifiedRange seen, boolean isClaim) {
-            for (Batch batch : seen.batches()) {
+        CompletableFuture<Long> narrow(Optional<VerifiedRange> seen, boolean isClaim) {
+            for (Batch batch : seen.map(VerifiedRange::batches).orElse(List.of())) {
                 if (batch.header().timeMillis() < timeMillis) {
                     low = Math.max(low, batch.header().nextOffset());
                 } else {
@@ -173,7 +186,11 @@ public final class LogQueries {
             }
             return low >= high
                     ? CompletableFuture.completedFuture(low)
-                    : rangeAt(place, isClaim ? high - 1 : (low + high) >>> 1, heads)
+                    : rangeAt(
+                                    place,
+                                    isClaim ? high - 1 : (low + high) >>> 1,
+                                    heads,
+                                    trimOffset -> low = Math.max(low, trimOffset))
                             .thenCompose(next -> narrow(next, false));
         }
     }
@@ -201,18 +218,7 @@ public final class LogQueries {
     private CompletableFuture<LastWrite> lastWriteOf(TopicPartition name, PublisherId publisher) {
         return in(
                 name,
-                place -> askAll(place, () -> new ProvenLastSlice(trusted, publisher, place.partition()))
-                        .thenCompose(latest -> {
-                            if (latest.answers() < trusted.members.quorum()) {
-                                throw tooFew(place);
-                            }
-                            var kept = new CompletableFuture<ProvenLastSlice>();
-                            QuorumQuery.setAsideWhatIsLost(
-                                    routes.main(place.group()),
-                                    latest.inquiry(),
-                                    () -> kept.complete(latest.inquiry()));
-                            return kept;
-                        })
+                place -> lastSlice(place, publisher, scheduler.now() + ClientTimings.MAX_PATIENCE_MICROS)
                         .thenCompose(latest -> {
                             long offset = latest.lastOffset();
                             long next = latest.nextSequence();
@@ -226,6 +232,26 @@ public final class LogQueries {
                                         return new LastWrite(next, message);
                                     });
                         }));
+    }
+
+    /** Like {@link #askAll}, it asks again for a while if a quorum has answered and that has not settled it. */
+    private CompletableFuture<ProvenLastSlice> lastSlice(Place place, PublisherId publisher, long untilMicros) {
+        var asked = new CompletableFuture<QuorumQuery.LastSlice>();
+        QuorumQuery.askForLastSlice(
+                routes.main(place.group()),
+                () -> new ProvenLastSlice(trusted, publisher, place.partition()),
+                asked::complete);
+        return asked.thenCompose(last -> {
+            if (last.kept() != null) {
+                return CompletableFuture.completedFuture(last.kept());
+            }
+            if (last.heard() < trusted.members.quorum() || scheduler.now() >= untilMicros) {
+                throw tooFew(place);
+            }
+            var paused = new CompletableFuture<Void>();
+            scheduler.alarm(() -> paused.complete(null)).setIn(scheduler.jittered(ClientTimings.QUIET_MICROS));
+            return paused.thenCompose(any -> lastSlice(place, publisher, untilMicros));
+        });
     }
 
     private static boolean isNumber(long sequence, PublisherId publisher, Receipt message) {
@@ -242,7 +268,7 @@ public final class LogQueries {
         return extent(place)
                 .thenCompose(extent -> offset < extent.span().start().nextOffset()
                         ? CompletableFuture.completedFuture(Optional.empty())
-                        : receiptAt(place, offset, extent.heads()).thenApply(Optional::of));
+                        : receiptAt(place, offset, extent.heads()));
     }
 
     /**
@@ -345,7 +371,7 @@ public final class LogQueries {
             heard.set(member, inquiry.accept(answer));
             return heard.get(member);
         };
-        QuorumQuery.run(routes.main(place.group()), inquiry::question, check, quorum, answers -> {
+        QuorumQuery.run(routes.main(place.group()), inquiry, check, answers -> {
             if (answers < quorum && heard.cardinality() >= quorum && scheduler.now() < untilMicros) {
                 scheduler
                         .alarm(() -> askAll(place, inquiries, untilMicros, result))

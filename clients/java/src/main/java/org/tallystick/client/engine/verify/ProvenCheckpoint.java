@@ -9,10 +9,12 @@ import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.ExtensionProof;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Position;
+import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.crypto.InclusionProof;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.KeptHead;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
@@ -34,6 +36,11 @@ public final class ProvenCheckpoint implements Inquiry {
     }
 
     @Override
+    public int dissenters() {
+        return witnesses.dissenters();
+    }
+
+    @Override
     public ToNode question(long id) {
         return new ToNode.CheckpointQuery(
                 id, partition, saved == null ? 0 : saved.batch().height());
@@ -45,6 +52,22 @@ public final class ProvenCheckpoint implements Inquiry {
         return newest == null
                 ? trusted.genesis(partition)
                 : ChainHead.at(newest.batch().header());
+    }
+
+    /** After the checkpoint's own batch. */
+    public Position positionIn(TopicPartition name) {
+        return after(name, head());
+    }
+
+    public Position trimPointIn(TopicPartition name) {
+        return after(name, trimPoint());
+    }
+
+    private Position after(TopicPartition name, ChainHead covered) {
+        CertifiedCheckpoint newest = newest();
+        long view = newest == null ? 0 : newest.batch().view();
+        KeptHead kept = witnesses.agreed();
+        return Position.after(name, covered, kept == null ? view : kept.earliestViewOf(view, covered.height()));
     }
 
     /** The number of the last recovery before the checkpoint was certified. */
@@ -70,7 +93,7 @@ public final class ProvenCheckpoint implements Inquiry {
         if (!(answer instanceof ToClient.LatestCheckpoint reply)) {
             return false;
         }
-        witnesses.hear(reply.kept());
+        witnesses.hear(reply.kept(), true);
         CertifiedCheckpoint proof = reply.proof();
         if (proof == null) {
             return true;
