@@ -81,6 +81,7 @@ final class ReceiptForge {
                 .raw(u64(0))
                 .u32(slicePartition)
                 .raw(u64(1))
+                .raw(u64(1))
                 .raw(u64(4))
                 .u16(2)
                 .raw(root(record))
