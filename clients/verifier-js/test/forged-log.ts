@@ -125,12 +125,13 @@ export class ForgedLog {
       );
     const retention = (least: bigint) => u64(flaws.either("retention", least, least - 1n, 2n ** 60n, 2n ** 60n + 1n));
     const rows = (length: number) => new Uint8Array(length).fill(5);
+    const noIds = new Uint8Array(24);
     const removal = concat(
       u64(flaws.u64("expiry of removed rows", 1n)),
       u64(flaws.u64("noted time", 2n)),
       sized(flaws.either("removed rows", rows(1), rows(0), new Uint8Array([5, 0]), rows(32_768), rows(32_769))),
       u32(1),
-      new Uint8Array(57), // one member's ended rows
+      concat(u8(0), u32(1), new Uint8Array(40), noIds, noIds), // one member's ended rows, with one ending
     );
     const checkpoint = concat(
       snapshot("here"),
