@@ -145,9 +145,7 @@ public final class InvariantChecker {
                 noteGovernance(member);
                 auditAmnesia(member, record);
                 if (record instanceof JournalRecord.Amnesia(boolean isPresent) && !isPresent) {
-                    // What it forgot no longer matters, so a later start needs no witness of it.
-                    highestCounterSent[member] = Math.min(
-                            highestCounterSent[member], synced.get(member).counter());
+                    onExcused(member);
                 }
                 if (record instanceof JournalRecord.Skipped(LogStart start)) {
                     retention.onJump(honestMembers.nameOf(member), start);
@@ -183,6 +181,12 @@ public final class InvariantChecker {
         }
     }
 
+    /** What it forgot no longer matters, so a later start needs no witness of it. */
+    private void onExcused(int member) {
+        highestCounterSent[member] =
+                Math.min(highestCounterSent[member], synced.get(member).counter());
+    }
+
     public void onDamaged(int member, RecoveredState left) {
         synced.set(member, new SyncedState(messageRecord, left));
         noteGovernance(member);
@@ -201,12 +205,16 @@ public final class InvariantChecker {
         }
         recovered.partitions().forEach(partition -> log.checkRecovered(member, partition));
         var now = new SyncedState(messageRecord, recovered);
-        Optional<String> loss = synced.set(member, now).firstLossIn(now);
+        SyncedState before = synced.set(member, now);
+        Optional<String> loss = before.firstLossIn(now);
         Invariant.RECOVERY_KEEPS_WHAT_WAS_SYNCED.require(
                 isDamaged || loss.isEmpty(), () -> honestMembers.nameOf(member) + " lost " + loss.orElseThrow());
         noteGovernance(member);
         if (loss.isPresent()) {
             onDamaged(member, recovered);
+        } else if ((before.hasAmnesia() || before.isHalted()) && !now.hasAmnesia() && !now.isHalted()) {
+            // That flush reached the disk, though the power failed before it was reported as synced.
+            onExcused(member);
         }
         var owed = new TreeMap<Integer, Long>();
         messageRecord

@@ -237,6 +237,16 @@ final class SyncedState {
         return recovery() > 0 && committed.height() == 0;
     }
 
+    /** True if it has done just that with this commit. The flush may have reached the disk without being reported as synced. */
+    private boolean hasReplaced(Leaf committed) {
+        Partition partition = partition(committed.partition());
+        Leaf now = partition.committed;
+        return !isOfThisRecovery(committed)
+                && now != null
+                && now.view() == 0
+                && (now.height() == 0 || hasCertified(now));
+    }
+
     /** Names something that this state holds and a later one lacks. */
     Optional<String> firstLossIn(SyncedState later) {
         if (later.counter < counter) {
@@ -252,6 +262,7 @@ final class SyncedState {
                     || (before.committed != null
                             && !isForgottenCommit(before.committed)
                             && stillCounts(before.committed)
+                            && !later.hasReplaced(before.committed)
                             && !later.hasCommitted(before.committed))) {
                 return Optional.of("a vote, lock, view or batch of partition " + entry.getKey() + ": it had " + before
                         + ", and has " + after);
