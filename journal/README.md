@@ -385,6 +385,7 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-sim-11](bug-new-sim-11.md) | NEW-SIM-11: a node polled its log for every question that waited for a certificate |
 | [bug-new-sim-12](bug-new-sim-12.md) | NEW-SIM-12: a node with an old roster refused a recovery, and did not say why |
 | [bug-new-sim-13](bug-new-sim-13.md) | NEW-SIM-13: after a loss, a dead process's slice could be logged behind its successor's messages |
+| [bug-new-sim-14](bug-new-sim-14.md) | NEW-SIM-14: the simulator overlooked a flush that reached the disk just as the power failed |
 | [bug-ops-1](bug-ops-1.md) | OPS-1: one member's apps could run a node out of memory by pinging and not reading |
 | [bug-ops-3](bug-ops-3.md) | OPS-3: `tally subscribe --group` skipped messages, and exited 0 |
 | [bug-ops-7](bug-ops-7.md) | OPS-7: "Too few members answered" just after a topic was created |
