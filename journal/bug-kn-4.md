@@ -11,7 +11,7 @@ A governance command is first checked against the app's share in the log, and fa
 
 Waiting for a proof was the other way. A named ID never gets one, and a default one only after 15 minutes, so an app over its budget would hang with no word of why.
 
-**Siblings.** The text of `SEQUENCE_GAP` also said "not published" on members' word. It now says to send the message again under the same number, which cannot double it. The gateway already answered this refusal as of unknown outcome.
+**Siblings.** The text of `SEQUENCE_GAP` also said "not published" on members' word. It now says to send the message again under the same number, which cannot double it. That was not enough: see [NEW-CLIENT-32](bug-new-client-32.md). The gateway already answered this refusal as of unknown outcome.
 
 **Tests.** `RefusedForQuotaTest`. Two tests in `PublishingAfterTrimmingTest` demanded the false failure, and now demand the true one at the same moments. The storms' jobs may have an unknown outcome for this reason alone.
 

@@ -29,7 +29,10 @@ public enum Failure {
     OUTCOME_UNKNOWN,
     /** The log holds other bytes under that sequence number. The exception carries the proof. */
     SEQUENCE_CONFLICT,
-    /** f+1 members say that the sequence numbers before this one are not in the log. */
+    /**
+     * A quorum shows that the sequence numbers before this one are not in the log, so the message was not sent. If the members refuse
+     * one that has been sent, the failure is {@link #OUTCOME_UNKNOWN}, and {@link ClientException#isDueTo} tells why.
+     */
     SEQUENCE_GAP,
     /** The log holds a message under that sequence number, but it has expired, and with it the receipt. Proven. */
     RECEIPT_EXPIRED,

@@ -23,7 +23,7 @@ public final class KafkaErrors {
     }
 
     public static boolean is(Failure failure, @Nullable Throwable error) {
-        return error != null && causeOf(error) instanceof ClientException known && known.failure() == failure;
+        return error != null && causeOf(error) instanceof ClientException known && known.isDueTo(failure);
     }
 
     public static short codeOf(Throwable error) {

@@ -70,6 +70,9 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
     /** Partitions about which a quorum is being asked on a member's hint, or has just been. */
     private final Set<Sequencer<PendingMessage>> lookingForALoss = new LinkedHashSet<>(0);
 
+    /** Partitions whose next message waits for a quorum to say whether its number skips others. */
+    private final Set<Sequencer<PendingMessage>> awaitingNumbers = new LinkedHashSet<>(0);
+
     /** Oldest first, which is also each partition's order. */
     private final Map<InFlightSlice<PendingMessage>, Transmission> unanswered = new LinkedHashMap<>(2);
 
@@ -199,8 +202,11 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
                 break;
             }
             picker.remove(sequencer);
+            PendingMessage inDoubt = sequencer.nextInDoubt();
             if (neededBytes > 0 && !maySign(sequencer)) {
                 awaitClocks(sequencer);
+            } else if (inDoubt != null && !ids.mayHaveExpired(sequencer.publisher(), sequencer.partition)) {
+                awaitNumbers(sequencer, inDoubt);
             } else if (neededBytes > 0) {
                 boolean isThin = PartitionPicker.isThin(sequencer);
                 var sent = new Transmission(
@@ -220,6 +226,21 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
 
     private boolean maySign(Sequencer<PendingMessage> sequencer) {
         return ids.maySignUnder(sequencer.nextPublisher(), sequencer.partition);
+    }
+
+    private void awaitNumbers(Sequencer<PendingMessage> sequencer, PendingMessage inDoubt) {
+        if (awaitingNumbers.add(sequencer)) {
+            PublisherId publisher = sequencer.publisher();
+            QuorumQuery.askForLastSlice(
+                    route, () -> new ProvenLastSlice(trusted, publisher, sequencer.partition), asked -> {
+                        awaitingNumbers.remove(sequencer);
+                        sequencer.onAskedAbout(inDoubt, asked.kept());
+                        if (sequencer.queuedCount() > 0) {
+                            picker.add(sequencer);
+                            pump.request();
+                        }
+                    });
+        }
     }
 
     private void awaitClocks(Sequencer<PendingMessage> sequencer) {

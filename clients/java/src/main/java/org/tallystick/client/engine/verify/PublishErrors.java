@@ -54,7 +54,15 @@ final class PublishErrors {
         return new ClientException(
                 Failure.SEQUENCE_GAP,
                 "Sequence number " + sequence + " skips numbers: the log expects " + expected
-                        + ". Send the missing ones first, and then this one again under the same number.");
+                        + ". The message was not sent. Send the missing ones first, and then this one again.");
+    }
+
+    static ClientException refusedAsGap(long sequence, long expected) {
+        return ClientException.refusedWithoutProof(
+                Failure.SEQUENCE_GAP,
+                "The members say that sequence number " + sequence + " skips numbers: the log expects " + expected
+                        + ". One that has kept the message may still log it, once, if another process sends the missing ones."
+                        + " Send those first, and then this one again under the same number.");
     }
 
     static ClientException overQuota(int partition) {

@@ -43,6 +43,7 @@ import org.tallystick.ledger.wire.ToClient;
  * add                    new -> queued
  * cut                    queued -> in a slice
  * withdraw, failQueued   queued -> not published
+ * onAskedAbout           queued -> not published, if a quorum shows that its number skips others
  * onLogged               in a slice -> acknowledged; or, if another slice has its place, queued, in conflict or fenced
  * onTrimmed              the same, but a logged message has no receipt
  * onAbsent               in a slice -> queued for the next ID, or not published
@@ -135,6 +136,9 @@ public final class Sequencer<M extends OutgoingRecord> {
     /** The last recovery before the batch that proved {@link #provenNextSequence}. */
     private long provenInRecovery;
 
+    /** The first queued message, if the members have been asked about its number. */
+    private @Nullable M askedAbout;
+
     private int renumberings;
 
     public Sequencer(int partition, TrustedRoster trusted, Ids ids, Results<M> results, Listener<M> listener) {
@@ -219,6 +223,38 @@ public final class Sequencer<M extends OutgoingRecord> {
         return message.sequence != null && message.sequence < provenNextSequence;
     }
 
+    /**
+     * The next message, if its number may skip others and the members have yet to be asked. Once it is signed, a refusal cannot keep it
+     * out of the log, because an earlier process can still fill the gap.
+     */
+    public @Nullable M nextInDoubt() {
+        M first = queue.peek();
+        return first != null && !first.equals(askedAbout) && liesBeyondTheLog(first) ? first : null;
+    }
+
+    private boolean liesBeyondTheLog(M message) {
+        return pipeline.isEmpty() && message.sequence != null && message.sequence > provenNextSequence;
+    }
+
+    /**
+     * Fails that message unsent if the answers show a gap, and otherwise lets it be cut. A log that holds nothing of this ID shows
+     * none: the ID may have ended since it logged this very message.
+     *
+     * @param latest null if too few answered
+     */
+    public void onAskedAbout(M message, @Nullable ProvenLastSlice latest) {
+        if (!message.equals(queue.peek())) {
+            return;
+        }
+        long sequence = Objects.requireNonNull(message.sequence);
+        long expected = latest == null ? 0 : latest.nextSequence();
+        if (expected > 0 && sequence > expected && liesBeyondTheLog(message)) {
+            fail(take(0), PublishErrors.gap(sequence, expected));
+        } else {
+            askedAbout = message;
+        }
+    }
+
     private boolean shouldRenew() {
         return !publisher.equals(ids.current(partition))
                 && (!hasLooseSlices || ids.hasSurelyExpired(publisher, partition));
@@ -245,6 +281,7 @@ public final class Sequencer<M extends OutgoingRecord> {
         }
         List<M> messages = take(Math.min(roomBytes - InFlightSlice.OVERHEAD_BYTES, bodyBytes));
         M first = messages.get(0);
+        askedAbout = null;
         boolean isResend = isResend(first);
         if (!ownsNumbers && !isResend) {
             nextSequence = provenNextSequence;
@@ -550,12 +587,13 @@ public final class Sequencer<M extends OutgoingRecord> {
             listener.onNotAuthentic(PublishErrors.notAuthentic());
             return true;
         }
-        // It is signed, and a liar could keep it until the log would take it. A later session gets there first.
+        // It is signed, and a liar could keep it until the log would take it. This process's next slice, of a later
+        // session, bars it.
         session++;
         // A share comes back, and the next slice must then take the number that this one has left unused.
         ownsNumbers &= reason == Refusal.SEQUENCE_GAP;
         ClientException error = reason == Refusal.SEQUENCE_GAP
-                ? PublishErrors.gap(slice.header.firstSequence(), provenNextSequence)
+                ? PublishErrors.refusedAsGap(slice.header.firstSequence(), provenNextSequence)
                 : PublishErrors.overQuota(partition);
         abandonPipeline(any -> error);
         return true;

@@ -248,21 +248,18 @@ class PublishingTest {
 
     @Test
     void aSkippedNumberIsRefusedAndCannotBeSlippedInLater() {
+        ClientException error = exchange.failureOf(publisher.send(text("early").withSequence(1)));
+        Slice kept = exchange.home().received.get(0).slice();
         exchange.await(publisher.send(text("a")));
 
-        ClientException error = exchange.failureOf(publisher.send(text("early").withSequence(2)));
-        Slice kept = exchange.home().received.get(1).slice();
-        exchange.await(publisher.send(text("b")));
-
-        assertThat(error.failure()).isEqualTo(Failure.SEQUENCE_GAP);
-        assertThat(kept.header().firstSequence()).isEqualTo(2);
+        assertThat(error.isDueTo(Failure.SEQUENCE_GAP)).isTrue();
+        assertThat(kept.header().firstSequence()).isEqualTo(1);
         assertThat(exchange.offer(kept)).isFalse();
-        assertThat(exchange.await(publisher.send(text("c"))).sequence()).isEqualTo(2);
+        assertThat(exchange.await(publisher.send(text("b"))).sequence()).isEqualTo(1);
     }
 
     @Test
     void twoLiarsAndTwoMembersThatAreBehindCannotMakeAGap() {
-        exchange.await(publisher.send(text("a")));
         exchange.nodes.forEach(
                 node -> node.answersInstead = slice -> ToClient.Refused.of(slice.header(), Refusal.BUSY));
         for (int i = 0; i < 4; i++) {
@@ -271,11 +268,12 @@ class PublishingTest {
         }
 
         var doubted = publisher.send(text("early").withSequence(2));
-        exchange.runUntil(() -> exchange.nodes.stream().allMatch(node -> node.received.size() > 1));
+        exchange.runUntil(() -> exchange.nodes.stream().noneMatch(node -> node.received.isEmpty()));
+        exchange.runFor(100);
         assertThat(doubted).isNotDone();
 
         exchange.nodes.forEach(node -> node.answersInstead = slice -> null);
-        assertThat(exchange.failureOf(doubted).failure()).isEqualTo(Failure.SEQUENCE_GAP);
+        assertThat(exchange.failureOf(doubted).isDueTo(Failure.SEQUENCE_GAP)).isTrue();
     }
 
     @Test
