@@ -15,6 +15,7 @@ import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.KeptHead;
+import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
@@ -126,6 +127,12 @@ public final class ProvenCheckpoint implements Inquiry {
         return proof.batch().header().height();
     }
 
+    private boolean isLost(Position position) {
+        KeptHead kept = witnesses.agreed();
+        ChainHead batch = position.batch();
+        return kept != null && kept.givesUp(LeaderSchedule.recoveryOf(position.view()), batch.height(), batch.hash());
+    }
+
     /** Completes with the proof, or fails with the reason why the members' answers hold none. */
     public void conclude(Position position, int answers, CompletableFuture<ExtensionProof> result) {
         long height = position.batch().height();
@@ -137,7 +144,7 @@ public final class ProvenCheckpoint implements Inquiry {
                 .orElse(null);
         if (extension != null) {
             result.complete(extension);
-        } else if (contradictions > trusted.members.maxFaulty()) {
+        } else if (contradictions > trusted.members.maxFaulty() || isLost(position)) {
             result.completeExceptionally(Cursor.diverged(position));
         } else if (newest != null && newest.checkpoint().start().height() >= height) {
             result.completeExceptionally(new ClientException(

@@ -54,6 +54,20 @@ class TrimmedPositionAfterALossTest {
         assertDivergedAt(saved);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aProofThatTheLogExtendsALostPositionIsNotSaidToBeDueOrExpired(boolean isTrimmed) {
+        Position saved = loseTwoMessages();
+        if (isTrimmed) {
+            exchange.write(FIRST_ID, "new");
+            exchange.write(FIRST_ID, "new");
+            exchange.trimEverything(FIRST_ID);
+        }
+
+        assertThat(exchange.failureOf(app.engine.proveExtension(saved)).failure())
+                .isEqualTo(Failure.DIVERGED);
+    }
+
     /** The base is a lock that a later view had abandoned. That view's batch is lower, and is no ancestor. */
     @Test
     void andOneOfALaterViewBelowTheBase() {
