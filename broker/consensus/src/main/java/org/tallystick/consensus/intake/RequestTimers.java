@@ -146,6 +146,7 @@ public final class RequestTimers {
             if (queue.byFirstSequence.isEmpty()
                     || !requests.isLoggable(queue)
                     || queue.wasHeldBack
+                    || queue.mayHaveLostToARival()
                     || !requests.isValidForEveryLeader(queue)) {
                 queues.remove();
             } else if (waited <= lateness.allowanceMicros(leader) || !peers.isCaughtUp() || !peers.isQuorumVoting()) {
@@ -154,6 +155,7 @@ public final class RequestTimers {
                 return Math.max(oldest, isSound ? waited : 0);
             } else if (lag.isBehind(queue.partition)
                     || waitsForClocks(queue.partition)
+                    || requests.isAheadOfItsLeader(queue)
                     || (oldest == 0 && !queue.first().slice().provesSigned())) {
                 queues.remove();
             } else {
