@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
@@ -15,6 +16,7 @@ import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Compression;
 import org.tallystick.client.model.Content;
 import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.Header;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
@@ -221,17 +223,16 @@ public final class Register implements AutoCloseable {
     }
 
     /**
-     * Writes only if no other write has followed {@code expected}. Otherwise it fails, unless that write had the same value.
+     * Writes only if no other write has followed {@code expected}. Otherwise it fails, even if that write had the same value.
      * After a failure, {@link #close} the register before the next try.
      */
     public CompletableFuture<Version> replace(Version expected, byte[] value) {
-        byte[] copy = value.clone();
+        // Without the mark, another writer's message with the same value would pass for this one.
+        var marked = new Content(
+                key, value.clone(), List.of(Header.of("write", UUID.randomUUID().toString())), null);
         return partition()
-                .thenCompose(partition -> publisher()
-                        .send(OutgoingMessage.of(topic, copy)
-                                .withKey(key)
-                                .withPartition(partition.partition())
-                                .withSequence(expected.writes())))
+                .thenCompose(partition ->
+                        publisher().send(new OutgoingMessage(topic, partition.partition(), expected.writes(), marked)))
                 .thenApply(this::versionOf);
     }
 

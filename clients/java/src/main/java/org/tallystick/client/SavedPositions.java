@@ -122,7 +122,8 @@ public final class SavedPositions implements AutoCloseable {
             return forAll(
                             partitions,
                             partition -> client.offsetAt(partition, timeMillis)
-                                    .thenAccept(offset -> bookmarks.put(partition, new Bookmark(offset, null, ""))))
+                                    .thenAccept(
+                                            offset -> bookmarks.put(partition, Bookmark.atTime(timeMillis, offset))))
                     .thenCompose(found -> save(bookmarks, unsavedStarts));
         }
         return subscriber

@@ -30,9 +30,14 @@ public record Bookmarks(Map<TopicPartition, Bookmark> byPartition, long nativeSa
     /**
      * @param batch pins the history that was read. Kafka's consumers commit only an offset
      * @param view as in a {@link Position}, or 0 if there is no batch
+     * @param fromTimeMillis if not 0, reading starts at that time, which the log may have yet to reach. Only without a batch
      * @param note the application's own text
      */
-    public record Bookmark(long nextOffset, @Nullable ChainHead batch, long view, String note) {
+    public record Bookmark(long nextOffset, @Nullable ChainHead batch, long view, long fromTimeMillis, String note) {
+        private static final int OFFSET = 0;
+        private static final int POSITION = 1;
+        private static final int TIME = 2;
+
         /** All of a reader's bookmarks are one value, so one that could not be read back would take the others with it. */
         public Bookmark {
             if (nextOffset >>> 61 != 0) {
@@ -45,29 +50,47 @@ public record Bookmarks(Map<TopicPartition, Bookmark> byPartition, long nativeSa
 
         /** For a bare offset, or a batch from before any recovery. {@link #at} does for any position. */
         public Bookmark(long nextOffset, @Nullable ChainHead batch, String note) {
-            this(nextOffset, batch, 0, note);
+            this(nextOffset, batch, 0, 0, note);
         }
 
         public static Bookmark at(Position position, String note) {
-            return new Bookmark(position.nextOffset(), position.batch(), position.view(), note);
+            return new Bookmark(position.nextOffset(), position.batch(), position.view(), 0, note);
+        }
+
+        /** @param offset for Kafka's consumers, which cannot start at a time */
+        public static Bookmark atTime(long timeMillis, long offset) {
+            return new Bookmark(offset, null, 0, Math.max(0, timeMillis), "");
         }
 
         private static Bookmark read(ByteReader in) {
             long nextOffset = in.u64();
-            ChainHead batch = in.optional(ChainHead::read);
-            return new Bookmark(nextOffset, batch, batch == null ? 0 : in.u64(), in.string(MAX_NOTE_BYTES));
+            int kind = in.u8();
+            MalformedException.require(kind <= TIME, "not a bookmark");
+            return new Bookmark(
+                    nextOffset,
+                    kind == POSITION ? ChainHead.read(in) : null,
+                    kind == POSITION ? in.u64() : 0,
+                    kind == TIME ? in.u64() : 0,
+                    in.string(MAX_NOTE_BYTES));
         }
 
         private void write(ByteWriter out) {
-            out.i64(nextOffset).optional(batch);
+            out.i64(nextOffset);
             if (batch != null) {
-                out.i64(view);
+                out.u8(POSITION).put(batch).i64(view);
+            } else if (fromTimeMillis != 0) {
+                out.u8(TIME).i64(fromTimeMillis);
+            } else {
+                out.u8(OFFSET);
             }
             out.string(note);
         }
 
         public Start startIn(TopicPartition partition) {
-            return batch == null ? Start.offset(nextOffset) : new Position(partition, nextOffset, batch, view);
+            if (batch != null) {
+                return new Position(partition, nextOffset, batch, view);
+            }
+            return fromTimeMillis == 0 ? Start.offset(nextOffset) : Start.time(fromTimeMillis);
         }
     }
 

@@ -2,6 +2,7 @@ package org.tallystick.acceptance.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.util.Map;
@@ -89,6 +90,19 @@ class RegisterValuesTest {
             written.join();
 
             assertThat(register.read().join().orElseThrow()).containsExactly(1);
+        }
+    }
+
+    /** Both add one to a counter. If both succeeded, one of the two would be lost. */
+    @Test
+    void ofTwoWritersThatReplaceOneVersionWithTheSameValueOnlyTheFirstSucceeds() {
+        try (Register first = client.register("counter");
+                Register second = client.register("counter")) {
+            first.write(new byte[] {1}).join();
+            Register.Version seen = second.latest().join();
+            first.replace(seen, new byte[] {2}).join();
+
+            assertThatThrownBy(second.replace(seen, new byte[] {2})::join).hasMessageContaining("different bytes");
         }
     }
 }

@@ -153,4 +153,23 @@ class SavedPositionsTest {
                     .containsEntry(FIRST, new Bookmark(count + 1, null, ""));
         }
     }
+
+    /** The end of the log will not do for it, since messages from before that time may follow. */
+    @Test
+    void aStartAtATimeThatIsYetToComeHoldsAfterARestart() {
+        try (TallyClient client = TallyClient.connect(profile, ClientOptions.DEFAULT)) {
+            Topic topic = client.createTopic("later", 1).join().topic();
+            Start inAnHour = Start.time(System.currentTimeMillis() + TimeUnit.HOURS.toMillis(1));
+            var partition = new TopicPartition("later", 0);
+
+            client.savedPositions("later")
+                    .resume(client.newSubscriber(), topic, inAnHour)
+                    .join();
+
+            assertThat(client.savedPositions("later").load().join().byPartition())
+                    .hasEntrySatisfying(
+                            partition,
+                            bookmark -> assertThat(bookmark.startIn(partition)).isEqualTo(inAnHour));
+        }
+    }
 }

@@ -70,7 +70,7 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
     /** Partitions about which a quorum is being asked on a member's hint, or has just been. */
     private final Set<Sequencer<PendingMessage>> lookingForALoss = new LinkedHashSet<>(0);
 
-    /** Partitions whose next message waits for a quorum to say whether its number skips others. */
+    /** Partitions whose next message waits for a quorum to say how far the log goes. */
     private final Set<Sequencer<PendingMessage>> awaitingNumbers = new LinkedHashSet<>(0);
 
     /** Oldest first, which is also each partition's order. */
@@ -202,10 +202,11 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
                 break;
             }
             picker.remove(sequencer);
-            PendingMessage inDoubt = sequencer.nextInDoubt();
+            PendingMessage inDoubt =
+                    sequencer.nextInDoubt(ids.mayHaveExpired(sequencer.publisher(), sequencer.partition));
             if (neededBytes > 0 && !maySign(sequencer)) {
                 awaitClocks(sequencer);
-            } else if (inDoubt != null && !ids.mayHaveExpired(sequencer.publisher(), sequencer.partition)) {
+            } else if (neededBytes > 0 && inDoubt != null) {
                 awaitNumbers(sequencer, inDoubt);
             } else if (neededBytes > 0) {
                 boolean isThin = PartitionPicker.isThin(sequencer);

@@ -2,6 +2,7 @@ package org.tallystick.client.engine.verify;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.client.model.ClientException;
 import org.tallystick.ledger.log.Limits;
 
 /** What a {@link Sequencer} knows of a message. */
@@ -13,6 +14,10 @@ public abstract class OutgoingRecord {
 
     /** Null unless the application chose the number. */
     final @Nullable Long sequence;
+
+    /** That of an earlier record of its run. This one is then only compared with the log, and never published. */
+    @Nullable
+    ClientException behindConflict;
 
     private @Nullable Run run;
     private boolean isQueued;

@@ -41,6 +41,13 @@ final class PublishErrors {
                 holder.recordHashes());
     }
 
+    static ClientException notCompared() {
+        return new ClientException(
+                Failure.OUTCOME_UNKNOWN,
+                "An earlier message of its run is in conflict with the log, so this one was not published now. The members"
+                        + " do not show whether the log already holds it. Send it again under the same number to find out.");
+    }
+
     static ClientException fenced(Encodable proof) {
         return new ClientException(
                 Failure.FENCED,

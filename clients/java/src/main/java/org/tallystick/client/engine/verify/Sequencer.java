@@ -43,7 +43,7 @@ import org.tallystick.ledger.wire.ToClient;
  * add                    new -> queued
  * cut                    queued -> in a slice
  * withdraw, failQueued   queued -> not published
- * onAskedAbout           queued -> not published, if a quorum shows that its number skips others
+ * onAskedAbout           queued -> not published, if a quorum shows that it skips numbers or would follow a conflict
  * onLogged               in a slice -> acknowledged; or, if another slice has its place, queued, in conflict or fenced
  * onTrimmed              the same, but a logged message has no receipt
  * onAbsent               in a slice -> queued for the next ID, or not published
@@ -219,7 +219,12 @@ public final class Sequencer<M extends OutgoingRecord> {
                         && !last.maySkip
                         && !shouldRenew()
                         && (first.sequence == null || first.sequence == nextSequence));
-        return mayFollow || isResend(first) ? first.bytesInSlice() + InFlightSlice.OVERHEAD_BYTES : 0;
+        // What the log lacks of a resend comes back to the front of the queue, and nothing may pass it (P2).
+        boolean awaitsAResend = !resends.isEmpty()
+                && resends.stream().anyMatch(resend -> resend.header.nextSequence() > provenNextSequence);
+        return (mayFollow && !awaitsAResend) || isResend(first)
+                ? first.bytesInSlice() + InFlightSlice.OVERHEAD_BYTES
+                : 0;
     }
 
     private boolean isResend(M message) {
@@ -227,34 +232,46 @@ public final class Sequencer<M extends OutgoingRecord> {
     }
 
     /**
-     * The next message, if its number may skip others and the members have yet to be asked. Once it is signed, a refusal cannot keep it
-     * out of the log, because an earlier process can still fill the gap.
+     * The next message, if a quorum must say how far the log goes before it is cut. One whose number may skip others is such a one. Once
+     * it is signed, a refusal cannot keep it out of the log, because an earlier process can still fill the gap.
+     *
+     * @param mayHaveExpired whether the ID may have. The members' answer to the slice then says more
      */
-    public @Nullable M nextInDoubt() {
+    public @Nullable M nextInDoubt(boolean mayHaveExpired) {
         M first = queue.peek();
-        return first != null && !first.equals(askedAbout) && liesBeyondTheLog(first) ? first : null;
+        if (first == null || first.sequence == null || isResend(first)) {
+            return null;
+        }
+        boolean maySkip = !mayHaveExpired && !first.equals(askedAbout) && liesBeyondTheLog(first.sequence);
+        return maySkip || first.behindConflict != null ? first : null;
     }
 
-    private boolean liesBeyondTheLog(M message) {
-        return pipeline.isEmpty() && message.sequence != null && message.sequence > provenNextSequence;
+    private boolean liesBeyondTheLog(long sequence) {
+        return pipeline.isEmpty() && sequence > provenNextSequence;
     }
 
     /**
-     * Fails that message unsent if the answers show a gap, and otherwise lets it be cut. A log that holds nothing of this ID shows
-     * none: the ID may have ended since it logged this very message.
+     * Fails that message unsent, or lets it be cut. A log that holds nothing of this ID shows nothing: the ID may have ended since it
+     * logged this very message.
      *
      * @param latest null if too few answered
      */
     public void onAskedAbout(M message, @Nullable ProvenLastSlice latest) {
-        if (!message.equals(queue.peek())) {
+        if (!message.equals(queue.peek()) || isResend(message)) {
             return;
         }
         long sequence = Objects.requireNonNull(message.sequence);
         long expected = latest == null ? 0 : latest.nextSequence();
-        if (expected > 0 && sequence > expected && liesBeyondTheLog(message)) {
-            fail(take(0), PublishErrors.gap(sequence, expected));
+        if (message.behindConflict == null) {
+            if (expected > 0 && sequence > expected && liesBeyondTheLog(sequence)) {
+                fail(take(0), PublishErrors.gap(sequence, expected));
+            } else {
+                askedAbout = message;
+            }
+        } else if (latest != null && sequence < expected) {
+            learn(latest.session(), expected, latest.recovery());
         } else {
-            askedAbout = message;
+            fail(take(0), expected > 0 ? message.behindConflict : PublishErrors.notCompared());
         }
     }
 
@@ -463,11 +480,12 @@ public final class Sequencer<M extends OutgoingRecord> {
                 results.fail(message, conflict);
             }
         }
-        if (conflict == null) {
-            requeueFrom(passed, slice);
-        } else {
-            fail(slice.messages.subList(passed, slice.messages.size()), conflict);
+        if (conflict != null) {
+            for (M later : slice.messages.subList(passed, slice.messages.size())) {
+                later.behindConflict = conflict;
+            }
         }
+        requeueFrom(passed, slice);
         listener.onSettled(slice, true);
         return true;
     }

@@ -9,6 +9,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.client.engine.LogQueries;
 import org.tallystick.client.engine.ScriptedExchange;
 import org.tallystick.client.engine.ScriptedExchange.App;
@@ -22,6 +24,7 @@ import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.wire.Refusal;
 import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
 
 /** Two processes with one publisher ID. */
 class RestartTest {
@@ -148,6 +151,60 @@ class RestartTest {
 
         assertThat(exchange.failureOf(other.get(1)).failure()).isEqualTo(Failure.SEQUENCE_CONFLICT);
         assertThat(exchange.loggedTexts(FIRST_ID)).containsExactly("a");
+    }
+
+    @Test
+    void laterMessagesWaitBehindARunThatReachesBeyondTheLog() {
+        exchange.await(before.send(text("a")));
+        PublisherEngine after = second.publisher();
+        exchange.await(after.nextSequence(FIRST));
+
+        sendTogether(after, 0, "a", "b");
+        var numbered = sendTogether(after, 2, "c", "d");
+
+        assertThat(exchange.await(numbered.get(1)).offset()).isEqualTo(3);
+        assertThat(exchange.loggedTexts(FIRST_ID)).containsExactly("a", "b", "c", "d");
+    }
+
+    @Test
+    void soDoesOneThatTakesTheNextNumber() {
+        exchange.await(before.send(text("a")));
+        PublisherEngine after = second.publisher();
+        exchange.await(after.nextSequence(FIRST));
+
+        sendTogether(after, 0, "a", "b");
+        exchange.await(after.send(text("c")));
+
+        assertThat(exchange.loggedTexts(FIRST_ID)).containsExactly("a", "b", "c");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whatTheLogHoldsOfARunBehindAConflictGetsItsReceipt(boolean asksFirst) {
+        List.of("a", "b", "c").forEach(each -> exchange.await(before.send(text(each))));
+        PublisherEngine after = second.publisher();
+        if (asksFirst) {
+            exchange.await(after.nextSequence(FIRST));
+        }
+
+        var run = sendTogether(after, 0, "x", "b", "c", "d");
+
+        assertThat(exchange.failureOf(run.get(0)).failure()).isEqualTo(Failure.SEQUENCE_CONFLICT);
+        assertThat(exchange.await(run.get(1)).offset()).isEqualTo(1);
+        assertThat(exchange.await(run.get(2)).offset()).isEqualTo(2);
+        assertThat(exchange.failureOf(run.get(3)).failure()).isEqualTo(Failure.SEQUENCE_CONFLICT);
+        assertThat(exchange.loggedTexts(FIRST_ID)).containsExactly("a", "b", "c");
+    }
+
+    @Test
+    void andIsNotDeniedIfTooFewSayHowFarTheLogGoes() {
+        List.of("a", "b").forEach(each -> exchange.await(before.send(text(each))));
+        exchange.nodes.forEach(node -> node.hears = request ->
+                request instanceof ToNode.SequenceQuery && exchange.nodes.indexOf(node) > 2 ? null : request);
+
+        var run = sendTogether(second.publisher(), 0, "x", "b", "c");
+
+        assertThat(exchange.failureOf(run.get(2)).failure()).isEqualTo(Failure.OUTCOME_UNKNOWN);
     }
 
     @Test
