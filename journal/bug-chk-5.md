@@ -15,3 +15,5 @@ An option that takes a life in place of a date would be another kind of ID, whic
 **What the app can do.** Nothing is lost or left unanswered. The error gives the certified time, from which to date the next ID.
 
 **Tests.** `ClocksSetBackTest#aJobThatDatesItsOwnIdResumesOnceTheClocksAreRight` is marked as a known bug. `aJobThatIsRunAgainAfterItsMessageWasSentOnThatProofDoesNotDoubleIt` is the story above, and would fail under any change that made the first pass.
+
+**Looked at again.** Nor can the cause be prevented. A day of wrong clocks looks to every member just like a day that has passed, and a partition that refused to move its time that far could never resume after a long outage.

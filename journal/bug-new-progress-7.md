@@ -9,3 +9,6 @@ The default publisher replaces its IDs at half their life, and sends such a mess
 Five of the six seconds allow for honest clocks that differ. Without them, any app could have honest leaders replaced.
 
 **Test.** `IdsInTheirLastMinuteTest#norIfTheIdHasOnlySecondsToLive`.
+
+**Looked at again.** The log could take an ID for some seconds beyond its expiry, or the library could add those seconds unasked. Both only rename the expiry: an app relies on nothing being logged after the time that it gave,
+and one that wants the seconds can add them itself. As long as the expiry is a deadline for the log, a message that is sent just before it can miss it, even under an honest leader. So no fix is possible.
