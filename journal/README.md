@@ -270,6 +270,12 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-client-29](bug-new-client-29.md) | NEW-CLIENT-29: an export or an audit took lost batches for the log |
 | [bug-new-client-30](bug-new-client-30.md) | NEW-CLIENT-30: a look-up that raced a trim failed at its timeout |
 | [bug-new-client-31](bug-new-client-31.md) | NEW-CLIENT-31: `poll` dropped errors beyond the 32,768th |
+| [bug-new-client-32](bug-new-client-32.md) | NEW-CLIENT-32: a message that had failed with `SEQUENCE_GAP` was logged after all |
+| [bug-new-client-33](bug-new-client-33.md) | NEW-CLIENT-33: a checkpoint was said to be due for a lost message |
+| [bug-new-client-34](bug-new-client-34.md) | NEW-CLIENT-34: two writers both replaced one version of a register |
+| [bug-new-client-35](bug-new-client-35.md) | NEW-CLIENT-35: later messages passed a resent run that the log held only in part |
+| [bug-new-client-36](bug-new-client-36.md) | NEW-CLIENT-36: messages that were in the log failed with `SEQUENCE_CONFLICT` |
+| [bug-new-client-37](bug-new-client-37.md) | NEW-CLIENT-37: a saved start at a later time gave earlier messages after a restart |
 | [bug-new-commands-1](bug-new-commands-1.md) | NEW-COMMANDS-1: a node started with a heap that two liars could fill |
 | [bug-new-commands-2](bug-new-commands-2.md) | NEW-COMMANDS-2: small faults of the commands and the node's process |
 | [bug-new-core-1](bug-new-core-1.md) | NEW-CORE-1: in a following group, a restored backup made another member vote twice |

@@ -41,6 +41,13 @@ final class PublishErrors {
                 holder.recordHashes());
     }
 
+    static ClientException notCompared() {
+        return new ClientException(
+                Failure.OUTCOME_UNKNOWN,
+                "An earlier message of its run is in conflict with the log, so this one was not published now. The members"
+                        + " do not show whether the log already holds it. Send it again under the same number to find out.");
+    }
+
     static ClientException fenced(Encodable proof) {
         return new ClientException(
                 Failure.FENCED,
@@ -54,7 +61,15 @@ final class PublishErrors {
         return new ClientException(
                 Failure.SEQUENCE_GAP,
                 "Sequence number " + sequence + " skips numbers: the log expects " + expected
-                        + ". Send the missing ones first, and then this one again under the same number.");
+                        + ". The message was not sent. Send the missing ones first, and then this one again.");
+    }
+
+    static ClientException refusedAsGap(long sequence, long expected) {
+        return ClientException.refusedWithoutProof(
+                Failure.SEQUENCE_GAP,
+                "The members say that sequence number " + sequence + " skips numbers: the log expects " + expected
+                        + ". One that has kept the message may still log it, once, if another process sends the missing ones."
+                        + " Send those first, and then this one again under the same number.");
     }
 
     static ClientException overQuota(int partition) {
