@@ -25,6 +25,7 @@ import org.tallystick.gateway.claim.ServingClaim;
 import org.tallystick.gateway.fetch.FetchHandler;
 import org.tallystick.gateway.fetch.ListOffsetsHandler;
 import org.tallystick.gateway.groups.GroupCoordinator;
+import org.tallystick.gateway.produce.MovedRetries;
 import org.tallystick.gateway.produce.ProduceHandler;
 import org.tallystick.gateway.wire.ClientSoftware;
 import org.tallystick.gateway.wire.GatewayApp;
@@ -44,8 +45,8 @@ final class RequestRouter implements RequestHandler {
 
     private final FetchHandler fetchHandler;
     private final MemoryShare memory;
+    private final MovedRetries movedRetries;
     private final StepQueue producing = new StepQueue();
-    private final StepQueue coordinating = new StepQueue();
 
     RequestRouter(
             Shared shared,
@@ -57,6 +58,7 @@ final class RequestRouter implements RequestHandler {
         this.cluster = cluster;
         this.clientHost = clientHost;
         this.memory = memory;
+        this.movedRetries = shared.produce.newMovedRetries();
         this.fetchHandler = new FetchHandler(shared.app, memory, thread);
     }
 
@@ -71,7 +73,7 @@ final class RequestRouter implements RequestHandler {
         GatewayApp app = shared.app;
         return switch (request) {
             case ProduceRequest produce ->
-                shared.produce.answer(produce, new ProduceHandler.Caller(software, memory, producing));
+                shared.produce.answer(produce, new ProduceHandler.Caller(software, memory, producing, movedRetries));
             case FetchRequest fetch -> fetchHandler.answer(fetch);
             case ListOffsetsRequest offsets -> ListOffsetsHandler.answer(app, offsets);
             case InitProducerIdRequest producer ->
@@ -88,8 +90,7 @@ final class RequestRouter implements RequestHandler {
                 shared.coordinator.answer(
                         request,
                         new GroupCoordinator.Caller(
-                                Objects.requireNonNullElse(header.clientId(), ""), clientHost, memory),
-                        coordinating);
+                                Objects.requireNonNullElse(header.clientId(), ""), clientHost, memory));
         };
     }
 

@@ -143,7 +143,8 @@ public final class ServingClaim {
                         thread);
     }
 
-    private boolean isValid() {
+    /** Any thread may call it. */
+    public boolean isValid() {
         return validUntilNanos - System.nanoTime() > 0;
     }
 

@@ -45,7 +45,8 @@ public final class ListOffsetsHandler {
                 .thenApply(found -> found.setPartitionIndex(asked.partitionIndex()));
     }
 
-    private static CompletableFuture<ListOffsetsPartitionResponse> find(
+    /** @param time or one of Kafka's negative numbers, such as that for the end */
+    public static CompletableFuture<ListOffsetsPartitionResponse> find(
             TallyClient client, TopicPartition partition, long time) {
         if (time >= 0) {
             return client.offsetAt(partition, time)

@@ -3,7 +3,6 @@ package org.tallystick.gateway.groups;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -27,6 +26,7 @@ import org.apache.kafka.common.message.LeaveGroupResponseData.MemberResponse;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
@@ -43,7 +43,9 @@ import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.claim.HandoverLog.Note;
 import org.tallystick.gateway.claim.ServingClaim;
+import org.tallystick.gateway.fetch.ListOffsetsHandler;
 import org.tallystick.gateway.fetch.ReceiptTopics;
+import org.tallystick.gateway.groups.OffsetMessages.Commit;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.KafkaErrors;
@@ -63,6 +65,9 @@ public final class GroupCoordinator {
     /** Who sent a request. */
     public record Caller(String clientId, String host, MemoryShare memory) {}
 
+    /** What a request would commit, and why not in its other partitions. */
+    private record Offsets(Map<TopicPartition, Bookmark> bookmarks, Map<TopicPartition, Errors> objections) {}
+
     private final GatewayApp app;
     private final ServingClaim claim;
     private final ScheduledExecutorService thread;
@@ -70,6 +75,9 @@ public final class GroupCoordinator {
 
     /** By the hash of the group's name. */
     private final Map<Long, AwaitedConsumers> awaited = new HashMap<>();
+
+    /** Of all connections' requests, or a commit that has waited could undo one that its consumer has made on its next connection. */
+    private final StepQueue order;
 
     private final OffsetStore offsetStore;
     private final Future<?> ticks;
@@ -80,6 +88,7 @@ public final class GroupCoordinator {
         this.app = app;
         this.claim = claim;
         this.thread = thread;
+        this.order = new StepQueue(thread);
         this.offsetStore = new OffsetStore(app, claim, thread);
         this.ticks = thread.scheduleWithFixedDelay(this::tick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
@@ -136,40 +145,46 @@ public final class GroupCoordinator {
     /**
      * Takes any of the requests about groups. Each waits until no other gateway can be serving the app, so that a group never
      * runs in two places.
-     *
-     * @param order of the connection, whose commits must be stored as they came
      */
-    public CompletableFuture<ApiMessage> answer(AbstractRequest request, Caller caller, StepQueue order) {
-        CompletableFuture<Map<TopicPartition, Errors>> ready =
-                OffsetStore.forConsumers(Futures.attempt(() -> objectionsTo(request))
-                        .thenCompose(objections -> claim.confirmed().thenApply(_ -> objections)));
-        return order.then(() -> ready.thenApplyAsync(objections -> route(request, caller, objections), thread))
+    public CompletableFuture<ApiMessage> answer(AbstractRequest request, Caller caller) {
+        CompletableFuture<Offsets> ready = OffsetStore.forConsumers(Futures.attempt(() -> offsetsIn(request))
+                .thenCompose(offsets -> claim.confirmed().thenApply(_ -> offsets)));
+        return order.then(() -> ready.thenApplyAsync(offsets -> route(request, caller, offsets), thread))
                 .thenCompose(answer -> answer.thenApply(ApiMessage.class::cast));
     }
 
     /** An offset can be committed only for a partition that exists, and that the app may read. */
-    private CompletableFuture<Map<TopicPartition, Errors>> objectionsTo(AbstractRequest request) {
-        Set<TopicPartition> partitions = request.data() instanceof OffsetCommitRequestData commit
-                ? OffsetMessages.bookmarksIn(commit).keySet()
-                : Set.of();
-        var objections = new ConcurrentHashMap<TopicPartition, Errors>();
+    private CompletableFuture<Offsets> offsetsIn(AbstractRequest request) {
+        Map<TopicPartition, Commit> commits =
+                request.data() instanceof OffsetCommitRequestData commit ? OffsetMessages.commitsIn(commit) : Map.of();
+        var offsets = new Offsets(new ConcurrentHashMap<>(), new ConcurrentHashMap<>());
         return Futures.forEach(
-                        partitions,
-                        asked -> app.partition(ReceiptTopics.topicBehind(asked.topic()), asked.partition(), Right.READ)
+                        commits.entrySet(),
+                        asked -> bookmarkOf(asked.getKey(), asked.getValue())
+                                .thenAccept(bookmark -> offsets.bookmarks.put(asked.getKey(), bookmark))
                                 .exceptionally(error -> {
                                     ApiException cause = KafkaErrors.asKafkas(error);
                                     if (!(cause instanceof UnknownTopicOrPartitionException
                                             || cause instanceof TopicAuthorizationException)) {
                                         throw cause;
                                     }
-                                    objections.put(asked, Errors.forException(cause));
-                                    return asked;
+                                    offsets.objections.put(asked.getKey(), Errors.forException(cause));
+                                    return null;
                                 }))
-                .thenApply(_ -> objections);
+                .thenApply(_ -> offsets);
     }
 
-    private CompletableFuture<? extends ApiMessage> route(
-            AbstractRequest request, Caller caller, Map<TopicPartition, Errors> objections) {
+    /** The start or the end is stored as the offset that it has now, so a native reader can go on from it too. */
+    private CompletableFuture<Bookmark> bookmarkOf(TopicPartition asked, Commit commit) {
+        return app.partition(ReceiptTopics.topicBehind(asked.topic()), asked.partition(), Right.READ)
+                .thenCompose(partition -> commit.offset() >= 0
+                        ? CompletableFuture.completedFuture(commit.offset())
+                        : ListOffsetsHandler.find(app.client(), partition, commit.offset())
+                                .thenApply(ListOffsetsPartitionResponse::offset))
+                .thenApply(offset -> new Bookmark(offset, null, commit.note()));
+    }
+
+    private CompletableFuture<? extends ApiMessage> route(AbstractRequest request, Caller caller, Offsets offsets) {
         if (claim.lost().isDone()) {
             throw Errors.NOT_COORDINATOR.exception();
         }
@@ -185,7 +200,7 @@ public final class GroupCoordinator {
                                 .heartbeat(beat.memberId(), beat.groupInstanceId(), beat.generationId(), now())
                                 .code()));
             case LeaveGroupRequestData _ -> onceStored(leave((LeaveGroupRequest) request));
-            case OffsetCommitRequestData commit -> commit(commit, objections);
+            case OffsetCommitRequestData commit -> commit(commit, offsets);
             case OffsetFetchRequestData _ -> fetch((OffsetFetchRequest) request);
             case DescribeGroupsRequestData names ->
                 Futures.forEach(names.groups(), this::describe).thenApply(new DescribeGroupsResponseData()::setGroups);
@@ -222,18 +237,15 @@ public final class GroupCoordinator {
         return new LeaveGroupResponse(outcomes, Errors.NONE, 0, request.version()).data();
     }
 
-    private CompletableFuture<OffsetCommitResponseData> commit(
-            OffsetCommitRequestData request, Map<TopicPartition, Errors> objections) {
+    private CompletableFuture<OffsetCommitResponseData> commit(OffsetCommitRequestData request, Offsets offsets) {
         Errors objection = group(request.groupId()).objectionToCommit(request, now());
         if (objection != Errors.NONE) {
             throw objection.exception();
         }
-        Map<TopicPartition, Bookmark> bookmarks = OffsetMessages.bookmarksIn(request);
-        bookmarks.keySet().removeAll(objections.keySet());
-        OffsetCommitResponseData answer = OffsetMessages.answerTo(request, objections);
-        return bookmarks.isEmpty()
+        OffsetCommitResponseData answer = OffsetMessages.answerTo(request, offsets.objections);
+        return offsets.bookmarks.isEmpty()
                 ? CompletableFuture.completedFuture(answer)
-                : offsetStore.commit(request.groupId(), bookmarks).thenApply(_ -> answer);
+                : offsetStore.commit(request.groupId(), offsets.bookmarks).thenApply(_ -> answer);
     }
 
     private CompletableFuture<OffsetFetchResponseData> fetch(OffsetFetchRequest request) {

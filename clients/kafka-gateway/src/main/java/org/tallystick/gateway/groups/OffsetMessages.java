@@ -18,6 +18,7 @@ import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchRespon
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopics;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
 import org.jspecify.annotations.Nullable;
@@ -30,24 +31,28 @@ import org.tallystick.ledger.roster.Names;
 final class OffsetMessages {
     private OffsetMessages() {}
 
-    static Map<TopicPartition, Bookmark> bookmarksIn(OffsetCommitRequestData request) {
-        var bookmarks = new HashMap<TopicPartition, Bookmark>();
+    /** @param offset may also be one of the numbers by which ListOffsets asks for the start and the end, which kafkajs commits */
+    record Commit(long offset, String note) {}
+
+    static Map<TopicPartition, Commit> commitsIn(OffsetCommitRequestData request) {
+        var commits = new HashMap<TopicPartition, Commit>();
         for (OffsetCommitRequestTopic topic : request.topics()) {
             for (OffsetCommitRequestPartition commit : topic.partitions()) {
                 String note = Objects.requireNonNullElse(commit.committedMetadata(), "");
                 if (note.getBytes(StandardCharsets.UTF_8).length > Bookmarks.MAX_NOTE_BYTES) {
                     throw new OffsetMetadataTooLarge("An offset's metadata may have 4 KiB.");
                 }
-                if (commit.partitionIndex() < 0 || commit.committedOffset() >>> 61 != 0) {
+                long offset = commit.committedOffset();
+                if (commit.partitionIndex() < 0
+                        || offset < ListOffsetsRequest.EARLIEST_TIMESTAMP
+                        || offset >= 1L << 61) {
                     throw new InvalidRequestException("Partitions and offsets count from 0.");
                 }
                 Names.require(topic.name());
-                bookmarks.put(
-                        new TopicPartition(topic.name(), commit.partitionIndex()),
-                        new Bookmark(commit.committedOffset(), null, note));
+                commits.put(new TopicPartition(topic.name(), commit.partitionIndex()), new Commit(offset, note));
             }
         }
-        return bookmarks;
+        return commits;
     }
 
     static OffsetCommitResponseData answerTo(OffsetCommitRequestData request, Map<TopicPartition, Errors> objections) {

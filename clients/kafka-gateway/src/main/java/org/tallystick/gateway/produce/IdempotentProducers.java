@@ -16,6 +16,7 @@ import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.claim.HandoverLog;
@@ -30,7 +31,7 @@ import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Limits;
 
 /** One app's idempotent producers, and their {@link SequenceRun}s in the handover log. Any thread may call it, and the claim's does the work. */
-final class IdempotentProducers implements ProducerState.Runs {
+final class IdempotentProducers implements ProducerState.Runs, MovedRetries.Store {
     /** At about 1 KiB each, a sixteenth of the heap. Beyond it, newcomers wait for room. */
     private static final long MAX_STATES =
             Math.min(HandoverLog.MAX_ENTRIES / 2, Runtime.getRuntime().maxMemory() / 16 / Limits.KIB);
@@ -77,11 +78,7 @@ final class IdempotentProducers implements ProducerState.Runs {
             CompletableFuture<Errors> answered) {
         return CompletableFuture.supplyAsync(
                         () -> {
-                            // The claim need not be confirmed again: a gateway that has been replaced can begin no run.
-                            if (inherited.isCompletedExceptionally()) {
-                                inherited = asTheHolder().thenRunAsync(this::inherit, thread);
-                            }
-                            CompletableFuture<Void> loaded = inherited;
+                            CompletableFuture<Void> loaded = whenInherited();
                             forgetIdle();
                             var key = new Pair(batch.producerId(), partition);
                             boolean hasRoom = states.size() < MAX_STATES || states.containsKey(key);
@@ -196,6 +193,41 @@ final class IdempotentProducers implements ProducerState.Runs {
     @Override
     public List<Long> storedStamps(TopicPartition partition, IncomingBatch batch) {
         return stamps.of(partition, batch);
+    }
+
+    /** The claim need not be confirmed again: a gateway that has been replaced can begin no run, and set no mark. */
+    @Override
+    public CompletableFuture<Void> whenInherited() {
+        if (inherited.isCompletedExceptionally()) {
+            inherited = asTheHolder().thenRunAsync(this::inherit, thread);
+        }
+        return inherited;
+    }
+
+    @Override
+    public boolean isClaimValid() {
+        return claim.isValid();
+    }
+
+    @Override
+    public byte @Nullable [] mark(long key) {
+        return claim.handover().mark(key);
+    }
+
+    /** P4: none is dropped to make room, as its request could then be logged again. */
+    @Override
+    public CompletableFuture<Void> setMark(long key, byte[] value) {
+        if (!claim.handover().hasRoomForMark(key)) {
+            throw new NotEnoughReplicasException("Within " + idle.toSeconds() + " s, " + HandoverLog.MAX_MARKS
+                    + " answers for records without a key may have been lost, as the last on each connection may."
+                    + " Give the records keys, or keep producers connected.");
+        }
+        return claim.handover().setMark(key, value, System.currentTimeMillis() + idle.toMillis());
+    }
+
+    @Override
+    public void removeMark(long key) {
+        claim.handover().removeMark(key);
     }
 
     private void inherit() {

@@ -11,6 +11,7 @@ import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.errors.NotEnoughReplicasException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
@@ -36,6 +37,7 @@ import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.gateway.wire.MemoryShare;
 import org.tallystick.gateway.wire.StepQueue;
 import org.tallystick.ledger.governance.Right;
+import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.roster.Names;
 
 /** Answers one app's produce requests. An answer without an error means that a certificate has been verified. Thread-safe. */
@@ -55,16 +57,25 @@ public final class ProduceHandler {
      *
      * @param order its batches must reach the publishers as they came
      */
-    public record Caller(ClientSoftware software, MemoryShare memory, StepQueue order) {}
+    public record Caller(ClientSoftware software, MemoryShare memory, StepQueue order, MovedRetries movedRetries) {}
 
     private final GatewayApp app;
     private final IdempotentProducers idempotent;
+    private final Executor thread;
+    private final Duration producerIdle;
     private @Nullable Publisher plain;
 
     /** @param thread the claim's */
     public ProduceHandler(GatewayApp app, ServingClaim claim, Executor thread, Duration producerIdle) {
         this.app = app;
         this.idempotent = new IdempotentProducers(app, claim, thread, producerIdle);
+        this.thread = thread;
+        this.producerIdle = producerIdle;
+    }
+
+    /** Each connection has its own. */
+    public MovedRetries newMovedRetries() {
+        return new MovedRetries(idempotent, thread, producerIdle, System::currentTimeMillis);
     }
 
     public static ApiException noTransactions() {
@@ -89,24 +100,29 @@ public final class ProduceHandler {
                 > MAX_PARTITIONS) {
             throw new InvalidRequestException("a produce request names too many partitions");
         }
-        return Futures.forEach(
-                        request.data().topicData(),
-                        topic -> Futures.forEach(
-                                        topic.partitionData(),
-                                        part -> answer(topic.name(), part, request.timeout(), caller))
-                                .thenApply(parts -> new TopicProduceResponse()
-                                        .setName(topic.name())
-                                        .setPartitionResponses(parts)))
-                .thenApply(
-                        topics -> new ProduceResponseData().setResponses(new TopicProduceResponseCollection(topics)));
+        MovedRetries.Request whole = caller.movedRetries().begin(request.timeout());
+        CompletableFuture<List<TopicProduceResponse>> answers = Futures.forEach(
+                request.data().topicData(),
+                topic -> Futures.forEach(
+                                topic.partitionData(),
+                                part -> answer(topic.name(), part, request.timeout(), caller, whole))
+                        .thenApply(parts ->
+                                new TopicProduceResponse().setName(topic.name()).setPartitionResponses(parts)));
+        caller.movedRetries().end(whole);
+        return answers.thenApply(topics -> {
+            whole.onAnswered(topics.stream()
+                    .flatMap(topic -> topic.partitionResponses().stream())
+                    .anyMatch(part -> Errors.forCode(part.errorCode()).exception() instanceof RetriableException));
+            return new ProduceResponseData().setResponses(new TopicProduceResponseCollection(topics));
+        });
     }
 
     private CompletableFuture<PartitionProduceResponse> answer(
-            String topic, PartitionProduceData part, int timeoutMillis, Caller caller) {
+            String topic, PartitionProduceData part, int timeoutMillis, Caller caller, MovedRetries.Request whole) {
         long unknown = caller.software() == ClientSoftware.JAVA ? UNKNOWN_OFFSET : UNKNOWN_OFFSETS;
         var response = new PartitionProduceResponse().setIndex(part.index()).setBaseOffset(unknown);
         var answered = new CompletableFuture<Errors>();
-        return Futures.attempt(() -> publish(topic, part, caller, answered))
+        return Futures.attempt(() -> publish(topic, part, caller, whole, answered))
                 .thenApply(base -> base.orElse(unknown))
                 .orTimeout(Math.max(timeoutMillis, 1), TimeUnit.MILLISECONDS)
                 .handle((offset, error) -> {
@@ -134,7 +150,11 @@ public final class ProduceHandler {
 
     /** A batch stays with the client library after its request has timed out or its connection has closed, and is charged as long. */
     private CompletableFuture<OptionalLong> publish(
-            String topic, PartitionProduceData part, Caller caller, CompletableFuture<Errors> answered) {
+            String topic,
+            PartitionProduceData part,
+            Caller caller,
+            MovedRetries.Request whole,
+            CompletableFuture<Errors> answered) {
         MemoryShare memory = caller.memory();
         IncomingBatch batch = IncomingBatch.of(part.records(), caller.software(), memory.unpacking());
         ApiException refusal = batch.refusal();
@@ -146,16 +166,28 @@ public final class ProduceHandler {
                         refusal != null ? refusal : new NotEnoughReplicasException(memory.describeLack()));
         // Even a batch that is refused must be noted, as its producer's next one may not overtake it.
         CompletableFuture<List<Receipt>> receipts = batch.isIdempotent() && Names.isValid(topic) && part.index() >= 0
-                ? idempotent.publish(
+                ? publishOnce(
                         new TopicPartition(topic, part.index()),
                         batch,
                         allowed.thenCompose(_ -> app.topic(topic)),
+                        whole,
                         answered)
                 : caller.order()
                         .then(() -> allowed.thenApply(partition -> publishPlainly(partition, batch)))
                         .thenCompose(sent -> sent);
         int count = batch.contents().size();
         return receipts.whenComplete((_, _) -> memory.give(charged)).thenApply(logged -> baseOffsetOf(logged, count));
+    }
+
+    /** Of the clients that are tested, only kafkajs deals a retry's records anew, and it gives no name. */
+    private CompletableFuture<List<Receipt>> publishOnce(
+            TopicPartition partition,
+            IncomingBatch batch,
+            CompletableFuture<Topic> allowed,
+            MovedRetries.Request whole,
+            CompletableFuture<Errors> answered) {
+        boolean mayMove = batch.sender() == ClientSoftware.UNNAMED;
+        return idempotent.publish(partition, batch, mayMove ? whole.add(partition, batch, allowed) : allowed, answered);
     }
 
     /** Producers that are not idempotent share one publisher, whose IDs the client library draws and renews. */

@@ -17,6 +17,7 @@ import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -61,6 +62,37 @@ class CommitUnderWayTest {
             assertThat(isConfirmed).isTrue();
             assertThat(found).containsEntry(partition, new OffsetAndMetadata(2));
         }
+    }
+
+    /** Both wait for the claim, which has lapsed in the outage. If the wait is too long, the second is sent again. */
+    @Test
+    void aCommitDoesNotUndoOneThatItsConsumerHasMadeOnItsNextConnection() throws Exception {
+        var partition = new TopicPartition(gatewayRig.topic(1), 0);
+        String name = group.substring("group.id=".length());
+        try (var consumer = gatewayRig.consumer(group, "enable.auto.commit=false");
+                var second = new RawKafkaClient(gatewayRig.port)) {
+            consumer.commitSync(Map.of(partition, new OffsetAndMetadata(1)));
+
+            ActiveFault outage = gatewayRig.exchange.begin(Fault.PAUSE, 4, 5, 6);
+            try {
+                Thread.sleep(4_500);
+                try (var first = new RawKafkaClient(gatewayRig.port)) {
+                    first.sendCommit(name, partition.topic(), 10);
+                    first.awaitHangingUpOn();
+                }
+                second.sendCommit(name, partition.topic(), 20);
+                Thread.sleep(300);
+            } finally {
+                outage.end();
+            }
+            for (int tries = 1; second.receiveCommitOutcome() != Errors.NONE; tries++) {
+                assertThat(tries).isLessThan(40);
+                second.sendCommit(name, partition.topic(), 20);
+            }
+
+            assertThat(consumer.committed(Set.of(partition))).containsEntry(partition, new OffsetAndMetadata(20));
+        }
+        gatewayRig.exchange.awaitCurrent();
     }
 
     @Test

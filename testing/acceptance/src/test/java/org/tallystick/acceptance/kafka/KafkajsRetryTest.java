@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -61,6 +62,51 @@ class KafkajsRetryTest {
                     .containsExactly("first: 0", "second: 1", "third: 2", "fourth: 3");
         }
         assertThat(gatewayRig.log(topic)).map(Message::text).containsExactly("first", "second", "third", "fourth");
+    }
+
+    /** At each try kafkajs gives a record without a key to the next partition. */
+    @Test
+    void itDoesInATopicOfSeveralPartitionsToo() throws IOException {
+        String topic = gatewayRig.topic(3);
+        int port = GatewayRig.freePort();
+        Path app = gatewayRig.newProfile(0, gatewayRig.name("app"));
+        try (var relay = new LossyRelay(port);
+                var _ = gatewayRig
+                        .startGateway(port, app, "--advertise", LossyRelay.HOST)
+                        .awaitOutput("ready:");
+                var kafkajs = gatewayRig.kafkajs("idempotent-outcomes.js", relay.address(), topic)) {
+            kafkajs.type("first\n").awaitOutput("first: ");
+
+            relay.loseNextAcknowledgement();
+            kafkajs.type("second\nthird\nfourth\nfifth\n");
+
+            List<String> outcomes = kafkajs.finish().succeeded().lines();
+            assertThat(gatewayRig.log(topic))
+                    .map(message -> message.text() + ": " + message.offset())
+                    .hasSize(5)
+                    .containsExactlyInAnyOrderElementsOf(outcomes);
+        }
+    }
+
+    @Test
+    void theNextGatewayTakesARetryOnlyWhereItsFirstTryWent() throws IOException {
+        String topic = gatewayRig.topic(3);
+        assertThat(produceTo(topic, 2, "a")).isEqualTo("0");
+        assertThat(produceTo(topic, 0, "b")).isEqualTo("0");
+
+        gatewayRig.killAndRestartGateway();
+
+        assertThat(produceTo(topic, 1, "b")).isEqualTo("NOT_ENOUGH_REPLICAS");
+        assertThat(produceTo(topic, 0, "b")).isEqualTo("0");
+        assertThat(produceTo(topic, 1, "c")).isEqualTo("0");
+        assertThat(gatewayRig.log(topic)).map(Message::text).containsExactlyInAnyOrder("a", "b", "c");
+    }
+
+    private static String produceTo(String topic, int partition, String value) throws IOException {
+        try (var client = new RawKafkaClient(gatewayRig.port)) {
+            client.sendBatch(topic, partition, RawKafkaClient.records(Compression.NONE, 1, 0, 0, value));
+            return client.receiveOutcome();
+        }
     }
 
     @Test

@@ -11,6 +11,9 @@ import java.util.Arrays;
 import java.util.List;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
@@ -31,6 +34,7 @@ import org.apache.kafka.common.utils.Utils;
 /** Speaks Kafka's protocol by hand, to send what no client would, or exactly when. */
 final class RawKafkaClient implements AutoCloseable {
     private static final short PRODUCE_VERSION = 9;
+    private static final short COMMIT_VERSION = 8;
 
     private final Socket socket;
 
@@ -111,6 +115,12 @@ final class RawKafkaClient implements AutoCloseable {
         }
     }
 
+    /** Closes its side. The gateway has read all that was sent by the time that it closes the other. */
+    void awaitHangingUpOn() throws IOException {
+        socket.shutdownOutput();
+        discardAnswers();
+    }
+
     /** Sends all but the last byte of a request of this length. */
     void sendUnfinished(int length) throws IOException {
         socket.getOutputStream()
@@ -127,6 +137,26 @@ final class RawKafkaClient implements AutoCloseable {
 
     void sendBatch(String topic, MemoryRecords records) throws IOException {
         send(encode(batchOf(topic, records), PRODUCE_VERSION));
+    }
+
+    void sendBatch(String topic, int partition, MemoryRecords records) throws IOException {
+        ProduceRequestData request = batchOf(topic, records);
+        request.topicData().iterator().next().partitionData().getFirst().setIndex(partition);
+        send(encode(request, PRODUCE_VERSION));
+    }
+
+    void sendCommit(String group, String topic, long offset) throws IOException {
+        var part = new OffsetCommitRequestPartition().setCommittedOffset(offset);
+        var request = new OffsetCommitRequestData()
+                .setGroupId(group)
+                .setTopics(List.of(new OffsetCommitRequestTopic().setName(topic).setPartitions(List.of(part))));
+        send(encode(request, COMMIT_VERSION));
+    }
+
+    Errors receiveCommitOutcome() throws IOException {
+        var answer = AbstractResponse.parseResponse(
+                receive(), new RequestHeader(ApiKeys.OFFSET_COMMIT, COMMIT_VERSION, "", 1));
+        return answer.errorCounts().keySet().iterator().next();
     }
 
     String receiveOutcome() throws IOException {

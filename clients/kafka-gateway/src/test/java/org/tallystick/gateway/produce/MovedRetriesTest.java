@@ -1,0 +1,242 @@
+package org.tallystick.gateway.produce;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.errors.RetriableException;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.tallystick.client.model.Content;
+import org.tallystick.client.model.TopicPartition;
+import org.tallystick.ledger.governance.Access;
+import org.tallystick.ledger.governance.AppSet;
+import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.log.Retention;
+
+/** The client here deals records out as kafkajs does, and the log takes each partition's number once. */
+class MovedRetriesTest implements MovedRetries.Store {
+    private static final int PARTITIONS = 5;
+    private static final int TIMEOUT_MILLIS = 30_000;
+    private static final Duration IDLE = Duration.ofMinutes(15);
+    private static final Topic TOPIC = new Topic(
+            "orders",
+            1,
+            PARTITIONS,
+            List.of(0),
+            1,
+            Retention.DEFAULT,
+            false,
+            "customs",
+            new Access(AppSet.NOBODY, AppSet.NOBODY),
+            false);
+
+    private enum Loss {
+        CONNECTION_BREAKS,
+        ANSWER_IS_A_TIMEOUT,
+        ANSWER_IS_TOO_SLOW,
+        ANSWER_IS_HELD_UP_ON_ITS_WAY,
+        RETRY_OVERTAKES_THE_ANSWER,
+        GATEWAY_WAS_FROZEN
+    }
+
+    private enum Verdict {
+        SENT,
+        AGAIN,
+        FAILED
+    }
+
+    private record Try(MovedRetries.Request request, Map<Integer, List<String>> layout, Verdict verdict) {}
+
+    private final Map<Long, byte[]> marks = new HashMap<>();
+    private final Map<String, String> log = new HashMap<>();
+    private final int[] sequences = new int[PARTITIONS];
+    private long nowMillis = 1;
+    private boolean isClaimValid = true;
+    private MovedRetries connection = connect();
+    private int turn;
+    private int refusals;
+
+    @ParameterizedTest
+    @EnumSource
+    void aRequestWhoseAnswerIsLostIsLoggedOnce(Loss loss) {
+        var sent = new ArrayList<String>();
+        for (int count = 1; count <= 2 * PARTITIONS; count++) {
+            List<String> values = IntStream.range(sent.size(), sent.size() + count)
+                    .mapToObj(Integer::toString)
+                    .toList();
+            sent.addAll(values);
+
+            isClaimValid = loss != Loss.GATEWAY_WAS_FROZEN;
+            Try first = attempt(deal(values));
+            isClaimValid = true;
+            nowMillis += loss == Loss.ANSWER_IS_TOO_SLOW ? 5_000 : 0;
+            if (loss == Loss.RETRY_OVERTAKES_THE_ANSWER) {
+                attempt(deal(values)).request.onAnswered(true);
+            }
+            first.request.onAnswered(loss == Loss.ANSWER_IS_A_TIMEOUT);
+            nowMillis += loss == Loss.ANSWER_IS_HELD_UP_ON_ITS_WAY ? TIMEOUT_MILLIS : 0;
+            connection = loss == Loss.CONNECTION_BREAKS ? connect() : connection;
+
+            assertThat(send(values)).isEqualTo(Verdict.SENT);
+        }
+
+        assertThat(log.values()).containsExactlyInAnyOrderElementsOf(sent);
+        assertThat(refusals).isPositive();
+    }
+
+    @Test
+    void alsoIfAnotherRequestComesBeforeTheRetry() {
+        attempt(deal(List.of("a"))).request.onAnswered(true);
+
+        send(List.of("b"));
+        send(List.of("a"));
+
+        assertThat(log.values()).containsExactlyInAnyOrder("a", "b");
+    }
+
+    @Test
+    void anAppThatSendsTheSameRecordAgainAndAgainIsNotHeldUpAndLeavesOneMark() {
+        for (int n = 0; n < 20; n++) {
+            send(List.of("ping"));
+        }
+
+        assertThat(log).hasSize(20);
+        assertThat(refusals).isZero();
+        assertThat(marks).hasSize(1);
+    }
+
+    @Test
+    void ifItPausesForAsLongAsATimeoutItIsHeldUpOnce() {
+        for (int n = 0; n < 20; n++, nowMillis += TIMEOUT_MILLIS) {
+            send(List.of("ping"));
+        }
+
+        assertThat(log).hasSize(20);
+        assertThat(refusals).isEqualTo(PARTITIONS - 1);
+    }
+
+    @Test
+    void anAppThatChoosesAnotherPartitionForTheSameRecordIsRefusedOnce() {
+        attempt(Map.of(0, List.of("a")));
+        connection = connect();
+
+        assertThat(attempt(Map.of(1, List.of("a"))).verdict).isEqualTo(Verdict.AGAIN);
+        assertThat(attempt(Map.of(1, List.of("a"))).verdict).isEqualTo(Verdict.SENT);
+    }
+
+    @Test
+    void aRetryThatDoesNotComeRoundWhileItWouldBeRecognisedFails() {
+        attempt(deal(List.of("a")));
+        assertThat(attempt(deal(List.of("a"))).verdict).isEqualTo(Verdict.AGAIN);
+        nowMillis += IDLE.toMillis();
+
+        assertThat(send(List.of("a"))).isEqualTo(Verdict.FAILED);
+        connection = connect();
+        assertThat(send(List.of("a"))).as("if that answer is lost too").isEqualTo(Verdict.FAILED);
+        assertThat(log).hasSize(1);
+    }
+
+    @Test
+    void aClientThatNumbersOnWithoutWaitingForAnswersNeedsNoMarks() {
+        for (int n = 0; n < 20; n++, sequences[0]++) {
+            attempt(Map.of(0, List.of("record " + n)));
+        }
+
+        assertThat(log).hasSize(20);
+        assertThat(marks).isEmpty();
+    }
+
+    private MovedRetries connect() {
+        return new MovedRetries(this, Runnable::run, IDLE, () -> nowMillis);
+    }
+
+    private Map<Integer, List<String>> deal(List<String> values) {
+        var layout = new TreeMap<Integer, List<String>>();
+        values.forEach(value -> layout.computeIfAbsent(turn++ % PARTITIONS, _ -> new ArrayList<>())
+                .add(value));
+        return layout;
+    }
+
+    private Verdict send(List<String> values) {
+        for (int tries = 0; tries < PARTITIONS; tries++) {
+            Try next = attempt(deal(values));
+            next.request.onAnswered(next.verdict == Verdict.AGAIN);
+            if (next.verdict == Verdict.SENT) {
+                next.layout.forEach((partition, own) -> sequences[partition] += own.size());
+            }
+            if (next.verdict != Verdict.AGAIN) {
+                return next.verdict;
+            }
+            refusals++;
+        }
+        return Verdict.AGAIN;
+    }
+
+    private Try attempt(Map<Integer, List<String>> layout) {
+        MovedRetries.Request request = connection.begin(TIMEOUT_MILLIS);
+        var parts = new ArrayList<CompletableFuture<?>>();
+        layout.forEach((partition, values) -> {
+            List<Content> contents = values.stream()
+                    .map(value -> new Content(null, value.getBytes(StandardCharsets.UTF_8), List.of(), nowMillis))
+                    .toList();
+            parts.add(request.add(
+                            new TopicPartition(TOPIC.name(), partition),
+                            new IncomingBatch(1, (short) 0, sequences[partition], contents, 1),
+                            CompletableFuture.completedFuture(TOPIC))
+                    .thenRun(() -> append(partition, values)));
+        });
+        connection.end(request);
+        CompletableFuture<?> first = parts.getFirst();
+        assertThat(first).isDone();
+        if (!first.isCompletedExceptionally()) {
+            return new Try(request, layout, Verdict.SENT);
+        }
+        return new Try(
+                request, layout, first.exceptionNow() instanceof RetriableException ? Verdict.AGAIN : Verdict.FAILED);
+    }
+
+    private void append(int partition, List<String> values) {
+        for (int index = 0; index < values.size(); index++) {
+            log.merge(
+                    partition + "/" + (sequences[partition] + index),
+                    values.get(index),
+                    (old, again) -> old.equals(again) ? old : "a conflict");
+        }
+    }
+
+    @Override
+    public CompletableFuture<Void> whenInherited() {
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public boolean isClaimValid() {
+        return isClaimValid;
+    }
+
+    @Override
+    public byte @Nullable [] mark(long key) {
+        return marks.get(key);
+    }
+
+    @Override
+    public CompletableFuture<Void> setMark(long key, byte[] value) {
+        marks.put(key, value);
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public void removeMark(long key) {
+        marks.remove(key);
+    }
+}

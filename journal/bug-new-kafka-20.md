@@ -1,0 +1,27 @@
+# NEW-KAFKA-20: one lost answer doubled a kafkajs record that had no key
+
+**How it showed.** A tester of the clients found it, on real processes. An idempotent kafkajs producer on its defaults sent records without a key to a topic of three partitions, and one answer was lost.
+The record was logged in two partitions, and `send` reported success. Later sends to the first partition failed.
+
+**Cause.** kafkajs deals such records out in turn, and deals again at each try. So a retry goes to other partitions, under their next numbers, and the gateway knew a producer only partition by partition.
+
+**Fix.** `MovedRetries` stores a mark in the claim before such a request is sent: a hash of its records, and one of where they go. While the mark is there, the same records get `NOT_ENOUGH_REPLICAS` anywhere else.
+kafkajs tries again until its turns have come round, and then the sequence numbers tell a retry from a new request. So the send succeeds, with its true offset, also at the next gateway.
+
+An app may send the same records twice on purpose. So the mark goes when the connection's next request shows that the answer has arrived: it numbers on from that request, or the answer was prompt, asked for no retry,
+and was not overtaken, and less than the request's timeout has passed. An app that chooses its partitions is refused once, and then let through.
+
+Reading the other partitions after a restart was weighed. It would miss a slice that is still on its way, and an app that may not read them.
+
+**What no gateway can see.** A retry that looks in every way like a prompt new request with the same bytes. That takes a client which gives up on a connection that stays open, with a `requestTimeout` well below its send's `timeout`,
+or just as its request arrives, or after it has repeated records on purpose. To suspect those too would hold up every app that sends one record twice.
+
+**Tests.** `KafkajsRetryTest#itDoesInATopicOfSeveralPartitionsToo`, with kafkajs, and `#theNextGatewayTakesARetryOnlyWhereItsFirstTryWent`. Both fail without the fix.
+`MovedRetriesTest` has six ways to lose an answer, and `HandoverLogTest` the marks.
+
+**Cost.** It falls on idempotent requests from a client without a name that have records without a key, for a topic of several partitions.
+
+- Each takes two round trips, and a write of the claim, which is kept for 30 days and counts towards the member's `retained-bytes`. By calculation that is about 500 bytes, so 26 GB for 20 requests a second without a pause. To keep it that small the claim has a new format, in which a write can amend the one before.
+- A retry takes up to as many tries as the topic has partitions, and kafkajs doubles its pause from 0.3 to 30 s. After 10 minutes, so with over about 25 partitions, the send fails with `UNKNOWN_SERVER_ERROR`.
+- A new request with the same records as one whose answer may have been lost is held up in the same way. So is the first that repeats one after a pause of 27 s.
+- An app has room for 4,096 marks, and the last request on each connection keeps its mark for 15 minutes. Further such requests wait.
