@@ -14,7 +14,7 @@ and was not overtaken, and less than the request's timeout has passed. An app th
 Reading the other partitions after a restart was weighed. It would miss a slice that is still on its way, and an app that may not read them.
 
 **What no gateway can see.** A retry that looks in every way like a prompt new request with the same bytes. That takes a client which gives up on a connection that stays open, with a `requestTimeout` well below its send's `timeout`,
-or just as its request arrives, or after it has repeated records on purpose. To suspect those too would hold up every app that sends one record twice.
+or just as its request arrives, or on records that it has been repeating on purpose. To suspect those too would hold up every app that sends one record twice.
 
 **Tests.** `KafkajsRetryTest#itDoesInATopicOfSeveralPartitionsToo`, with kafkajs, and `#theNextGatewayTakesARetryOnlyWhereItsFirstTryWent`. Both fail without the fix.
 `MovedRetriesTest` has six ways to lose an answer, and `HandoverLogTest` the marks.
@@ -23,5 +23,5 @@ or just as its request arrives, or after it has repeated records on purpose. To 
 
 - Each takes two round trips, and a write of the claim, which is kept for 30 days and counts towards the member's `retained-bytes`. By calculation that is about 500 bytes, so 26 GB for 20 requests a second without a pause. To keep it that small the claim has a new format, in which a write can amend the one before.
 - A retry takes up to as many tries as the topic has partitions, and kafkajs doubles its pause from 0.3 to 30 s. After 10 minutes, so with over about 25 partitions, the send fails with `UNKNOWN_SERVER_ERROR`.
-- A new request with the same records as one whose answer may have been lost is held up in the same way. So is the first that repeats one after a pause of 27 s.
+- A new request with the same records as one whose answer may have been lost is held up in the same way. So is the first that repeats one after a pause of 27 s, or after an answer that took over a second.
 - An app has room for 4,096 marks, and the last request on each connection keeps its mark for 15 minutes. Further such requests wait.

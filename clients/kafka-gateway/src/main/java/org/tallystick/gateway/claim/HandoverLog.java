@@ -144,6 +144,8 @@ public final class HandoverLog {
 
     private long amendableSinceNanos;
 
+    private Runnable appendAgain = () -> {};
+
     /** Why nothing will be written any more. */
     private @Nullable Throwable end;
 
@@ -279,6 +281,19 @@ public final class HandoverLog {
         var done = List.copyOf(beingWritten);
         beingWritten.clear();
         done.forEach(written -> written.complete(null));
+    }
+
+    /** It must append again all that is still needed. */
+    public void whenEntriesAreLost(Runnable appendAgain) {
+        this.appendAgain = appendAgain;
+    }
+
+    /** A recovery has lost the writes after this offset. The next write repeats all else. */
+    void onWritesLost(long keptOffset) {
+        amendable = WHOLE;
+        if (pages.removeIf(page -> page.offset > keptOffset)) {
+            appendAgain.run();
+        }
     }
 
     void fail(Throwable error) {

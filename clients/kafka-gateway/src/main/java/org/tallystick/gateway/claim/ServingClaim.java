@@ -3,6 +3,7 @@ package org.tallystick.gateway.claim;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
@@ -39,6 +40,7 @@ public final class ServingClaim {
     private static final Duration VALIDITY = Duration.ofSeconds(4);
     private static final Duration ANSWER_WAIT = Duration.ofSeconds(5);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
+    private static final Duration LAST_WRITE_WAIT = Duration.ofSeconds(60);
 
     /** A holder that is busy writing makes a newcomer's question fail. So can a dead one's last write, but not this often. */
     private static final int MAX_TRIES = 5;
@@ -286,7 +288,7 @@ public final class ServingClaim {
                             }
                             boolean isOther = found.value() != null && !Arrays.equals(found.value(), held.value());
                             if (found.writes() < held.writes() || isOther) {
-                                throw lostInARecovery();
+                                return stopAfterALoss(found, held);
                             }
                             mustReread = false;
                             return writeOrLook(held);
@@ -311,11 +313,33 @@ public final class ServingClaim {
                         thread);
     }
 
-    /** A quorum's answer covers every certified write. This process may not go on from what was kept, since its runs are ahead of that. */
+    /**
+     * A quorum's answer covers every certified write. P4: the partitions may have kept batches whose runs are lost, so those are stored
+     * again for the next gateway, unless that has come already.
+     */
+    private CompletableFuture<Void> stopAfterALoss(Version found, Version held) {
+        ServedElsewhereException end = lostInARecovery();
+        if (found.timeMillis() > held.timeMillis()) {
+            throw end;
+        }
+        handover.onWritesLost(found.offset());
+        handover.fail(end);
+        return writeAll(found)
+                .orTimeout(LAST_WRITE_WAIT.toMillis(), TimeUnit.MILLISECONDS)
+                .handle((_, _) -> {
+                    throw end;
+                });
+    }
+
+    private CompletableFuture<Void> writeAll(Version last) {
+        return write(last)
+                .thenComposeAsync(_ -> handover.hasUnwritten() ? writeAll(Objects.requireNonNull(own)) : DONE, thread);
+    }
+
     private ServedElsewhereException lostInARecovery() {
         return new ServedElsewhereException("A recovery has lost what this gateway had stored for " + app.name()
                 + ", so it has stopped serving that app. Acknowledged messages and commits may be"
-                + " lost too: see `tally recover list`. Restart the gateway, and then its idempotent producers.");
+                + " lost too: see `tally recover list`. Restart the gateway and its idempotent producers.");
     }
 
     private CompletableFuture<Void> write(Version last) {

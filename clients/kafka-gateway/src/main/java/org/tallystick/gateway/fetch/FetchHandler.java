@@ -66,7 +66,11 @@ public final class FetchHandler {
 
     private record Lookup(long offset, CompletableFuture<PartitionData> receipt, long askedAtNanos) {}
 
-    private final GatewayApp app;
+    interface ReceiptSource {
+        CompletableFuture<PartitionData> fetch(TopicPartition twin, long offset);
+    }
+
+    private final ReceiptSource receipts;
     private final ScheduledExecutorService thread;
     private final FetchBuffers fetchBuffers;
 
@@ -96,7 +100,11 @@ public final class FetchHandler {
     }
 
     public FetchHandler(GatewayApp app, MemoryShare memory, ScheduledExecutorService thread) {
-        this.app = app;
+        this(app, memory, thread, (twin, offset) -> ReceiptTopics.fetch(app, twin, offset));
+    }
+
+    FetchHandler(GatewayApp app, MemoryShare memory, ScheduledExecutorService thread, ReceiptSource receipts) {
+        this.receipts = receipts;
         this.thread = thread;
         this.fetchBuffers = new FetchBuffers(app, memory, thread, this::look);
     }
@@ -140,7 +148,7 @@ public final class FetchHandler {
         if (earlier != null && earlier.offset == asked.fetchOffset()) {
             receipt = earlier.receipt;
         } else {
-            receipt = ReceiptTopics.fetch(app, partition, asked.fetchOffset());
+            receipt = receipts.fetch(partition, asked.fetchOffset());
             receipt.thenRunAsync(this::look, thread);
         }
         lookups.put(partition, new Lookup(asked.fetchOffset(), receipt, System.nanoTime()));

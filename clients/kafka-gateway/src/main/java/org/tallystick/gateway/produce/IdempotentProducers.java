@@ -63,6 +63,7 @@ final class IdempotentProducers implements ProducerState.Runs, MovedRetries.Stor
         this.idle = idle;
         this.ids = new SharedIds(app, claim, thread, idle);
         this.stored = new StoredRuns(claim.handover()::append, ids::forgottenAtMillis);
+        claim.handover().whenEntriesAreLost(stored::restateAll);
         this.doubts = new Doubts(thread, idle);
         this.stamps = new TriedStamps(idle);
     }

@@ -145,8 +145,8 @@ public final class MovedRetries {
     /** Whether the client has numbered on from a request without its answer, which one that deals anew never does. */
     private boolean keepsItsNumbers;
 
-    /** Whether the app has been seen to send the same records twice. A pause before it does so again then means nothing. */
-    private boolean repeatsItself;
+    /** The key of the records that the app was last seen to send twice on purpose, such as a heartbeat. */
+    private long repeated;
 
     /** @param idle a batch that is sent again is recognised for this long */
     MovedRetries(Store store, Executor thread, Duration idle, LongSupplier clockMillis) {
@@ -203,7 +203,7 @@ public final class MovedRetries {
         Mark mark = Mark.decode(store.mark(request.key));
         if (mark != null && mark.refusedSinceMillis > 0 && nowMillis - mark.refusedSinceMillis > maxRefusedMillis) {
             // Soon the first try would no longer be recognised in its own places either.
-            repeatsItself = true;
+            repeated = request.key;
             return failing(
                     setMark(request, mark),
                     new UnknownServerException("These records may have been logged in other partitions, so they were"
@@ -217,7 +217,7 @@ public final class MovedRetries {
                         new NotEnoughReplicasException(
                                 "These records may have been logged in other partitions. Send them there again."));
             }
-            repeatsItself = true;
+            repeated = request.key;
         }
         return setMark(request, new Mark(request.layout, 0));
     }
@@ -245,11 +245,12 @@ public final class MovedRetries {
     private void removeMarkIfAnswered(Request earlier, Request next) {
         boolean isProven = next.numbersOnFrom(earlier);
         keepsItsNumbers |= isProven && earlier.isOvertaken;
-        repeatsItself |= isProven && earlier.hasMark && earlier.key == next.key;
-        boolean isInTime = earlier.isSettled
-                && !earlier.isOvertaken
-                && !earlier.isLate
-                && (repeatsItself || next.arrivedAtMillis - earlier.arrivedAtMillis < earlier.timeoutMillis * 9L / 10);
+        if (isProven && earlier.hasMark && earlier.key == next.key) {
+            repeated = next.key;
+        }
+        boolean isPrompt =
+                !earlier.isLate && next.arrivedAtMillis - earlier.arrivedAtMillis < earlier.timeoutMillis * 9L / 10;
+        boolean isInTime = earlier.isSettled && !earlier.isOvertaken && (isPrompt || earlier.key == repeated);
         if (earlier.hasMark && (isProven || isInTime)) {
             earlier.hasMark = false;
             store.removeMark(earlier.key);

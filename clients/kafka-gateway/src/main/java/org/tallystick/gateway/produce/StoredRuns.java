@@ -91,6 +91,12 @@ final class StoredRuns {
         }
     }
 
+    void restateAll() {
+        var all = new LinkedHashMap<>(byProducer);
+        byProducer.clear();
+        all.forEach(this::restate);
+    }
+
     /** It says where each run ends, because the entries from which that follows will be dropped too. */
     private void restate(Pair key, Stored stored) {
         long untilMillis = stored.lateUpTo.keySet().stream()

@@ -95,6 +95,22 @@ class HandoverLogTest {
         assertThat(log.encode().length).isLessThan(100);
     }
 
+    /** Its offset may since hold anything. */
+    @Test
+    void aPageThatARecoveryHasLostIsNotListedAndItsEntriesAreAskedForAgain() {
+        var log = new HandoverLog(_ -> new CompletableFuture<>(), () -> {});
+        IntStream.range(0, 500).forEach(_ -> log.append(new byte[1], Long.MAX_VALUE));
+        log.encode();
+        log.onWritten(7);
+        log.whenEntriesAreLost(() -> log.append(new byte[] {42}, Long.MAX_VALUE));
+
+        log.onWritesLost(6);
+
+        var next = new HandoverLog(_ -> CompletableFuture.failedFuture(new AssertionError()), () -> {});
+        next.restore(log.encode(), Runnable::run).join();
+        assertThat(next.takeInherited()).containsExactly(new byte[] {42});
+    }
+
     /** A write that fails may be in the log or not. A mark that went missing could let a request be logged twice. */
     @ParameterizedTest
     @ValueSource(ints = {3, 100, 3_000})

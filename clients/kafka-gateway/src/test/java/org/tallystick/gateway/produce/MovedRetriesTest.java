@@ -126,6 +126,17 @@ class MovedRetriesTest implements MovedRetries.Store {
     }
 
     @Test
+    void itsOtherRecordsAreStillSuspectAfterSuchAPause() {
+        ifItPausesForAsLongAsATimeoutItIsHeldUpOnce();
+        attempt(deal(List.of("a"))).request.onAnswered(false);
+        nowMillis += TIMEOUT_MILLIS;
+
+        send(List.of("a"));
+
+        assertThat(log.values()).containsOnlyOnce("a");
+    }
+
+    @Test
     void anAppThatChoosesAnotherPartitionForTheSameRecordIsRefusedOnce() {
         attempt(Map.of(0, List.of("a")));
         connection = connect();

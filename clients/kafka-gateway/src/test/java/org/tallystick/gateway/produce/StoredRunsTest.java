@@ -76,6 +76,17 @@ class StoredRunsTest {
     }
 
     @Test
+    void aLogThatHasLostItsEntriesIsToldOfEveryRunAgain() {
+        store(QUIET, new SequenceRun(SHARED, 10, 0, true), 0).endAt(15);
+        store(new Pair(3, ORDERS), new SequenceRun(SHARED, 0, 5, true), 0);
+        log.clear();
+
+        stored.restateAll();
+
+        assertThat(describe(restart())).containsExactly("1: 10 to 15 as 0");
+    }
+
+    @Test
     void aFullTableOfQuietProducersIsKeptForAtMostTwoMoreEntriesARun() {
         int quiet = HandoverLog.MAX_ENTRIES / 2 - 1;
         storeQuietProducers(quiet);

@@ -208,12 +208,12 @@ class GatewayAfterALossTest {
         gatewayRig.exchange.awaitCurrent();
     }
 
-    private static void recover(GatewayRig gatewayRig, List<Integer> members, IntFunction<String> step) {
+    static void recover(GatewayRig gatewayRig, List<Integer> members, IntFunction<String> step) {
         members.forEach(member ->
                 gatewayRig.tally("recover " + step.apply(member)).finish().succeeded());
     }
 
-    private static void copy(Path from, Path to) throws IOException {
+    static void copy(Path from, Path to) throws IOException {
         try (var files = Files.walk(from)) {
             for (Path file : files.toList()) {
                 Files.copy(file, to.resolve(from.relativize(file)));
