@@ -6,7 +6,7 @@
 
 **Fix.** `FetchHandler` keeps a look-up that it has not served for the next fetch of that offset. The look-up itself is faster since [GW-8](bug-gw-8.md).
 
-**Test.** `ReceiptsFromOneMemberTest`, on real processes.
+**Tests.** `SlowReceiptTest`. `ReceiptsFromOneMemberTest` has the first case, on real processes, but now passes without this fix too.
 
 **Cost.** None.
 

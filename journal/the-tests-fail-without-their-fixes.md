@@ -173,9 +173,27 @@ These have no test, and need none:
 | NEW-PROGRESS-5 | `InheritedSliceTest` | Reversed | The leader was accused. |
 | NEW-PROGRESS-10 | `MovingWantTest` | Reversed | The honest leader was deposed. |
 
+## The gateway, on real processes
+
+A developer of the gateway who wrote none of these fixes took them out later.
+
+| Bug | Test | How the fix was taken out | The failure seen |
+|---|---|---|---|
+| GW-1 | `OutOfOrderBehindATimeoutTest`, `RefusalInAnotherPartitionTest` | Edit: no `Doubts` | kcat reported the batch that had timed out as failed. The fix of CHK-7 kept it from being doubled. |
+| GW-2 | `KafkajsRetryTest` | Edit: nothing stamped anew | `OUT_OF_ORDER_SEQUENCE_NUMBER` for the retry, and for every later send. |
+| GW-3 | `PartedBatchOffsetsTest` | Edit: −1 for every client | 9,999 wrong offsets. |
+| GW-4 | `FailBackTest` | Edit: broker 0 | librdkafka logged nothing after its return. |
+| GW-5 | `ReplacedBusyGatewayTest` | Edit: the claim's errors passed on | `OUT_OF_ORDER_SEQUENCE_NUMBER`. |
+| GW-7 | `CommitUnderWayTest` | Edit: no wait | The next owner resumed at 50, not 100. |
+| GW-11 | `RevokedGatewayTest` | Edit: the revocation not kept | The consumer was told nothing, and the producer and the group got no error about rights. |
+| GW-14 | `FreshOffsetsTest` | Edit: mark ignored | An end without a quorum. Its race passed, since the fix of KN-1 was still there. |
+| GW-15 | `DescribeManyGroupsTest` | Edit: the group is created | A timeout. |
+| GW-16 | `ReceiptsFromOneMemberTest` | Edit: no look-up kept | **It passed,** because the fix of GW-8 has made the look-up fast. `SlowReceiptTest` is new, and saw two look-ups. |
+| CHK-7 | `RenumberedBatchTest` | Edit: nothing compared | Ten of eleven cases, in which the batch was logged again. |
+
 ## What was not run
 
 These pages say that their authors saw the test fail, and it was not tried again: CI-2, OPS-1, SEC-8, NEW-CLIENT-1, NEW-CORE-1 to 4, 7 and 9, NEW-KAFKA-1 and 5, and NEW-OPERATOR-1 and 3.
 
-These have tests on real processes, which were not run without their fixes for lack of cores: GW-1 to GW-5, GW-7, GW-11, GW-14 to GW-16, CHK-7, SEC-1, SEC-6, SEC-10 and REC-5. The same goes for the second tests of LIB-2 and SEC-7.
+These have tests on real processes, which were not run without their fixes for lack of cores: SEC-1, SEC-6, SEC-10 and REC-5. The same goes for the second tests of LIB-2 and SEC-7.
 Their first reproducers failed on e44506e5, but most have been shortened since.

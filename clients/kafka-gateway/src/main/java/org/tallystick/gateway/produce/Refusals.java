@@ -6,6 +6,8 @@ import org.apache.kafka.common.errors.NotEnoughReplicasException;
 import org.apache.kafka.common.errors.OutOfOrderSequenceException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.gateway.wire.ClientSoftware;
 import org.tallystick.gateway.wire.KafkaErrors;
 
 /**
@@ -17,6 +19,9 @@ import org.tallystick.gateway.wire.KafkaErrors;
  * when all before it are settled, and then the refusal is safe. Other clients need {@link Doubts} too. The producer's thread calls it.
  */
 final class Refusals {
+    private record Arrival(short epoch, int sequence, CompletableFuture<Errors> answered) {}
+
+    private @Nullable Arrival last;
     private short latestEpoch = -1;
     private int latestSequence;
 
@@ -29,7 +34,9 @@ final class Refusals {
      * @param answered completes when this batch is answered, which a timeout may bring about before it has an outcome
      */
     <T> CompletableFuture<T> putOffIfEarly(
-            IncomingBatch batch, CompletableFuture<T> outcome, CompletableFuture<Errors> answered) {
+            IncomingBatch batch, CompletableFuture<T> result, CompletableFuture<Errors> answered) {
+        CompletableFuture<T> outcome = putOffBehindAFailure(batch, result);
+        last = new Arrival(batch.epoch(), batch.firstSequence(), answered);
         CompletableFuture<Boolean> earlier = hasBeenToldToRetry;
         hasBeenToldToRetry =
                 earlier.thenCombine(answered, (was, answer) -> was || answer.exception() instanceof RetriableException);
@@ -40,6 +47,24 @@ final class Refusals {
         latestSequence = batch.firstSequence();
         return outcome.exceptionallyCompose(error -> isForGood(KafkaErrors.asKafkas(error))
                 ? earlier.thenCompose(isInDoubt -> isInDoubt ? CompletableFuture.failedFuture(notYet()) : outcome)
+                : outcome);
+    }
+
+    /**
+     * P8: a batch behind one that has failed is out of order, but librdkafka is not told so. It would raise its epoch, which makes a
+     * batch whose refusal was put off a new one again, and if it has retried this one before, it would stop for good.
+     */
+    private <T> CompletableFuture<T> putOffBehindAFailure(IncomingBatch batch, CompletableFuture<T> outcome) {
+        Arrival before = last;
+        if (batch.sender() != ClientSoftware.OTHER
+                || before == null
+                || before.epoch != batch.epoch()
+                || (batch.firstSequence() - before.sequence) << 1 <= 0) {
+            return outcome;
+        }
+        return outcome.exceptionallyCompose(error -> KafkaErrors.asKafkas(error) instanceof OutOfOrderSequenceException
+                ? before.answered.thenCompose(
+                        answer -> answer == Errors.NONE ? outcome : CompletableFuture.failedFuture(notYet()))
                 : outcome);
     }
 
