@@ -260,8 +260,16 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-client-10](bug-new-client-10.md) | NEW-CLIENT-10: RECEIPT_EXPIRED was said of a message that was never logged, if the app reused a session |
 | [bug-new-client-20](bug-new-client-20.md) | NEW-CLIENT-20: after a loss, `nextSequence` told a running publisher a number that the log had lost |
 | [bug-new-client-21](bug-new-client-21.md) | NEW-CLIENT-21: a made-up anchor passed a lost governance log off as the new one |
-| [bug-new-client-22](bug-new-client-22.md) | NEW-CLIENT-22: a process that reuses a session can be acknowledged by a lost proof |
-| [bug-new-client-23](bug-new-client-23.md) | NEW-CLIENT-23: a replaced process's resend of a lost number is never answered |
+| [bug-new-client-22](bug-new-client-22.md) | NEW-CLIENT-22: a process that reused a session could be acknowledged by a lost proof |
+| [bug-new-client-23](bug-new-client-23.md) | NEW-CLIENT-23: a replaced process's resend of a lost number was never answered |
+| [bug-new-client-24](bug-new-client-24.md) | NEW-CLIENT-24: a liar could still have `nextSequence` answer with a lost number |
+| [bug-new-client-25](bug-new-client-25.md) | NEW-CLIENT-25: a replaced process that had learnt of a loss fenced its successor |
+| [bug-new-client-26](bug-new-client-26.md) | NEW-CLIENT-26: a quorum in which only one member knew of a loss confirmed a lost head |
+| [bug-new-client-27](bug-new-client-27.md) | NEW-CLIENT-27: a subscriber was not told that a recovery had lost its topic |
+| [bug-new-client-28](bug-new-client-28.md) | NEW-CLIENT-28: two liars and a member that had missed a recovery could acknowledge a lost message |
+| [bug-new-client-29](bug-new-client-29.md) | NEW-CLIENT-29: an export or an audit took lost batches for the log |
+| [bug-new-client-30](bug-new-client-30.md) | NEW-CLIENT-30: a look-up that raced a trim failed at its timeout |
+| [bug-new-client-31](bug-new-client-31.md) | NEW-CLIENT-31: `poll` dropped errors beyond the 32,768th |
 | [bug-new-commands-1](bug-new-commands-1.md) | NEW-COMMANDS-1: a node started with a heap that two liars could fill |
 | [bug-new-commands-2](bug-new-commands-2.md) | NEW-COMMANDS-2: small faults of the commands and the node's process |
 | [bug-new-core-1](bug-new-core-1.md) | NEW-CORE-1: in a following group, a restored backup made another member vote twice |
@@ -279,15 +287,23 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-core-13](bug-new-core-13.md) | NEW-CORE-13: a further recovery forgot that its base was doubted |
 | [bug-new-core-14](bug-new-core-14.md) | NEW-CORE-14: a subscriber delivered a lost batch that lay below the base |
 | [bug-new-core-15](bug-new-core-15.md) | NEW-CORE-15: a liar stopped a subscriber with a batch of a recovery that had been undone |
-| [bug-new-core-16](bug-new-core-16.md) | NEW-CORE-16: after a lost trim, nodes disagree about every checkpoint (open) |
-| [bug-new-core-17](bug-new-core-17.md) | NEW-CORE-17: after a lost revocation, another credential of that member can be barred (open) |
+| [bug-new-core-16](bug-new-core-16.md) | NEW-CORE-16: after a lost trim, nodes disagreed about every checkpoint |
+| [bug-new-core-17](bug-new-core-17.md) | NEW-CORE-17: after a lost revocation, another credential of that member can be barred (open for large losses) |
 | [bug-new-core-18](bug-new-core-18.md) | NEW-CORE-18: a head that a liar never supplied made the plan drop an honest member's lock |
 | [bug-new-core-19](bug-new-core-19.md) | NEW-CORE-19: a plan hid a loss that a receipt proved |
 | [bug-new-core-20](bug-new-core-20.md) | NEW-CORE-20: a lost branch of the governance log passed for one that has the roster's last change |
 | [bug-new-core-21](bug-new-core-21.md) | NEW-CORE-21: a liar could put a rebuilt node back on the lost branch of the governance log, every time |
-| [bug-new-core-22](bug-new-core-22.md) | NEW-CORE-22: a liar can lead another group's running nodes onto a lost branch of the governance log (open) |
+| [bug-new-core-22](bug-new-core-22.md) | NEW-CORE-22: a liar could lead another group's running nodes onto a lost branch of the governance log |
 | [bug-new-core-23](bug-new-core-23.md) | NEW-CORE-23: a node that enacted late stored a certificate with a forged view, and did not abstain |
 | [bug-new-core-25](bug-new-core-25.md) | NEW-CORE-25: a trim point under a forged view stopped a subscriber with a false `DIVERGED` |
+| [bug-new-core-26](bug-new-core-26.md) | NEW-CORE-26: a node could jump to a lost trim point and never see the checkpoint after it |
+| [bug-new-core-28](bug-new-core-28.md) | NEW-CORE-28: a lost revocation also barred the apps of decisions that were kept |
+| [bug-new-core-29](bug-new-core-29.md) | NEW-CORE-29: the fix of NEW-CORE-22 could halt a following group while group 0 was down |
+| [bug-new-core-30](bug-new-core-30.md) | NEW-CORE-30: a subscriber that had read a lost batch did not stop |
+| [bug-new-core-31](bug-new-core-31.md) | NEW-CORE-31: a node that had jumped on the word of a lost checkpoint trimmed nothing more |
+| [bug-new-core-32](bug-new-core-32.md) | NEW-CORE-32: an honest node served a false anchor, and passed for a liar |
+| [bug-new-core-33](bug-new-core-33.md) | NEW-CORE-33: a node that had taken a forged view could not serve that batch while the partition was idle |
+| [bug-new-core-34](bug-new-core-34.md) | NEW-CORE-34: a node anchored kept batches in a checkpoint that a recovery had lost |
 | [bug-new-disks-1](bug-new-disks-1.md) | NEW-DISKS-1: two failed reads at a start made a node forget its last votes, and not know it |
 | [bug-new-disks-2](bug-new-disks-2.md) | NEW-DISKS-2: two failed reads made an archive pass or a move destroy a good copy |
 | [bug-new-disks-4](bug-new-disks-4.md) | NEW-DISKS-4: the scrub skipped the journal's frames |
@@ -304,6 +320,9 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-disks-20](bug-new-disks-20.md) | NEW-DISKS-20: an envelope that a recovery excuses hid a later vote from a restored disk |
 | [bug-new-disks-21](bug-new-disks-21.md) | NEW-DISKS-21: `sign` sent the only holders of a topic to an empty folder, where a supply would have saved it |
 | [bug-new-disks-22](bug-new-disks-22.md) | NEW-DISKS-22: a power cut while a history file was set aside deleted its segments |
+| [bug-new-disks-23](bug-new-disks-23.md) | NEW-DISKS-23: `sign` gave up a topic before it had asked for the other groups' copies of its creation |
+| [bug-new-disks-24](bug-new-disks-24.md) | NEW-DISKS-24: a history file that was set aside lost the segments after a missing one |
+| [bug-new-disks-25](bug-new-disks-25.md) | NEW-DISKS-25: a moment without file descriptors could end a node's reads of its history |
 | [bug-new-gateway-1](bug-new-gateway-1.md) | NEW-GATEWAY-1: batches that a recovery had lost could reach a Kafka consumer unmarked |
 | [bug-new-gateway-2](bug-new-gateway-2.md) | NEW-GATEWAY-2: after a restart, a retry with new timestamps is not recognised if the app may not read the topic |
 | [bug-new-kafka-1](bug-new-kafka-1.md) | NEW-KAFKA-1: a renumbered batch could still be logged twice, in three ways |
@@ -322,6 +341,9 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-kafka-14](bug-new-kafka-14.md) | NEW-KAFKA-14: the handover log dropped a run whose batch could still come again |
 | [bug-new-kafka-15](bug-new-kafka-15.md) | NEW-KAFKA-15: after a restart, a kafkajs producer stops at a retry of a trimmed batch |
 | [bug-new-kafka-16](bug-new-kafka-16.md) | NEW-KAFKA-16: after a recovery with a loss, a gateway held its idempotent producers up without a word |
+| [bug-new-kafka-17](bug-new-kafka-17.md) | NEW-KAFKA-17: a dry run approved topics for which no group had room, and counted a name twice |
+| [bug-new-kafka-18](bug-new-kafka-18.md) | NEW-KAFKA-18: a large kafkajs batch was logged and refused, in a topic that can trim |
+| [bug-new-kafka-19](bug-new-kafka-19.md) | NEW-KAFKA-19: a gateway that outlived a recovery with a loss went on from what was lost |
 | [bug-new-library-1](bug-new-library-1.md) | NEW-LIBRARY-1: `Register.replace` could overwrite a value that `latest` had not shown |
 | [bug-new-library-2](bug-new-library-2.md) | NEW-LIBRARY-2: `proveExtension` called the start of a log expired |
 | [bug-new-library-3](bug-new-library-3.md) | NEW-LIBRARY-3: one member could make an export or an audit last for weeks |
@@ -345,7 +367,9 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-progress-11](bug-new-progress-11.md) | NEW-PROGRESS-11: with links cut, the p99 is about 15 ms higher than before the fixes, and misses its target |
 | [bug-new-progress-12](bug-new-progress-12.md) | NEW-PROGRESS-12: a member that had missed a view change accused the former leader |
 | [bug-new-progress-13](bug-new-progress-13.md) | NEW-PROGRESS-13: a liar could have a leader accused over a slice that it had inherited |
-| [bug-new-progress-14](bug-new-progress-14.md) | NEW-PROGRESS-14: an honest member still accuses another in about one run of a thousand |
+| [bug-new-progress-14](bug-new-progress-14.md) | NEW-PROGRESS-14: liars could have a leader accused by keeping a new topic from it |
+| [bug-new-progress-15](bug-new-progress-15.md) | NEW-PROGRESS-15: where rounds are slow, a flood of two liars gets an honest leader accused |
+| [bug-new-progress-20](bug-new-progress-20.md) | NEW-PROGRESS-20: a large survey was sent again and again, and pushed out the votes behind it |
 | [bug-new-publishing-1](bug-new-publishing-1.md) | NEW-PUBLISHING-1: two governance commands of one client could share a slice |
 | [bug-new-sim-1](bug-new-sim-1.md) | NEW-SIM-1: a recovery did not excuse a node whose clock had been ahead |
 | [bug-new-sim-2](bug-new-sim-2.md) | NEW-SIM-2: recoveries could trim the governance log, and every empty node then crashed |
@@ -354,11 +378,12 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-sim-5](bug-new-sim-5.md) | NEW-SIM-5: after a loss, a register was read as a lost message, even another publisher's |
 | [bug-new-sim-6](bug-new-sim-6.md) | NEW-SIM-6: a subscriber waited for ever at the head of a lost branch |
 | [bug-new-sim-7](bug-new-sim-7.md) | NEW-SIM-7: a client that had read lost decisions called honest members liars |
-| [bug-new-sim-8](bug-new-sim-8.md) | NEW-SIM-8: a lost position passes unnoticed where the new log is trimmed at its offset |
+| [bug-new-sim-8](bug-new-sim-8.md) | NEW-SIM-8: a lost position passed unnoticed where the new log was trimmed at its offset |
 | [bug-new-sim-9](bug-new-sim-9.md) | NEW-SIM-9: a member that held a lost topic was told to supply it, and could never sign |
 | [bug-new-sim-10](bug-new-sim-10.md) | NEW-SIM-10: a member whose head had been certified twice could not sign a recovery |
-| [bug-new-sim-11](bug-new-sim-11.md) | NEW-SIM-11: questions that wait through a long outage keep a node busy |
-| [bug-new-sim-12](bug-new-sim-12.md) | NEW-SIM-12: a node refused a recovery while the roster was changing |
+| [bug-new-sim-11](bug-new-sim-11.md) | NEW-SIM-11: a node polled its log for every question that waited for a certificate |
+| [bug-new-sim-12](bug-new-sim-12.md) | NEW-SIM-12: a node with an old roster refused a recovery, and did not say why |
+| [bug-new-sim-13](bug-new-sim-13.md) | NEW-SIM-13: after a loss, a dead process's slice could be logged behind its successor's messages |
 | [bug-ops-1](bug-ops-1.md) | OPS-1: one member's apps could run a node out of memory by pinging and not reading |
 | [bug-ops-3](bug-ops-3.md) | OPS-3: `tally subscribe --group` skipped messages, and exited 0 |
 | [bug-ops-7](bug-ops-7.md) | OPS-7: "Too few members answered" just after a topic was created |
@@ -414,3 +439,4 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [the-tests-fail-without-their-fixes](the-tests-fail-without-their-fixes.md) | The tests fail without their fixes |
 | [two-invariants-that-were-wrong](two-invariants-that-were-wrong.md) | Two of the simulator's checks objected to what the protocol allows |
 | [what-the-fixes-cost](what-the-fixes-cost.md) | What the fixes cost |
+| [the-sixth-reading-of-the-core](the-sixth-reading-of-the-core.md) | The sixth reading of the safety core |

@@ -51,6 +51,9 @@ final class RecoverSignCommand implements Callable<Integer> {
             description = "The charters, if any group was added after the founding.")
     private @Nullable Path charters;
 
+    // Off by default, because acknowledged messages that only the named member holds are lost. It lets a recovery go
+    // ahead without that member, so use it only if its report or batches cannot be had. The gain was not measured. See
+    // journal/recovering-beyond-f.md.
     @Option(
             names = "--without",
             paramLabel = "MEMBER",
@@ -58,6 +61,9 @@ final class RecoverSignCommand implements Callable<Integer> {
             description = "Sign although this member's report or batches cannot be had. What it alone holds is lost.")
     private List<String> without = new ArrayList<>();
 
+    // Off by default, because the plan may then lose decisions that other groups have acted on, whose nodes must be
+    // rebuilt. It lets a recovery of group 0 go ahead without their copies, so use it only if those cannot be had. The
+    // gain was not measured. See journal/bug-rec-5.md.
     @Option(
             names = "--without-other-groups",
             description = "Sign for group 0 although the other groups' copies of the governance log cannot be had.")
@@ -76,6 +82,7 @@ final class RecoverSignCommand implements Callable<Integer> {
         show(review, roster);
         requireComplete(review, roster, signer);
         requireGovernanceCopies(review, roster);
+        requireNobodyStrayed(review, roster, signer);
         if (checksOnly) {
             System.out.println(
                     "Nothing was signed. Compare the plan's fingerprint with the other members, and your report's with your operator.");
@@ -169,7 +176,10 @@ final class RecoverSignCommand implements Callable<Integer> {
                             + " that is not valid mostly comes of an old roster, yours or theirs, or of another number: see docs/guides/recovery.md. Only if"
                             + " theirs cannot be had, add --without " + names.replace(" ", "") + ".");
         }
-        // Last, since what another member has yet to report or supply may save a topic that seems lost (P1).
+    }
+
+    /** It comes last, since a report, a supply or another group's copy that is still to come may save a topic that seems lost (P1). */
+    private void requireNobodyStrayed(RecoveryReview review, Roster roster, int signer) {
         var strayed = new ArrayList<>(review.strayed());
         strayed.removeIf(member -> member != signer && without.contains(roster.memberName(member)));
         if (!strayed.isEmpty()) {

@@ -95,7 +95,7 @@ public final class Partition {
     /** The governance height at which its topic was created. */
     final long createdAt;
     /** That of the checkpoint which placed its topic. No replica has the partition before. */
-    final long placedAt;
+    public final long placedAt;
 
     /** Its leaves in unfinished rounds, lowest first. This and the next two are only a list of work, which is safe to lose. */
     final List<Slot> slots = new ArrayList<>(2);
@@ -356,6 +356,11 @@ public final class Partition {
         hasFinishedSlots = true;
     }
 
+    void learnMarks(LogSummary fuller) {
+        chain.learnMarks(fuller);
+        markChanged();
+    }
+
     /**
      * Lets go of all but the batches of its lock and its commit. Whoever has a lock on the rest holds them too, so no view needs
      * this copy. The replica keeps its last vote, and so prepares nothing more in this view until a proof has taken it past that.
@@ -521,6 +526,10 @@ public final class Partition {
 
     public long certifiedHeight() {
         return chain.certifiedHeight();
+    }
+
+    public boolean isLockedBelowItsHead() {
+        return lockHeight > 0 && lockHeight < certifiedHeight();
     }
 
     long committedHeight() {

@@ -324,6 +324,9 @@ final class Fetcher implements RouteUser {
         if (problem == QueryError.DAMAGED || ++assignment.refusals > REFUSALS_TOLERATED) {
             route.suspect(this, Reason.CANNOT_SERVE, "it cannot serve " + assignment.cursor.name + ": " + problem);
         }
+        if (problem == QueryError.UNKNOWN_PARTITION && assignment.refusals > REFUSALS_TOLERATED) {
+            subscriber.stopIfTopicIsLost(assignment);
+        }
         refused.add(assignment);
         retry.setIn(scheduler.jittered(2 * QUIET_MICROS));
     }
@@ -423,6 +426,11 @@ final class Fetcher implements RouteUser {
     void skip(Assignment assignment, CertifiedCheckpoint proof, long askedAfter) throws InvalidProofException {
         try {
             assignment.cursor.onTrimmed(proof, askedAfter).ifPresent(gap -> subscriber.enqueue(assignment, gap));
+            if (assignment.cursor.hasUncheckedJump()) {
+                // It reads on once the members have said what the recovery kept, or have failed to.
+                remove(assignment);
+                recoveryCheck.start(assignment);
+            }
         } catch (ClientException diverged) {
             subscriber.stop(assignment, diverged);
         }

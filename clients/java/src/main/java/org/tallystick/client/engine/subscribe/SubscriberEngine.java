@@ -31,6 +31,7 @@ import org.tallystick.client.engine.verify.ProvenCheckpoint;
 import org.tallystick.client.engine.verify.ProvenHead;
 import org.tallystick.client.engine.verify.TrustedRoster;
 import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Gap;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.MessageHandler;
@@ -59,6 +60,7 @@ public final class SubscriberEngine {
     private final MessageHandler handler;
     private final Map<Integer, Fetcher> fetchersByGroup = new TreeMap<>();
     private final Map<TopicPartition, Assignment> assignments = new HashMap<>();
+    private final Map<String, Topic> openedTopics = new HashMap<>(2);
     private final Set<TopicPartition> paused = new HashSet<>();
 
     /** Calls that wait for their topic to be found, so that they take effect in the order in which they were made. */
@@ -129,13 +131,15 @@ public final class SubscriberEngine {
     }
 
     private void withTopic(String name, Consumer<ClientException> onError, Consumer<Topic> action) {
-        Topic known = topics.known(name);
+        // A seek must end at once what is being read, so a topic that this subscriber has found is not looked up again.
+        Topic opened = openedTopics.get(name);
+        Topic known = opened != null && !topics.isLost(opened) ? opened : topics.knownToBeKept(name);
         if (known != null && !awaitingTopic.containsKey(name)) {
             action.accept(known);
             return;
         }
         awaitingTopic.computeIfAbsent(name, ignored -> new ArrayList<>()).add(action);
-        topics.find(
+        topics.findKept(
                 name,
                 Scheduler.NEVER,
                 topic -> {
@@ -162,11 +166,12 @@ public final class SubscriberEngine {
         var name = new TopicPartition(topic.name(), index);
         int partition = topic.partitionId(index);
         retire(name);
+        openedTopics.put(topic.name(), topic);
         Fetcher fetcher = fetchersByGroup.computeIfAbsent(
                 topic.groupOf(index),
                 group -> new Fetcher(scheduler, trusted, routes.takeForReading(group), forks, this));
         var cursor = new Cursor(trusted, name, partition, start, fetcher.recoveryCheck.known);
-        var assignment = new Assignment(cursor, fetcher, start);
+        var assignment = new Assignment(topic, cursor, fetcher, start);
         assignments.put(name, assignment);
         var fixed = new CompletableFuture<Void>();
         if (assignment.cursor.needsLandmark()) {
@@ -207,9 +212,9 @@ public final class SubscriberEngine {
             }
         };
         if (isEarliest) {
-            QuorumQuery.run(assignment.fetcher.route, inquiry::question, check, quorum, whenDone);
+            QuorumQuery.run(assignment.fetcher.route, inquiry, check, whenDone);
         } else {
-            QuorumQuery.runPatiently(assignment.fetcher.route, inquiry::question, check, whenDone);
+            QuorumQuery.runPatiently(assignment.fetcher.route, inquiry, check, whenDone);
         }
     }
 
@@ -262,11 +267,7 @@ public final class SubscriberEngine {
         if (assignment.cursor.needsLandmark()) {
             assignment.isPaused = false;
         } else {
-            open(
-                    Objects.requireNonNull(topics.known(partition.topic())),
-                    partition.partition(),
-                    assignment.resumeAt,
-                    RecoveryCheck::resume);
+            open(assignment.topic, partition.partition(), assignment.resumeAt, RecoveryCheck::resume);
         }
     }
 
@@ -302,6 +303,17 @@ public final class SubscriberEngine {
             if (!assignment.isRetired && !assignment.isForbidden) {
                 assignment.isForbidden = true;
                 stop(assignment, error);
+            }
+        });
+    }
+
+    /** Call it when members do not know the partition. It stops only if a quorum shows that a recovery has lost its topic. */
+    void stopIfTopicIsLost(Assignment assignment) {
+        topics.denials.checkNotLost(assignment.cursor.partition, assignment, error -> {
+            if (!assignment.isRetired && !assignment.isStopped) {
+                stop(
+                        assignment,
+                        error.failure() == Failure.NO_SUCH_TOPIC ? assignment.cursor.lostWithItsTopic() : error);
             }
         });
     }
