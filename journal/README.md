@@ -351,6 +351,12 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-kafka-17](bug-new-kafka-17.md) | NEW-KAFKA-17: a dry run approved topics for which no group had room, and counted a name twice |
 | [bug-new-kafka-18](bug-new-kafka-18.md) | NEW-KAFKA-18: a large kafkajs batch was logged and refused, in a topic that can trim |
 | [bug-new-kafka-19](bug-new-kafka-19.md) | NEW-KAFKA-19: a gateway that outlived a recovery with a loss went on from what was lost |
+| [bug-new-kafka-20](bug-new-kafka-20.md) | NEW-KAFKA-20: one lost answer doubled a kafkajs record that had no key |
+| [bug-new-kafka-21](bug-new-kafka-21.md) | NEW-KAFKA-21: a confirmed commit was undone by the same consumer's earlier one |
+| [bug-new-kafka-22](bug-new-kafka-22.md) | NEW-KAFKA-22: a kafkajs group whose offset had expired crashed at every start |
+| [bug-new-kafka-23](bug-new-kafka-23.md) | NEW-KAFKA-23: a gateway that stopped after a loss left its successor to log a retry again |
+| [bug-new-kafka-24](bug-new-kafka-24.md) | NEW-KAFKA-24: a retry is logged twice if a recovery has lost its run, and its gateway has died |
+| [bug-new-kafka-25](bug-new-kafka-25.md) | NEW-KAFKA-25: after one timeout, a refused record stalled a librdkafka producer, or ended it |
 | [bug-new-library-1](bug-new-library-1.md) | NEW-LIBRARY-1: `Register.replace` could overwrite a value that `latest` had not shown |
 | [bug-new-library-2](bug-new-library-2.md) | NEW-LIBRARY-2: `proveExtension` called the start of a log expired |
 | [bug-new-library-3](bug-new-library-3.md) | NEW-LIBRARY-3: one member could make an export or an audit last for weeks |
