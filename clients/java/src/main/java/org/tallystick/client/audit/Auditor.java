@@ -65,7 +65,7 @@ public final class Auditor {
     /** Checks that every member holds the same logs, as far as any of them could prove when the audit began. */
     public void compare(List<AuditedLog> logs, AuditReport report) throws InterruptedException {
         var ends = new ConcurrentHashMap<AuditedLog, Long>();
-        forEach(logs, log -> ends.put(log, heightToCompare(log, report)));
+        forEach(logs, log -> ends.put(log, provenHeight(log, report)));
         ends.values().forEach(report::expect);
         forEach(logs, log -> new CopyComparison(this, log, report).run(Objects.requireNonNull(ends.get(log))));
         silent.forEach((node, why) -> report.onProblem(nameOf(node.member()) + " in group " + node.group()
@@ -88,13 +88,8 @@ public final class Auditor {
             OutputStream out,
             AuditReport report)
             throws IOException, InterruptedException {
-        StatedHeads heads = askForHeads(log, report);
-        if (!heads.isSureOfWhatWasKept()) {
-            report.onProblem("In " + log.name() + ", too few members agree on the last recovery, so the export may"
-                    + " hold batches that a recovery has given up. Check their status, then export it again.");
-        }
-        return new Exporter(this, log, placement, fromOffset, endOffset, heads.kept(), report)
-                .writeTo(out, heads.keptHeight());
+        return new Exporter(this, log, placement, fromOffset, endOffset, report)
+                .writeTo(out, provenHeight(log, report));
     }
 
     private interface Task {
@@ -120,26 +115,17 @@ public final class Auditor {
         }
     }
 
-    /** A lost branch is read too. Otherwise the f + 1 liars of a fork could hide it behind a recovery that they make up. */
-    private long heightToCompare(AuditedLog log, AuditReport report) {
-        StatedHeads heads = askForHeads(log, report);
-        for (int member : heads.membersOnALostBranch()) {
-            report.onProblem("In " + log.name() + ", " + nameOf(member) + " holds batches that recovery "
-                    + Objects.requireNonNull(heads.kept()).recovery() + " gave up.");
-        }
-        return heads.highest();
-    }
-
-    /** Only a quorum's answers show that nothing acknowledged lies above these heads. */
-    private StatedHeads askForHeads(AuditedLog log, AuditReport report) {
-        var heads = new StatedHeads(roster().group(log.group()));
+    /** The highest that any member proves. Only a quorum's answers show that nothing acknowledged lies above it. */
+    private long provenHeight(AuditedLog log, AuditReport report) {
+        long height = 0;
+        int answers = 0;
         String refusal = "no answer";
         for (int member : membersFor(log)) {
             try {
                 ToClient answer = await(log, member, id -> new ToNode.HeadProofQuery(id, log.partition()));
                 if (answer instanceof ToClient.HeadProof head) {
-                    verifyHead(log, head.proof());
-                    heads.add(member, head);
+                    height = Math.max(height, heightIn(log, head.proof()));
+                    answers += head.possiblyStale() ? 0 : 1;
                 } else if (answer instanceof ToClient.Failed failed) {
                     refusal = failed.problem().toString();
                 }
@@ -147,20 +133,20 @@ public final class Auditor {
                 onFlaw(log, member, flaw, report);
             }
         }
-        long answers = heads.current();
         if (answers < roster().group(log.group()).quorum()) {
             report.onProblem("In " + log.name() + ", only " + answers + " members say how far it has come (others: "
-                    + refusal + "), so it may go on beyond height " + heads.keptHeight() + ".");
+                    + refusal + "), so it may go on beyond height " + height + ".");
         }
-        return heads;
+        return height;
     }
 
-    private void verifyHead(AuditedLog log, @Nullable CertifiedHeader proof) throws MemberCopy.Flaw {
+    private long heightIn(AuditedLog log, @Nullable CertifiedHeader proof) throws MemberCopy.Flaw {
         try {
             if (proof != null) {
                 log.checkHolds(proof.header());
                 verifierOf(log).verify(proof);
             }
+            return proof == null ? 0 : proof.header().height();
         } catch (InvalidProofException e) {
             throw new MemberCopy.Flaw("claims a head that it cannot prove: " + e.getMessage(), false);
         }

@@ -47,7 +47,7 @@ final class CopyComparison {
     void run(long endHeight) throws InterruptedException {
         report.onPartition();
         var copies = new ArrayList<MemberCopy>();
-        auditor.membersFor(log).forEach(member -> copies.add(new MemberCopy(auditor, log, member, 0, null, null)));
+        auditor.membersFor(log).forEach(member -> copies.add(new MemberCopy(auditor, log, member, 0, null)));
         ChainAudit.Extent longest = null;
         long passed = 0;
         while (!copies.isEmpty()) {

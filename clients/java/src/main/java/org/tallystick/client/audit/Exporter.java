@@ -18,7 +18,6 @@ import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
-import org.tallystick.ledger.proof.KeptHead;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.trust.Provenance;
 import org.tallystick.ledger.wire.ToClient;
@@ -38,7 +37,6 @@ final class Exporter {
     private final PlacementProof placement;
     private final long fromOffset;
     private final long endOffset;
-    private final @Nullable KeptHead kept;
     private final AuditReport report;
 
     private @Nullable ExportWriter writer;
@@ -52,14 +50,12 @@ final class Exporter {
             PlacementProof placement,
             long fromOffset,
             long endOffset,
-            @Nullable KeptHead kept,
             AuditReport report) {
         this.auditor = auditor;
         this.log = log;
         this.placement = placement;
         this.fromOffset = fromOffset;
         this.endOffset = endOffset;
-        this.kept = kept;
         this.report = report;
         written = auditor.chainOf(log, null);
     }
@@ -92,7 +88,7 @@ final class Exporter {
         long start = soFar == null
                 ? Math.max(0, heightBefore(member, fromOffset, endHeight) - 1)
                 : soFar.last().height();
-        var copy = new MemberCopy(auditor, log, member, start, soFar == null ? null : soFar.last(), kept);
+        var copy = new MemberCopy(auditor, log, member, start, soFar == null ? null : soFar.last());
         // Only a guess, so that the last range need not go far past the end.
         long lastWanted = heightBefore(member, Math.max(0, endOffset - 1), endHeight) + 1;
         if (soFar == null) {

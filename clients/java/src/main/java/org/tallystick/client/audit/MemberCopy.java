@@ -11,8 +11,6 @@ import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
-import org.tallystick.ledger.proof.KeptHead;
-import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
@@ -38,24 +36,13 @@ final class MemberCopy {
 
     private final Auditor auditor;
     private final AuditedLog log;
-    private final @Nullable KeptHead kept;
     private ChainAudit chain;
     private long height;
     private long ranges;
     private @Nullable ChainHead trimPoint;
 
-    /**
-     * @param after the batch that it reads on from, if that is known
-     * @param kept if given, whatever that recovery gave up is a flaw
-     */
-    MemberCopy(
-            Auditor auditor,
-            AuditedLog log,
-            int member,
-            long height,
-            @Nullable ChainHead after,
-            @Nullable KeptHead kept) {
-        this.kept = kept;
+    /** @param after the batch that it reads on from, if that is known */
+    MemberCopy(Auditor auditor, AuditedLog log, int member, long height, @Nullable ChainHead after) {
         this.auditor = auditor;
         this.log = log;
         this.member = member;
@@ -97,10 +84,8 @@ final class MemberCopy {
             Flaw refusal;
             try {
                 if (answer instanceof ToClient.Fetched fetched && fetched.range() != null) {
-                    requireKept(fetched.range().certificate());
                     return take(fetched.range());
                 } else if (answer instanceof ToClient.Trimmed trimmed) {
-                    requireKept(trimmed.proof().batch().certificate());
                     jumpTo(trimmed.proof());
                     return null;
                 }
@@ -115,12 +100,6 @@ final class MemberCopy {
                 throw refusal;
             }
             Thread.sleep(RETRY_MILLIS);
-        }
-    }
-
-    private void requireKept(QuorumProof certificate) throws Flaw {
-        if (kept != null && kept.givesUp(certificate)) {
-            throw new Flaw("serves batches that recovery " + kept.recovery() + " gave up", false);
         }
     }
 
