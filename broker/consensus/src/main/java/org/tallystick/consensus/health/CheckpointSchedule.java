@@ -65,11 +65,15 @@ public final class CheckpointSchedule {
         times.abandonedAt = times.abandonedAt == Clock.NEVER ? env.now() : times.abandonedAt;
     }
 
-    private void wantIfAbandoned(Partition partition, PartitionTimes times) {
+    /**
+     * Views never fall along a log. So a lock below the head has a view that thieves of retired keys have named. Only a checkpoint of
+     * that view or a later one can anchor it, and until there is one this node cannot serve that batch (P5).
+     */
+    private void wantForItself(Partition partition, PartitionTimes times) {
         long lastMillis = partition.chain.lastCheckpointMillis();
-        if (times.abandonedAt != Clock.NEVER
-                && env.since(times.abandonedAt) > Timings.LONGEST_DELAY_MICROS
-                && times.wantedMillis <= lastMillis) {
+        boolean hasAbandoned =
+                times.abandonedAt != Clock.NEVER && env.since(times.abandonedAt) > Timings.LONGEST_DELAY_MICROS;
+        if ((hasAbandoned || partition.isLockedBelowItsHead()) && times.wantedMillis <= lastMillis) {
             // A liar may have dated the last one ahead.
             times.wantedMillis = Math.max(env.wallMillis(), lastMillis + 1);
         }
@@ -112,7 +116,7 @@ public final class CheckpointSchedule {
             cursor = (cursor + 1) % all.size();
             Partition partition = all.get(cursor);
             PartitionTimes times = timeout.timesOf(partition);
-            wantIfAbandoned(partition, times);
+            wantForItself(partition, times);
             boolean isDue = mayBeDue(partition, partitions.governanceHeightToPropose());
             boolean wasDue = times.checkpointDueSince != Clock.NEVER;
             if (isDue != wasDue) {
