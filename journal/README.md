@@ -320,6 +320,9 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-disks-20](bug-new-disks-20.md) | NEW-DISKS-20: an envelope that a recovery excuses hid a later vote from a restored disk |
 | [bug-new-disks-21](bug-new-disks-21.md) | NEW-DISKS-21: `sign` sent the only holders of a topic to an empty folder, where a supply would have saved it |
 | [bug-new-disks-22](bug-new-disks-22.md) | NEW-DISKS-22: a power cut while a history file was set aside deleted its segments |
+| [bug-new-disks-23](bug-new-disks-23.md) | NEW-DISKS-23: `sign` gave up a topic before it had asked for the other groups' copies of its creation |
+| [bug-new-disks-24](bug-new-disks-24.md) | NEW-DISKS-24: a history file that was set aside lost the segments after a missing one |
+| [bug-new-disks-25](bug-new-disks-25.md) | NEW-DISKS-25: a moment without file descriptors could end a node's reads of its history |
 | [bug-new-gateway-1](bug-new-gateway-1.md) | NEW-GATEWAY-1: batches that a recovery had lost could reach a Kafka consumer unmarked |
 | [bug-new-gateway-2](bug-new-gateway-2.md) | NEW-GATEWAY-2: after a restart, a retry with new timestamps is not recognised if the app may not read the topic |
 | [bug-new-kafka-1](bug-new-kafka-1.md) | NEW-KAFKA-1: a renumbered batch could still be logged twice, in three ways |
@@ -364,7 +367,9 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-progress-11](bug-new-progress-11.md) | NEW-PROGRESS-11: with links cut, the p99 is about 15 ms higher than before the fixes, and misses its target |
 | [bug-new-progress-12](bug-new-progress-12.md) | NEW-PROGRESS-12: a member that had missed a view change accused the former leader |
 | [bug-new-progress-13](bug-new-progress-13.md) | NEW-PROGRESS-13: a liar could have a leader accused over a slice that it had inherited |
-| [bug-new-progress-14](bug-new-progress-14.md) | NEW-PROGRESS-14: an honest member still accuses another in about one run of a thousand |
+| [bug-new-progress-14](bug-new-progress-14.md) | NEW-PROGRESS-14: liars could have a leader accused by keeping a new topic from it |
+| [bug-new-progress-15](bug-new-progress-15.md) | NEW-PROGRESS-15: where rounds are slow, a flood of two liars gets an honest leader accused |
+| [bug-new-progress-20](bug-new-progress-20.md) | NEW-PROGRESS-20: a large survey was sent again and again, and pushed out the votes behind it |
 | [bug-new-publishing-1](bug-new-publishing-1.md) | NEW-PUBLISHING-1: two governance commands of one client could share a slice |
 | [bug-new-sim-1](bug-new-sim-1.md) | NEW-SIM-1: a recovery did not excuse a node whose clock had been ahead |
 | [bug-new-sim-2](bug-new-sim-2.md) | NEW-SIM-2: recoveries could trim the governance log, and every empty node then crashed |
@@ -376,8 +381,9 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-sim-8](bug-new-sim-8.md) | NEW-SIM-8: a lost position passed unnoticed where the new log was trimmed at its offset |
 | [bug-new-sim-9](bug-new-sim-9.md) | NEW-SIM-9: a member that held a lost topic was told to supply it, and could never sign |
 | [bug-new-sim-10](bug-new-sim-10.md) | NEW-SIM-10: a member whose head had been certified twice could not sign a recovery |
-| [bug-new-sim-11](bug-new-sim-11.md) | NEW-SIM-11: questions that wait through a long outage keep a node busy |
-| [bug-new-sim-12](bug-new-sim-12.md) | NEW-SIM-12: a node refused a recovery while the roster was changing |
+| [bug-new-sim-11](bug-new-sim-11.md) | NEW-SIM-11: a node polled its log for every question that waited for a certificate |
+| [bug-new-sim-12](bug-new-sim-12.md) | NEW-SIM-12: a node with an old roster refused a recovery, and did not say why |
+| [bug-new-sim-13](bug-new-sim-13.md) | NEW-SIM-13: after a loss, a dead process's slice could be logged behind its successor's messages |
 | [bug-ops-1](bug-ops-1.md) | OPS-1: one member's apps could run a node out of memory by pinging and not reading |
 | [bug-ops-3](bug-ops-3.md) | OPS-3: `tally subscribe --group` skipped messages, and exited 0 |
 | [bug-ops-7](bug-ops-7.md) | OPS-7: "Too few members answered" just after a topic was created |
