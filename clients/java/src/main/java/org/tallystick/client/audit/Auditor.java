@@ -58,6 +58,9 @@ public final class Auditor {
     /** What f + 1 members say that the last recovery kept. A lost batch keeps its certificate. */
     private final Map<AuditedLog, KeptHead> keptByLog = new ConcurrentHashMap<>();
 
+    /** By log and member, the height of a head that the recovery is said to have given up. */
+    private final Map<AuditedLog, Map<Integer, Long>> lostHeights = new ConcurrentHashMap<>();
+
     public Auditor(Supplier<Roster> rosters, MemberQueries memberQueries) {
         this(rosters, memberQueries, System::nanoTime);
     }
@@ -172,6 +175,9 @@ public final class Auditor {
                 }
             } catch (MemberCopy.Flaw flaw) {
                 onFlaw(log, head.getKey(), flaw, report);
+                lostHeights
+                        .computeIfAbsent(log, any -> new ConcurrentHashMap<>())
+                        .put(head.getKey(), head.getValue().header().height());
             }
         }
         return height;
@@ -185,6 +191,11 @@ public final class Auditor {
         } catch (InvalidProofException e) {
             throw new MemberCopy.Flaw("claims a head that it cannot prove: " + e.getMessage(), false);
         }
+    }
+
+    /** 0 unless that member has shown a lost head. */
+    long lostHeightOf(AuditedLog log, int member) {
+        return lostHeights.getOrDefault(log, Map.of()).getOrDefault(member, 0L);
     }
 
     void requireNotLost(AuditedLog log, QuorumProof certificate) throws MemberCopy.Flaw {

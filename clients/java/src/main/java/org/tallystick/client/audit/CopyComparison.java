@@ -55,11 +55,13 @@ final class CopyComparison {
             ahead.headMap(hindmost.height(), true).clear();
             report.advance(Math.min(hindmost.height(), endHeight) - passed);
             passed = Math.min(hindmost.height(), endHeight);
-            if (hindmost.height() >= endHeight
-                    || isDroppedForTrickling(hindmost, copies)
-                    || !readOn(hindmost, endHeight)) {
+            // A lost branch is read too, or the f + 1 liars of a fork could hide it behind a recovery that they make
+            // up.
+            long lostHeight = auditor.lostHeightOf(log, hindmost.member);
+            long ownEnd = lostHeight > 0 ? lostHeight : endHeight;
+            if (hindmost.height() >= ownEnd || isDroppedForTrickling(hindmost, copies) || !readOn(hindmost, ownEnd)) {
                 copies.remove(hindmost);
-                ChainAudit.Extent extent = hindmost.extent();
+                ChainAudit.Extent extent = lostHeight > 0 ? null : hindmost.extent();
                 longest =
                         longest == null || (extent != null && extent.records() > longest.records()) ? extent : longest;
             }

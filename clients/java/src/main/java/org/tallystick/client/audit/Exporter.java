@@ -110,6 +110,7 @@ final class Exporter {
                     throw new MemberCopy.Flaw(
                             "skips offset " + fromOffset + " without proof that it has expired", false);
                 }
+                auditor.requireNotLost(log, range.certificate());
                 write(range, out);
                 isDone =
                         range.last().header().nextOffset() >= endOffset && !auditor.mayBeLost(log, range.certificate());

@@ -103,13 +103,12 @@ final class MemberCopy {
         }
     }
 
-    private CertifiedRange take(CertifiedRange range) throws InvalidProofException, Flaw {
+    private CertifiedRange take(CertifiedRange range) throws InvalidProofException {
         check(
                 range.first().height() == height + 1,
                 ChainAudit.placeOf(range.first().header()) + " comes where height " + (height + 1) + " should");
         log.checkHolds(range.first().header());
         requireKeysInUse(range);
-        auditor.requireNotLost(log, range.certificate());
         chain.add(range);
         ranges++;
         height = range.last().height();

@@ -20,6 +20,7 @@ import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.KeptHead;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
@@ -96,5 +97,22 @@ class ExportAfterALossTest {
 
         assertThat(report.summary().problems()).singleElement().asString().contains("member-0", "recovery 1 gave up");
         assertThat(report.summary().records()).isEqualTo(1);
+    }
+
+    @Test
+    void anAuditStillComparesTheBranchThatIsSaidToBeLost() throws InterruptedException {
+        lose(1);
+        exchange.write(FIRST_ID, "new");
+        var madeUp = new KeptHead(
+                2, List.of(exchange.log.of(FIRST_ID).get(0).certificate().leaf()));
+        for (ScriptedNode liar : exchange.nodes.subList(1, 4)) {
+            liar.says = message -> message instanceof ToClient.HeadProof real && real.partition() == FIRST_ID
+                    ? new ToClient.HeadProof(real.id(), FIRST_ID, real.proof(), madeUp)
+                    : message;
+        }
+
+        auditor.compare(List.of(LOG), report);
+
+        assertThat(report.summary().problems()).anyMatch(problem -> problem.contains("is certified twice"));
     }
 }
