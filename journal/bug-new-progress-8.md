@@ -12,4 +12,9 @@ But honest leaders abandon batches too, at each change of view while votes are l
 The likely reason is that a new leader proposes records before a checkpoint, so the refused batch keeps out the certificate that would end the charge. That is worse than the bug, so the rule was taken out.
 Not tried: letting one batch at a time through a full account, which would still leave the liars some hundreds of MiB.
 
+**A second attempt that failed.** A replica took no prepared lock with a slice of a member that is past the voters' margin, until more than f leaders in a row had failed there. It must take one in the end, since an honest member may hold it.
+The test then had 130 MiB logged in place of 150, and passed. But liars who showed their last 30 locks at once, just below the margin, had all 150 logged as before.
+And liars who showed twelve locks to one honest member, and then withheld their votes, held up those partitions' honest messages for 4.5 s in place of 1.4. In that run a lowered limit stood in for the full share.
+So the rule would have narrowed the overrun without ending it, at a price in P8 that liars choose, and it was taken out. To end it, every voter would have to count what any f + 1 have prepared and let go of, which no message tells them.
+
 **Tests.** `SavedUpLocksTest#norDoTheLastMinutesLocksOverrunAShare`, and `#publishingResumesSoonAfterHonestLeadersHaveAbandonedManyBatches`, which any fix must keep passing.

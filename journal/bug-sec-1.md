@@ -17,4 +17,4 @@ is left out.
 
 **Second reading.** With four threads and no joining of lookups, `ResolverTest` fails. A search found no other lookup of another member's host in a running node or client.
 
-**Without the fix.** With the old four threads and their queue put back, `SilentNameServersTest` failed: the restarted node stayed cut off.
+**Without the fix.** With the old four threads and their queue put back, `SilentNameServersTest` failed: the restarted node stayed cut off. With four threads and no joining, but the last address still kept, it passed once.

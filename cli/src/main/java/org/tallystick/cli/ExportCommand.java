@@ -27,6 +27,8 @@ import picocli.CommandLine.Parameters;
         name = "export",
         description = "Write a stretch of a partition to one file, with the proofs that `tally audit` checks offline.")
 final class ExportCommand implements Callable<Integer> {
+    private static final String TRY_AGAIN = "Check `tally status`, then export again.";
+
     @Mixin
     private ProfileOptions profile = new ProfileOptions();
 
@@ -75,18 +77,19 @@ final class ExportCommand implements Callable<Integer> {
             var log = AuditedLog.of(found, index);
             PlacementProof placement =
                     client.placementOf(new TopicPartition(topic, index)).join();
-            ChainAudit.Extent extent = export(client, log, placement, first, last + 1);
+            var report = new AuditReport();
+            ChainAudit.Extent extent = export(client, log, placement, first, last + 1, report);
             requireConsent(extent, first, last);
             System.out.println("Wrote " + out + ", from " + log.name() + ".\n"
                     + VerdictText.describe(
                             new FileVerdict.OfExport(placement.placement(), extent, extent.isConclusive())));
-            return isAllThatWasAsked(extent) ? 0 : 1;
+            return isAllThatWasAsked(extent, report.isConfirmed()) ? 0 : 1;
         }
     }
 
-    private ChainAudit.Extent export(TallyClient client, AuditedLog log, PlacementProof placement, long first, long end)
+    private ChainAudit.Extent export(
+            TallyClient client, AuditedLog log, PlacementProof placement, long first, long end, AuditReport report)
             throws IOException, InterruptedException {
-        var report = new AuditReport();
         ChainAudit.Extent extent = null;
         OutputStream file = Files.newOutputStream(out, StandardOpenOption.CREATE_NEW);
         try (var buffered = new BufferedOutputStream(file);
@@ -100,7 +103,11 @@ final class ExportCommand implements Callable<Integer> {
         }
         if (extent == null) {
             throw new CommandException(
-                    "Nothing was written: " + log.name() + " has not reached these offsets, or they have expired.");
+                    report.isConfirmed()
+                            ? "Nothing was written: " + log.name()
+                                    + " has not reached these offsets, or they have expired."
+                            : "Nothing was written. No quorum confirmed what " + log.name()
+                                    + " holds, so it may have these offsets all the same. " + TRY_AGAIN);
         }
         return extent;
     }
@@ -123,16 +130,20 @@ final class ExportCommand implements Callable<Integer> {
         }
     }
 
-    private boolean isAllThatWasAsked(ChainAudit.Extent extent) {
+    private boolean isAllThatWasAsked(ChainAudit.Extent extent, boolean isConfirmed) {
         boolean lacksStart = from != null && extent.first().firstOffset() > from;
         boolean lacksEnd = to != null && extent.last().nextOffset() <= to;
         if (lacksStart) {
             System.err.println(
                     "tally: The offsets below " + extent.first().firstOffset() + " have expired, and are not in it.");
         }
-        if (lacksEnd) {
+        if (!isConfirmed) {
+            System.err.println(
+                    "tally: No quorum confirmed what the log holds, so the file may lack acknowledged messages,"
+                            + " or hold some that a recovery has given up. " + TRY_AGAIN);
+        } else if (lacksEnd) {
             System.err.println("tally: The log has not reached offset " + to + ", so the file ends earlier.");
         }
-        return !lacksStart && !lacksEnd;
+        return isConfirmed && !lacksStart && !lacksEnd;
     }
 }

@@ -33,7 +33,14 @@ final class MaintenanceText {
     /** What an operator should know, each as the rest of a sentence about the node. */
     static List<String> remarks(NodeStatus status) {
         var remarks = new ArrayList<String>();
-        if (status.standing() == Standing.CATCHING_UP
+        long lost = count(status, "partitions.on-lost-branch");
+        if (lost > 0) {
+            remarks.add(String.format(
+                    Locale.ROOT,
+                    "holds batches that a recovery gave up, in %,d of its partitions, and will never vote there. Its operator"
+                            + " stops it, keeps its data folder as the only copy of those, and starts it with an empty one.",
+                    lost));
+        } else if (status.standing() == Standing.CATCHING_UP
                 || (status.standing() == Standing.CURRENT && status.abstaining() > 0)) {
             remarks.add(String.format(
                     Locale.ROOT,

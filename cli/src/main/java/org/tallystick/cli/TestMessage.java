@@ -2,6 +2,7 @@ package org.tallystick.cli;
 
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -11,9 +12,9 @@ import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
-import org.tallystick.client.model.TopicCreation;
 import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.AppSet;
+import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Retention;
@@ -37,6 +38,7 @@ final class TestMessage {
         String name = member + ".status-" + groups;
         try {
             Topic topic = foundOrCreated(client, name, AppSet.of(member), groups);
+            name = topic.name();
             if (!topic.groups().contains(group)) {
                 throw notAcknowledged(group, name + " has no partition there.");
             }
@@ -58,12 +60,35 @@ final class TestMessage {
     }
 
     private static Topic foundOrCreated(TallyClient client, String name, AppSet own, int groups) {
-        var creation = new CreateTopic(name, groups, RETENTION, false, groups, new Access(own, own));
+        Optional<Topic> usual = found(client, name);
+        if (usual.isPresent()) {
+            return usual.get();
+        }
+        String usable = client.governance()
+                .read(catalog -> firstNotDeleted(catalog, name))
+                .join()
+                .value();
+        var creation = new CreateTopic(usable, groups, RETENTION, false, groups, new Access(own, own));
+        return found(client, usable)
+                .orElseGet(() -> client.createTopic(creation).join().topic());
+    }
+
+    private static Optional<Topic> found(TallyClient client, String name) {
         return client.topic(name)
+                .thenApply(Optional::of)
                 .exceptionallyCompose(error -> is(Failure.NO_SUCH_TOPIC, error)
-                        ? client.createTopic(creation).thenApply(TopicCreation::topic)
+                        ? CompletableFuture.completedFuture(Optional.empty())
                         : CompletableFuture.failedFuture(error))
                 .join();
+    }
+
+    /** The name of a deleted topic can never be used again. */
+    private static String firstNotDeleted(Catalog catalog, String usual) {
+        String name = usual;
+        for (int next = 2; catalog.everCreated(name).filter(Topic::isDeleted).isPresent(); next++) {
+            name = usual + "-" + next;
+        }
+        return name;
     }
 
     private static boolean is(Failure failure, Throwable error) {

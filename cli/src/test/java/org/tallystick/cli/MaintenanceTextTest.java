@@ -27,20 +27,22 @@ class MaintenanceTextTest {
         assertThat(MaintenanceText.standing(status(Standing.CUT_OFF, 3))).isEqualTo("cut off");
     }
 
+    @Test
+    void oneOnALostBranchIsNotSaidToBeRebuilding() {
+        NodeStatus lost = status(Standing.CURRENT, 2, Map.of("partitions.on-lost-branch", 2L));
+
+        assertThat(MaintenanceText.remarks(lost))
+                .singleElement()
+                .asString()
+                .contains("a recovery gave up", "empty one")
+                .doesNotContain("rebuilding");
+    }
+
     private static NodeStatus status(Standing standing, long farBehind) {
-        return new NodeStatus(
-                standing,
-                9,
-                0,
-                0,
-                7,
-                0,
-                0,
-                0,
-                0,
-                List.of(),
-                List.of(),
-                Map.of("partitions.far-behind", farBehind),
-                Map.of());
+        return status(standing, 0, Map.of("partitions.far-behind", farBehind));
+    }
+
+    private static NodeStatus status(Standing standing, int abstaining, Map<String, Long> counters) {
+        return new NodeStatus(standing, 9, abstaining, 0, 7, 0, 0, 0, 0, List.of(), List.of(), counters, Map.of());
     }
 }

@@ -526,6 +526,13 @@ public final class Replica {
         return lag.partitionsFarBehind();
     }
 
+    /** In how many partitions it holds batches that a recovery gave up. It votes there again only from an empty folder. */
+    public long partitionsOnALostBranch() {
+        return partitions.all().stream()
+                .filter(partition -> !partition.maySpeak() && partition.holdsLostBatches())
+                .count();
+    }
+
     /** The size of the ranges that it has taken from peers in catching up, since this start. */
     public long bytesFetched() {
         return catchUp.bytesFetched();

@@ -643,7 +643,7 @@ public final class Partition {
     }
 
     /** True if a recovery gave up its certified head. It must never vote again, or it would help that branch to grow. */
-    boolean holdsLostBatches() {
+    public boolean holdsLostBatches() {
         return recovery().basesAfter(id, lockView).stream()
                 .anyMatch(base ->
                         base.leavesOut(certifiedHeight(), chain.certified().hash()));

@@ -48,6 +48,7 @@ public final class HealthSampler {
     private final BooleanSupplier isLeaving;
     private final MeterRegistry meters;
     private volatile Sample last;
+    private volatile long partitionsOnALostBranch;
 
     public HealthSampler(
             Seat seat,
@@ -88,6 +89,8 @@ public final class HealthSampler {
         Gauge.builder("leaders.borrowed", () -> last.leaders.borrowedPartitions())
                 .register(meters);
         Gauge.builder("partitions.far-behind", () -> last.partitionsFarBehind).register(meters);
+        Gauge.builder("partitions.on-lost-branch", () -> partitionsOnALostBranch)
+                .register(meters);
         Gauge.builder("recovery.awaited", () -> last.awaitedRecovery).register(meters);
         Gauge.builder("recovery.unlogged", () -> last.unloggedRecovery).register(meters);
         TimeGauge.builder("clock", System::currentTimeMillis, TimeUnit.MILLISECONDS)
@@ -181,6 +184,9 @@ public final class HealthSampler {
         if (halt.isPresent()) {
             return halt.map(why -> "Its group is halted. " + why);
         }
+        if (partitionsOnALostBranch > 0) {
+            return Optional.of("It holds batches that a recovery gave up, and must start again from an empty folder.");
+        }
         if (status.abstaining() > 0) {
             return Optional.of("It does not vote yet in " + status.abstaining() + " of its partitions.");
         }
@@ -204,6 +210,7 @@ public final class HealthSampler {
     private void look(Replica replica) {
         List<MemberConduct> conduct =
                 IntStream.range(0, members).mapToObj(replica::conduct).toList();
+        partitionsOnALostBranch = replica.partitionsOnALostBranch();
         keep(new Sample(
                 System.nanoTime(),
                 replica.status(),

@@ -55,7 +55,7 @@ public final class Auditor {
     private final Set<Node> late = ConcurrentHashMap.newKeySet();
     private final Map<Node, String> silent = new ConcurrentHashMap<>();
 
-    /** What f + 1 members say that the last recovery kept. A lost batch keeps its certificate. */
+    /** What enough members say that the last recovery kept. A lost batch keeps its certificate. */
     private final Map<AuditedLog, KeptHead> keptByLog = new ConcurrentHashMap<>();
 
     /** By log and member, the height of a head that the recovery is said to have given up. */
@@ -75,7 +75,11 @@ public final class Auditor {
     /** Checks that every member holds the same logs, as far as any of them could prove when the audit began. */
     public void compare(List<AuditedLog> logs, AuditReport report) throws InterruptedException {
         var ends = new ConcurrentHashMap<AuditedLog, Long>();
-        forEach(logs, log -> ends.put(log, provenHeight(log, report)));
+        // A fork takes more than f liars, who could make up a recovery that leaves nothing to be read.
+        forEach(
+                logs,
+                log -> ends.put(
+                        log, provenHeight(log, roster().group(log.group()).quorum() - 1, report)));
         ends.values().forEach(report::expect);
         forEach(logs, log -> new CopyComparison(this, log, report).run(Objects.requireNonNull(ends.get(log))));
         silent.forEach((node, why) -> report.onProblem(nameOf(node.member()) + " in group " + node.group()
@@ -99,7 +103,7 @@ public final class Auditor {
             AuditReport report)
             throws IOException, InterruptedException {
         return new Exporter(this, log, placement, fromOffset, endOffset, report)
-                .writeTo(out, provenHeight(log, report));
+                .writeTo(out, provenHeight(log, roster().group(log.group()).maxFaulty(), report));
     }
 
     private interface Task {
@@ -128,10 +132,12 @@ public final class Auditor {
     /**
      * The highest that any member proves, and that no recovery has given up. Only a quorum's answers show that nothing acknowledged
      * lies above it, and that there has been no further recovery.
+     *
+     * @param maxLiars what a recovery kept is believed only from more members than this
      */
-    private long provenHeight(AuditedLog log, AuditReport report) {
+    private long provenHeight(AuditedLog log, int maxLiars, AuditReport report) {
         var group = roster().group(log.group());
-        var witnesses = new RecoveryWitnesses(group.maxFaulty());
+        var witnesses = new RecoveryWitnesses(maxLiars);
         var heads = new TreeMap<Integer, CertifiedHeader>();
         int answers = 0;
         String refusal = "no answer";
@@ -156,11 +162,12 @@ public final class Auditor {
         }
         long height = highestKept(log, heads, report);
         if (answers < group.quorum()) {
-            report.onProblem("In " + log.name() + ", only " + answers + " members say how far it has come (others: "
+            report.onUnconfirmed("In " + log.name() + ", only " + answers + " members say how far it has come (others: "
                     + refusal + "), so it may go on beyond height " + height + ".");
         } else if (answers - witnesses.dissenters() < group.quorum()) {
-            report.onProblem("In " + log.name() + ", the members do not agree on the last recovery, so batches that it"
-                    + " gave up may pass for the log. Try again once they have all enacted it.");
+            report.onUnconfirmed(
+                    "In " + log.name() + ", the members do not agree on the last recovery, so batches that it"
+                            + " gave up may pass for the log. Try again once they have all enacted it.");
         }
         return height;
     }

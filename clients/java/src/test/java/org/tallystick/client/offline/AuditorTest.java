@@ -25,6 +25,8 @@ import org.tallystick.ledger.log.Snapshot;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.KeptHead;
+import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.wire.QueryError;
 import org.tallystick.ledger.wire.ToClient;
@@ -114,6 +116,28 @@ class AuditorTest {
                 .singleElement()
                 .asString()
                 .contains("height 5 (offset 4) is certified twice", "differ at offset 4");
+        assertThat(report.summary().cases())
+                .extracting(ProvenOffence::names)
+                .containsExactly("customs, south-port, shipping-line");
+    }
+
+    /** A fork takes more than f liars, so their word on a recovery must not keep the audit from reading either branch. */
+    @Test
+    void alsoIfItsMakersSayThatARecoveryHasLeftBothBranchesInDoubt() throws InterruptedException {
+        Batch rival = proofFactory.batch(truth.get(4).last().head(), "rival");
+        var branch = new CertifiedRange(List.of(rival), proofFactory.votes(Phase.ATTEST, 1, rival, 0, 1, 2, 3, 5));
+        copies.put(5, Stream.concat(truth.stream().limit(5), Stream.of(branch)).toList());
+        var madeUp = new KeptHead(
+                1, List.of(new Leaf(ProofFactory.PARTITION, 1, 7, rival.header().parent())), List.of(6));
+        for (int liar : List.of(0, 2, 3)) {
+            lies.put(
+                    liar,
+                    answer -> answer instanceof ToClient.HeadProof head
+                            ? new ToClient.HeadProof(0, ProofFactory.PARTITION, head.proof(), madeUp)
+                            : answer);
+        }
+
+        assertThat(problems()).anyMatch(problem -> problem.contains("certified twice"));
         assertThat(report.summary().cases())
                 .extracting(ProvenOffence::names)
                 .containsExactly("customs, south-port, shipping-line");

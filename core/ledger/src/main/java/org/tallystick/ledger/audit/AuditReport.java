@@ -20,6 +20,7 @@ public final class AuditReport {
     private long records;
     private long unsignedRecords;
     private long inconclusiveLogs;
+    private boolean isConfirmed = true;
 
     /** In any unit, such as bytes or heights. */
     public synchronized void expect(long more) {
@@ -57,6 +58,17 @@ public final class AuditReport {
         if (problemCount++ < MAX_LISTED_PROBLEMS) {
             problems.add(problem);
         }
+    }
+
+    /** For the problem that no quorum has said where a log ends, or which of its branches a recovery has kept. */
+    public synchronized void onUnconfirmed(String problem) {
+        isConfirmed = false;
+        onProblem(problem);
+    }
+
+    /** False after {@link #onUnconfirmed}. What was read is certified, but may be neither all of the log nor still in it. */
+    public synchronized boolean isConfirmed() {
+        return isConfirmed;
     }
 
     public synchronized void onEvidence(ProvenOffence found) {

@@ -126,6 +126,16 @@ public final class ProvenCheckpoint implements Inquiry {
         return proof.batch().header().height();
     }
 
+    /** A position does not say in which recovery it was certified, so one beyond what was kept may be of either log. */
+    private String unlessLost(Position position) {
+        KeptHead kept = witnesses.agreed();
+        return kept != null
+                        && kept.givesUp(
+                                0, position.batch().height(), position.batch().hash())
+                ? ", unless recovery " + kept.recovery() + " has given that batch up"
+                : "";
+    }
+
     /** Completes with the proof, or fails with the reason why the members' answers hold none. */
     public void conclude(Position position, int answers, CompletableFuture<ExtensionProof> result) {
         long height = position.batch().height();
@@ -147,7 +157,8 @@ public final class ProvenCheckpoint implements Inquiry {
         } else if (answers >= trusted.members.quorum()
                 && (newest == null || newest.checkpoint().here().height() < height)) {
             result.completeExceptionally(new ClientException(
-                    Failure.NO_CHECKPOINT_YET, "No checkpoint covers " + where + " yet. One is due within a minute."));
+                    Failure.NO_CHECKPOINT_YET,
+                    "No checkpoint covers " + where + " yet. One is due within a minute" + unlessLost(position) + "."));
         } else {
             result.completeExceptionally(new ClientException(
                     Failure.UNAVAILABLE,

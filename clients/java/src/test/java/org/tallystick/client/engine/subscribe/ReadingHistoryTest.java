@@ -183,6 +183,14 @@ class ReadingHistoryTest {
     }
 
     @Test
+    void noCheckpointIsPromisedForAPositionThatARecoveryMayHaveLost() {
+        exchange.log.recover(FIRST_ID, 1);
+
+        assertThat(exchange.failureOf(exchange.app().engine.proveExtension(positions.get(3))))
+                .hasMessageContaining("unless recovery 1 has given");
+    }
+
+    @Test
     void aLaterCheckpointIsProvedToExtendASavedPosition() throws InvalidProofException {
         ClientEngine client = exchange.app().engine;
         assertThat(exchange.failureOf(client.proveExtension(positions.get(3))).failure())
