@@ -205,6 +205,11 @@ public final class Archive {
                 .toList();
     }
 
+    /** The greatest height between these two at which a block ends, or else {@code above}. */
+    public long lastEndBetween(int partition, long above, long below) throws IOException {
+        return index.lastEndBetween(partition, above, below);
+    }
+
     /**
      * The blocks that a reader is about to want, as far as the index has them without a gap, from one look at it. Each lies
      * in another file, so the disk is asked for them all at once.

@@ -100,6 +100,21 @@ final class ArchiveIndex {
         return found;
     }
 
+    /** The greatest height between these two at which a block ends, or else {@code above}. Keys can only be scanned upwards, so it bisects. */
+    long lastEndBetween(int partition, long above, long below) throws IOException {
+        long low = above;
+        for (long high = below; high - low > 1; ) {
+            long middle = (low + high) >>> 1;
+            byte[] limit = blockKey(partition, high, Long.MAX_VALUE);
+            boolean endsFromMiddleOn = ceiling(blockKey(partition, middle, Long.MAX_VALUE))
+                    .filter(entry -> Arrays.compareUnsigned(entry.key(), limit) < 0)
+                    .isPresent();
+            low = endsFromMiddleOn ? middle : low;
+            high = endsFromMiddleOn ? high : middle;
+        }
+        return low;
+    }
+
     /** Blocks that follow one another, from the one that holds a height until they reach the other, or have this many bytes. */
     List<BlockEntry> run(int partition, long fromHeight, long toHeight, long bytes, Predicate<BlockEntry> isUsable)
             throws IOException {

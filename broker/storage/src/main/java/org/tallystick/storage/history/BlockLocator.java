@@ -70,15 +70,27 @@ public final class BlockLocator {
         if (height <= start) {
             throw new TrimmedException();
         }
-        // Without a block's start, a repair at the trim point needs the peer's LogStart, which comes if we ask from
-        // below.
         long after = followsGoodData
                 ? height - 1
-                : failed != null ? failed.firstHeight() - 1 : Math.max(0, height - (height == start + 1 ? 2 : 1));
+                : failed != null ? failed.firstHeight() - 1 : beforeHole(partition, start, height);
         if (damage.size() < MAX_KNOWN_DAMAGE) {
             damage.merge(new Height(partition, after), failed == null ? height : failed.lastHeight(), Math::max);
         }
         throw damaged(partition, height, problem);
+    }
+
+    /**
+     * A repair needs the state before its range, and where the index has no block, only the last block below has one. At the trim
+     * point it takes the peer's LogStart, which comes if we ask from below.
+     */
+    private long beforeHole(int partition, long start, long height) {
+        long end;
+        try {
+            end = archive.lastEndBetween(partition, start, height);
+        } catch (IOException e) {
+            end = height - 1;
+        }
+        return end == start ? Math.max(0, start - 1) : end;
     }
 
     List<Block> holding(int partition, long height, int copies) throws IOException {
