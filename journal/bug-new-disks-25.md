@@ -9,4 +9,7 @@ That node then stopped anyway, since it had a file to make. In a test, a process
 
 **Test.** `OutOfDescriptorsTest`, which failed before the fix.
 
+**What held in that run.** The node stopped in 13 of the 14 rounds, and said why. After those, a restore from a copy without hard links and a kill of all four nodes, every member had all 31,149 messages once.
+A read that cannot open its file is reported as damage, with the true reason beside it, and the node asks for a copy. That loses nothing, and was left.
+
 **Cost.** Such a node reads old history without the hint until its next start.
