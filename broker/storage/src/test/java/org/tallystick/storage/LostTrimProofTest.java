@@ -65,7 +65,8 @@ class LostTrimProofTest {
         store.run(List.of(jump)).close();
 
         try (Store restarted = store.start()) {
-            LogSummary summary = restarted.recovered().partitions().getLast().summary();
+            LogSummary summary = Objects.requireNonNull(
+                    restarted.recovered().partitions().getLast().summary());
             assertThat(LogSummary.read(new ByteReader(summary.encode())).lacksMarks())
                     .isTrue();
             summary.add(trimAfter(mark, 1000));
