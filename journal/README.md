@@ -330,6 +330,7 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-disks-23](bug-new-disks-23.md) | NEW-DISKS-23: `sign` gave up a topic before it had asked for the other groups' copies of its creation |
 | [bug-new-disks-24](bug-new-disks-24.md) | NEW-DISKS-24: a history file that was set aside lost the segments after a missing one |
 | [bug-new-disks-25](bug-new-disks-25.md) | NEW-DISKS-25: a moment without file descriptors could end a node's reads of its history |
+| [bug-new-disks-26](bug-new-disks-26.md) | NEW-DISKS-26: the repair of a hole that the index did not know went back one batch at a time |
 | [bug-new-gateway-1](bug-new-gateway-1.md) | NEW-GATEWAY-1: batches that a recovery had lost could reach a Kafka consumer unmarked |
 | [bug-new-gateway-2](bug-new-gateway-2.md) | NEW-GATEWAY-2: after a restart, a retry with new timestamps is not recognised if the app may not read the topic |
 | [bug-new-kafka-1](bug-new-kafka-1.md) | NEW-KAFKA-1: a renumbered batch could still be logged twice, in three ways |
@@ -367,6 +368,10 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-operator-5](bug-new-operator-5.md) | NEW-OPERATOR-5: a node that was far behind was shown as current |
 | [bug-new-operator-6](bug-new-operator-6.md) | NEW-OPERATOR-6: `poll` told of only 64 partitions that had stopped |
 | [bug-new-operator-7](bug-new-operator-7.md) | NEW-OPERATOR-7: an app that may not read a topic was told that too few members had answered |
+| [bug-new-operator-9](bug-new-operator-9.md) | NEW-OPERATOR-9: without a quorum, `tally export` denied an acknowledged message, and exited 0 for a file that lacked it |
+| [bug-new-operator-10](bug-new-operator-10.md) | NEW-OPERATOR-10: once its topic had been deleted, `tally status` failed for good whenever a node was down |
+| [bug-new-operator-11](bug-new-operator-11.md) | NEW-OPERATOR-11: the makers of a fork could have an audit read nothing, and report no problem |
+| [bug-new-operator-12](bug-new-operator-12.md) | NEW-OPERATOR-12: a node on a lost branch was said to be rebuilding |
 | [bug-new-progress-1](bug-new-progress-1.md) | NEW-PROGRESS-1: a leader with a slow line kept its partitions for good |
 | [bug-new-progress-2](bug-new-progress-2.md) | NEW-PROGRESS-2: one liar could push records out of a topic with a size limit, with no right to publish there |
 | [bug-new-progress-3](bug-new-progress-3.md) | NEW-PROGRESS-3: one app could stretch honest nodes' timeouts to seconds |
