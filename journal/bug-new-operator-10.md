@@ -6,6 +6,6 @@
 
 **Fix.** It then goes to the first of `MEMBER.status-N-2`, `MEMBER.status-N-3` and so on that has not been deleted.
 
-**Test.** `CommandsWithMembersDownTest#statusSucceedsThoughTheTopicOfItsTestMessageHasBeenDeleted`, on real processes.
+**Test.** `CommandsWithMembersDownTest#statusSucceedsThoughTheTopicOfItsTestMessageHasBeenDeleted`, on real processes. It failed before the fix.
 
 **Cost.** One more read of the governance log when the usual topic does not exist.

@@ -7,6 +7,6 @@ and one of its offset said that the log had not reached it. Both had warned that
 
 **Fix.** The report also says whether a quorum confirmed the log's end and its last recovery. If none did, the command keeps whatever it could write (P5), says that, and exits 1.
 
-**Test.** `CommandsWithMembersDownTest#anExportWithoutAQuorumDeniesNoAcknowledgedMessage`, on real processes.
+**Test.** `CommandsWithMembersDownTest#anExportWithoutAQuorumDeniesNoAcknowledgedMessage`, on real processes. It failed before the fix.
 
 **Cost.** An export without a quorum, or with `--only-member`, exits 1 even if it has all the offsets that were asked for, since a recovery may have given those up.

@@ -34,7 +34,12 @@ final class MaintenanceText {
     static List<String> remarks(NodeStatus status) {
         var remarks = new ArrayList<String>();
         long lost = count(status, "partitions.on-lost-branch");
-        if (lost > 0) {
+        long awaited = count(status, "recovery.awaited");
+        if (awaited > 0) {
+            remarks.add(
+                    "has reported for recovery " + awaited
+                            + ", and takes no part until its operator runs `tally recover enact`. See docs/guides/recovery.md.");
+        } else if (lost > 0) {
             remarks.add(String.format(
                     Locale.ROOT,
                     "holds batches that a recovery gave up, in %,d of its partitions, and will never vote there. Its operator"

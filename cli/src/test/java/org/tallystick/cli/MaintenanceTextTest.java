@@ -38,6 +38,14 @@ class MaintenanceTextTest {
                 .doesNotContain("rebuilding");
     }
 
+    @Test
+    void oneThatHasYetToEnactARecoveryIsToldTo() {
+        assertThat(MaintenanceText.remarks(status(Standing.CUT_OFF, 0, Map.of("recovery.awaited", 3L))))
+                .singleElement()
+                .asString()
+                .contains("recovery 3", "tally recover enact");
+    }
+
     private static NodeStatus status(Standing standing, long farBehind) {
         return status(standing, 0, Map.of("partitions.far-behind", farBehind));
     }

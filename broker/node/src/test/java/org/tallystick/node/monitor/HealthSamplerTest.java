@@ -86,6 +86,29 @@ class HealthSamplerTest {
                 .contains("It is seconds behind the others in 3 of its partitions.");
     }
 
+    @Test
+    void aNodeThatHasYetToEnactARecoverySaysSo(@TempDir Path folder) {
+        var meters = new SimpleMeterRegistry();
+        var healthSampler = new HealthSampler(
+                new Seat(Founding.onLoopback(folder, 7).roster(), 0, 0),
+                new ReplicaThread(meters, (_, _) -> {}, System::nanoTime).newInbox(),
+                () -> 0,
+                () -> false,
+                meters);
+
+        healthSampler.keep(new HealthSampler.Sample(
+                System.nanoTime(),
+                healthSampler.status(),
+                Collections.nCopies(7, new MemberConduct(false, 0)),
+                new LeaderGauges(0, 0, 0, 0),
+                3,
+                0,
+                0));
+
+        assertThat(healthSampler.whyNotReady(healthSampler.status()))
+                .hasValueSatisfying(why -> assertThat(why).contains("recovery 3", "tally recover enact"));
+    }
+
     private static ReplicaStatus currentWithout(int nonVoter) {
         return new ReplicaStatus(
                 Standing.CURRENT,
