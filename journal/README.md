@@ -372,6 +372,7 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-operator-10](bug-new-operator-10.md) | NEW-OPERATOR-10: once its topic had been deleted, `tally status` failed for good whenever a node was down |
 | [bug-new-operator-11](bug-new-operator-11.md) | NEW-OPERATOR-11: the makers of a fork could have an audit read nothing, and report no problem |
 | [bug-new-operator-12](bug-new-operator-12.md) | NEW-OPERATOR-12: a node on a lost branch was said to be rebuilding |
+| [bug-new-operator-13](bug-new-operator-13.md) | NEW-OPERATOR-13: a node that had yet to enact a recovery was only said to be cut off |
 | [bug-new-progress-1](bug-new-progress-1.md) | NEW-PROGRESS-1: a leader with a slow line kept its partitions for good |
 | [bug-new-progress-2](bug-new-progress-2.md) | NEW-PROGRESS-2: one liar could push records out of a topic with a size limit, with no right to publish there |
 | [bug-new-progress-3](bug-new-progress-3.md) | NEW-PROGRESS-3: one app could stretch honest nodes' timeouts to seconds |
