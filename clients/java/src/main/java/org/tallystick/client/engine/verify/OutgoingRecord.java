@@ -8,16 +8,18 @@ import org.tallystick.ledger.log.Limits;
 /** What a {@link Sequencer} knows of a message. */
 public abstract class OutgoingRecord {
     /** Records that get consecutive offsets, because they make one slice. */
-    record Run(int count, int bytes) {}
+    private record Run(int count, int bytes, Call call) {}
+
+    /** The runs that the application has sent together. */
+    private static final class Call {
+        @Nullable
+        ClientException conflict;
+    }
 
     final byte[] bytes;
 
     /** Null unless the application chose the number. */
     final @Nullable Long sequence;
-
-    /** That of an earlier record of its run. This one is then only compared with the log, and never published. */
-    @Nullable
-    ClientException behindConflict;
 
     private @Nullable Run run;
     private boolean isQueued;
@@ -29,6 +31,7 @@ public abstract class OutgoingRecord {
 
     /** Divides new records into as few runs as slices can hold. */
     protected static void keepTogether(List<? extends OutgoingRecord> records) {
+        var call = new Call();
         for (int from = 0, to = 0; from < records.size(); from = to) {
             int bytes = 0;
             do {
@@ -36,7 +39,7 @@ public abstract class OutgoingRecord {
             } while (to < records.size()
                     && to - from < Limits.MAX_SLICE_RECORDS
                     && bytes + records.get(to).bytesInSlice() <= Limits.MAX_SLICE_BODY_BYTES);
-            var run = new Run(to - from, bytes);
+            var run = new Run(to - from, bytes, call);
             for (OutgoingRecord record : records.subList(from, to)) {
                 record.run = run;
             }
@@ -55,6 +58,22 @@ public abstract class OutgoingRecord {
     @SuppressWarnings("ReferenceEquality")
     final boolean sharesRunWith(OutgoingRecord other) {
         return run != null && run == other.run;
+    }
+
+    final boolean wasSentWith(OutgoingRecord other) {
+        return run != null && other.run != null && run.call.equals(other.run.call);
+    }
+
+    /** The records that were sent with this one are from now on only compared with the log, and never published. */
+    final void onConflict(ClientException conflict) {
+        if (run != null) {
+            run.call.conflict = conflict;
+        }
+    }
+
+    /** That of a record that was sent with this one, if there has been one. */
+    final @Nullable ClientException conflict() {
+        return run == null ? null : run.call.conflict;
     }
 
     /** What a slice needs room for, to take this record and the rest of its run. */

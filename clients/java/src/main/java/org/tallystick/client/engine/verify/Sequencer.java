@@ -220,8 +220,11 @@ public final class Sequencer<M extends OutgoingRecord> {
                         && !shouldRenew()
                         && (first.sequence == null || first.sequence == nextSequence));
         // What the log lacks of a resend comes back to the front of the queue, and nothing may pass it (P2).
+        // What was sent with a resend must not be published behind other bytes.
         boolean awaitsAResend = !resends.isEmpty()
-                && resends.stream().anyMatch(resend -> resend.header.nextSequence() > provenNextSequence);
+                && resends.stream()
+                        .anyMatch(resend -> resend.header.nextSequence() > provenNextSequence
+                                || first.wasSentWith(resend.firstMessage()));
         return (mayFollow && !awaitsAResend) || isResend(first)
                 ? first.bytesInSlice() + InFlightSlice.OVERHEAD_BYTES
                 : 0;
@@ -243,7 +246,7 @@ public final class Sequencer<M extends OutgoingRecord> {
             return null;
         }
         boolean maySkip = !mayHaveExpired && !first.equals(askedAbout) && liesBeyondTheLog(first.sequence);
-        return maySkip || first.behindConflict != null ? first : null;
+        return maySkip || first.conflict() != null ? first : null;
     }
 
     private boolean liesBeyondTheLog(long sequence) {
@@ -262,7 +265,8 @@ public final class Sequencer<M extends OutgoingRecord> {
         }
         long sequence = Objects.requireNonNull(message.sequence);
         long expected = latest == null ? 0 : latest.nextSequence();
-        if (message.behindConflict == null) {
+        ClientException conflict = message.conflict();
+        if (conflict == null) {
             if (expected > 0 && sequence > expected && liesBeyondTheLog(sequence)) {
                 fail(take(0), PublishErrors.gap(sequence, expected));
             } else {
@@ -271,7 +275,7 @@ public final class Sequencer<M extends OutgoingRecord> {
         } else if (latest != null && sequence < expected) {
             learn(latest.session(), expected, latest.recovery());
         } else {
-            fail(take(0), expected > 0 ? message.behindConflict : PublishErrors.notCompared());
+            fail(take(0), expected > 0 ? conflict : PublishErrors.notCompared());
         }
     }
 
@@ -468,7 +472,6 @@ public final class Sequencer<M extends OutgoingRecord> {
         var tree = new MerkleTree(holder.recordHashes());
         List<Digest> own = slice.records.hashes();
         int passed = slice.countBelow(proof.header().nextSequence());
-        ClientException conflict = null;
         for (int i = 0; i < passed; i++) {
             M message = slice.messages.get(i);
             long sequence = slice.header.firstSequence() + i;
@@ -476,13 +479,9 @@ public final class Sequencer<M extends OutgoingRecord> {
             if (holder.recordHashes().get(index).equals(own.get(i))) {
                 results.acknowledge(message, new LoggedRecord(message.bytes, tree.path(index), proof));
             } else {
-                conflict = PublishErrors.conflict(sequence, proof.firstOffset() + index, holder);
+                ClientException conflict = PublishErrors.conflict(sequence, proof.firstOffset() + index, holder);
+                message.onConflict(conflict);
                 results.fail(message, conflict);
-            }
-        }
-        if (conflict != null) {
-            for (M later : slice.messages.subList(passed, slice.messages.size())) {
-                later.behindConflict = conflict;
             }
         }
         requeueFrom(passed, slice);

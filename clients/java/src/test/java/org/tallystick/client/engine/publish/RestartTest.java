@@ -153,6 +153,21 @@ class RestartTest {
         assertThat(exchange.loggedTexts(FIRST_ID)).containsExactly("a");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norIsALaterSliceOfTheSameCall(boolean asksFirst) {
+        exchange.await(before.send(text("a")));
+        PublisherEngine after = second.publisher();
+        if (asksFirst) {
+            exchange.await(after.nextSequence(FIRST));
+        }
+
+        var large = sendTogether(after, 0, "x".repeat(700_000), "y".repeat(700_000));
+
+        assertThat(exchange.failureOf(large.get(1)).failure()).isEqualTo(Failure.SEQUENCE_CONFLICT);
+        assertThat(exchange.loggedTexts(FIRST_ID)).hasSize(1);
+    }
+
     @Test
     void laterMessagesWaitBehindARunThatReachesBeyondTheLog() {
         exchange.await(before.send(text("a")));
