@@ -270,6 +270,12 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-client-29](bug-new-client-29.md) | NEW-CLIENT-29: an export or an audit took lost batches for the log |
 | [bug-new-client-30](bug-new-client-30.md) | NEW-CLIENT-30: a look-up that raced a trim failed at its timeout |
 | [bug-new-client-31](bug-new-client-31.md) | NEW-CLIENT-31: `poll` dropped errors beyond the 32,768th |
+| [bug-new-client-32](bug-new-client-32.md) | NEW-CLIENT-32: a message that had failed with `SEQUENCE_GAP` was logged after all |
+| [bug-new-client-33](bug-new-client-33.md) | NEW-CLIENT-33: a checkpoint was said to be due for a lost message |
+| [bug-new-client-34](bug-new-client-34.md) | NEW-CLIENT-34: two writers both replaced one version of a register |
+| [bug-new-client-35](bug-new-client-35.md) | NEW-CLIENT-35: later messages passed a resent run that the log held only in part |
+| [bug-new-client-36](bug-new-client-36.md) | NEW-CLIENT-36: messages that were in the log failed with `SEQUENCE_CONFLICT` |
+| [bug-new-client-37](bug-new-client-37.md) | NEW-CLIENT-37: a saved start at a later time gave earlier messages after a restart |
 | [bug-new-commands-1](bug-new-commands-1.md) | NEW-COMMANDS-1: a node started with a heap that two liars could fill |
 | [bug-new-commands-2](bug-new-commands-2.md) | NEW-COMMANDS-2: small faults of the commands and the node's process |
 | [bug-new-core-1](bug-new-core-1.md) | NEW-CORE-1: in a following group, a restored backup made another member vote twice |
@@ -304,6 +310,7 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-core-32](bug-new-core-32.md) | NEW-CORE-32: an honest node served a false anchor, and passed for a liar |
 | [bug-new-core-33](bug-new-core-33.md) | NEW-CORE-33: a node that had taken a forged view could not serve that batch while the partition was idle |
 | [bug-new-core-34](bug-new-core-34.md) | NEW-CORE-34: a node anchored kept batches in a checkpoint that a recovery had lost |
+| [bug-new-core-35](bug-new-core-35.md) | NEW-CORE-35: a lost batch stopped a subscriber of the new log with a false `DIVERGED` |
 | [bug-new-disks-1](bug-new-disks-1.md) | NEW-DISKS-1: two failed reads at a start made a node forget its last votes, and not know it |
 | [bug-new-disks-2](bug-new-disks-2.md) | NEW-DISKS-2: two failed reads made an archive pass or a move destroy a good copy |
 | [bug-new-disks-4](bug-new-disks-4.md) | NEW-DISKS-4: the scrub skipped the journal's frames |
@@ -323,6 +330,7 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-disks-23](bug-new-disks-23.md) | NEW-DISKS-23: `sign` gave up a topic before it had asked for the other groups' copies of its creation |
 | [bug-new-disks-24](bug-new-disks-24.md) | NEW-DISKS-24: a history file that was set aside lost the segments after a missing one |
 | [bug-new-disks-25](bug-new-disks-25.md) | NEW-DISKS-25: a moment without file descriptors could end a node's reads of its history |
+| [bug-new-disks-26](bug-new-disks-26.md) | NEW-DISKS-26: the repair of a hole that the index did not know went back one batch at a time |
 | [bug-new-gateway-1](bug-new-gateway-1.md) | NEW-GATEWAY-1: batches that a recovery had lost could reach a Kafka consumer unmarked |
 | [bug-new-gateway-2](bug-new-gateway-2.md) | NEW-GATEWAY-2: after a restart, a retry with new timestamps is not recognised if the app may not read the topic |
 | [bug-new-kafka-1](bug-new-kafka-1.md) | NEW-KAFKA-1: a renumbered batch could still be logged twice, in three ways |
@@ -344,6 +352,12 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-kafka-17](bug-new-kafka-17.md) | NEW-KAFKA-17: a dry run approved topics for which no group had room, and counted a name twice |
 | [bug-new-kafka-18](bug-new-kafka-18.md) | NEW-KAFKA-18: a large kafkajs batch was logged and refused, in a topic that can trim |
 | [bug-new-kafka-19](bug-new-kafka-19.md) | NEW-KAFKA-19: a gateway that outlived a recovery with a loss went on from what was lost |
+| [bug-new-kafka-20](bug-new-kafka-20.md) | NEW-KAFKA-20: one lost answer doubled a kafkajs record that had no key |
+| [bug-new-kafka-21](bug-new-kafka-21.md) | NEW-KAFKA-21: a confirmed commit was undone by the same consumer's earlier one |
+| [bug-new-kafka-22](bug-new-kafka-22.md) | NEW-KAFKA-22: a kafkajs group whose offset had expired crashed at every start |
+| [bug-new-kafka-23](bug-new-kafka-23.md) | NEW-KAFKA-23: a gateway that stopped after a loss left its successor to log a retry again |
+| [bug-new-kafka-24](bug-new-kafka-24.md) | NEW-KAFKA-24: a retry is logged twice if a recovery has lost its run, and its gateway has died |
+| [bug-new-kafka-25](bug-new-kafka-25.md) | NEW-KAFKA-25: after one timeout, a refused record stalled a librdkafka producer, or ended it |
 | [bug-new-library-1](bug-new-library-1.md) | NEW-LIBRARY-1: `Register.replace` could overwrite a value that `latest` had not shown |
 | [bug-new-library-2](bug-new-library-2.md) | NEW-LIBRARY-2: `proveExtension` called the start of a log expired |
 | [bug-new-library-3](bug-new-library-3.md) | NEW-LIBRARY-3: one member could make an export or an audit last for weeks |
@@ -354,6 +368,10 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-operator-5](bug-new-operator-5.md) | NEW-OPERATOR-5: a node that was far behind was shown as current |
 | [bug-new-operator-6](bug-new-operator-6.md) | NEW-OPERATOR-6: `poll` told of only 64 partitions that had stopped |
 | [bug-new-operator-7](bug-new-operator-7.md) | NEW-OPERATOR-7: an app that may not read a topic was told that too few members had answered |
+| [bug-new-operator-9](bug-new-operator-9.md) | NEW-OPERATOR-9: without a quorum, `tally export` denied an acknowledged message, and exited 0 for a file that lacked it |
+| [bug-new-operator-10](bug-new-operator-10.md) | NEW-OPERATOR-10: once its topic had been deleted, `tally status` failed for good whenever a node was down |
+| [bug-new-operator-11](bug-new-operator-11.md) | NEW-OPERATOR-11: the makers of a fork could have an audit read nothing, and report no problem |
+| [bug-new-operator-12](bug-new-operator-12.md) | NEW-OPERATOR-12: a node on a lost branch was said to be rebuilding |
 | [bug-new-progress-1](bug-new-progress-1.md) | NEW-PROGRESS-1: a leader with a slow line kept its partitions for good |
 | [bug-new-progress-2](bug-new-progress-2.md) | NEW-PROGRESS-2: one liar could push records out of a topic with a size limit, with no right to publish there |
 | [bug-new-progress-3](bug-new-progress-3.md) | NEW-PROGRESS-3: one app could stretch honest nodes' timeouts to seconds |
@@ -384,6 +402,7 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-sim-11](bug-new-sim-11.md) | NEW-SIM-11: a node polled its log for every question that waited for a certificate |
 | [bug-new-sim-12](bug-new-sim-12.md) | NEW-SIM-12: a node with an old roster refused a recovery, and did not say why |
 | [bug-new-sim-13](bug-new-sim-13.md) | NEW-SIM-13: after a loss, a dead process's slice could be logged behind its successor's messages |
+| [bug-new-sim-14](bug-new-sim-14.md) | NEW-SIM-14: the simulator overlooked a flush that reached the disk just as the power failed |
 | [bug-ops-1](bug-ops-1.md) | OPS-1: one member's apps could run a node out of memory by pinging and not reading |
 | [bug-ops-3](bug-ops-3.md) | OPS-3: `tally subscribe --group` skipped messages, and exited 0 |
 | [bug-ops-7](bug-ops-7.md) | OPS-7: "Too few members answered" just after a topic was created |
