@@ -15,6 +15,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Position;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
@@ -42,6 +44,9 @@ public final class SavedPositions implements AutoCloseable {
     /** Null before the first save, and after one that failed. The next save then takes the register over. */
     private @Nullable Held held;
 
+    /** What the Kafka consumer group had committed when reading resumed, until the next save takes the register over. */
+    private @Nullable Bookmarks committedAtResume;
+
     private boolean isSaving;
 
     /**
@@ -58,7 +63,11 @@ public final class SavedPositions implements AutoCloseable {
     }
 
     public CompletableFuture<Bookmarks> load() {
-        return committed().thenCombine(loadOwn(), Bookmarks::unlessFollowedBy).thenApply(Bookmarks::plain);
+        return load(committed());
+    }
+
+    private CompletableFuture<Bookmarks> load(CompletableFuture<Bookmarks> committed) {
+        return committed.thenCombine(loadOwn(), Bookmarks::unlessFollowedBy).thenApply(Bookmarks::plain);
     }
 
     /** Leaves out what a Kafka consumer group has committed since. It is for the gateway, which knows that. */
@@ -73,10 +82,29 @@ public final class SavedPositions implements AutoCloseable {
 
     private CompletableFuture<Held> takeOver() {
         Publisher publisher = register.publisher();
-        return committed()
-                .thenCombine(
-                        register.takeOver(publisher),
-                        (committed, own) -> new Held(publisher, committed.unlessFollowedBy(bookmarksIn(own))));
+        return committed().thenCombine(register.takeOver(publisher), (committed, own) -> {
+            requireNoCommitSinceResume(committed);
+            return new Held(publisher, committed.unlessFollowedBy(bookmarksIn(own)));
+        });
+    }
+
+    private synchronized Bookmarks noteCommitted(Bookmarks committed) {
+        if (held == null && !isSaving) {
+            committedAtResume = committed;
+        }
+        return committed;
+    }
+
+    /** A gateway fences only a reader that has saved. One that has merely resumed would undo the commit with its first save. */
+    private synchronized void requireNoCommitSinceResume(Bookmarks committed) {
+        Bookmarks seen = committedAtResume;
+        committedAtResume = null;
+        if (seen != null && !committed.equals(seen) && !committed.byPartition().isEmpty()) {
+            throw new ClientException(
+                    Failure.FENCED,
+                    "The Kafka consumer group '" + group + "' has committed since this reader resumed, so nothing was"
+                            + " saved. Resume again to go on from that commit.");
+        }
     }
 
     private CompletableFuture<Bookmarks> committed() {
@@ -96,16 +124,19 @@ public final class SavedPositions implements AutoCloseable {
         List<TopicPartition> partitions = IntStream.range(0, topic.partitionCount())
                 .mapToObj(index -> new TopicPartition(topic.name(), index))
                 .toList();
-        return load().thenCompose(saved -> forAll(partitions, partition -> {
-                    Bookmark bookmark = saved.byPartition().get(partition);
-                    return subscriber.seek(partition, bookmark == null ? otherwise : bookmark.startIn(partition));
-                })
-                .thenCompose(sought -> saveStarts(
-                        subscriber,
-                        partitions.stream()
-                                .filter(partition -> !saved.byPartition().containsKey(partition))
-                                .collect(Collectors.toSet()),
-                        otherwise)));
+        return load(committed().thenApply(this::noteCommitted))
+                .thenCompose(saved -> forAll(partitions, partition -> {
+                            Bookmark bookmark = saved.byPartition().get(partition);
+                            return subscriber.seek(
+                                    partition, bookmark == null ? otherwise : bookmark.startIn(partition));
+                        })
+                        .thenCompose(sought -> saveStarts(
+                                subscriber,
+                                partitions.stream()
+                                        .filter(partition ->
+                                                !saved.byPartition().containsKey(partition))
+                                        .collect(Collectors.toSet()),
+                                otherwise)));
     }
 
     private CompletableFuture<Void> saveStarts(Subscriber subscriber, Set<TopicPartition> partitions, Start start) {

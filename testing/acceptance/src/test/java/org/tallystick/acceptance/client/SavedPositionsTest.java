@@ -17,6 +17,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallystick.client.GroupTable;
+import org.tallystick.client.Register;
 import org.tallystick.client.SavedPositions;
 import org.tallystick.client.Subscriber;
 import org.tallystick.client.TallyClient;
@@ -170,6 +172,35 @@ class SavedPositionsTest {
                     .hasEntrySatisfying(
                             partition,
                             bookmark -> assertThat(bookmark.startIn(partition)).isEqualTo(inAnHour));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aKafkaCommitFencesAReaderThatHasResumedAndHasYetToSave(boolean commitsMeanwhile) {
+        String name = "running-" + commitsMeanwhile;
+        var partition = new TopicPartition(name, 0);
+        try (TallyClient client = TallyClient.connect(profile, ClientOptions.DEFAULT)) {
+            Topic topic = client.createTopic(name, 1).join().topic();
+            commitAsAGateway(client, name, partition, 5);
+            SavedPositions saved = client.savedPositions(name);
+            saved.resume(client.newSubscriber(), topic, Start.earliest()).join();
+            if (commitsMeanwhile) {
+                commitAsAGateway(client, name, partition, 25);
+            }
+
+            assertThat(succeeds(save(saved, partition, 6))).isEqualTo(!commitsMeanwhile);
+            assertThat(saved.load().join().byPartition())
+                    .containsEntry(partition, new Bookmark(commitsMeanwhile ? 25 : 6, null, ""));
+        }
+    }
+
+    private static void commitAsAGateway(TallyClient client, String group, TopicPartition partition, long offset) {
+        try (Register register = client.register(GroupTable.registerName(GroupTable.indexOf(group)))) {
+            Register.Version last = register.latest().join();
+            GroupTable table = GroupTable.following(last);
+            table.put(group, table.get(group).with(Map.of(partition, new Bookmark(offset, null, ""))));
+            register.replace(last, table.encode()).join();
         }
     }
 }
