@@ -318,12 +318,23 @@ public final class AdminEngine {
                 result.completeExceptionally(error);
                 return;
             }
-
+            if (topics.isClosed()) {
+                result.completeExceptionally(closedAfter(logged.height()));
+                return;
+            }
             governance.readOwnCommand(
                     logged.height(),
                     logged.recovery(),
                     (catalog, isConfirmed) -> whenRead.accept(catalog, logged.height()),
-                    result::completeExceptionally);
+                    unread -> result.completeExceptionally(
+                            unread.failure() == Failure.CLOSED ? closedAfter(logged.height()) : unread));
         });
+    }
+
+    private static ClientException closedAfter(long height) {
+        return new ClientException(
+                Failure.OUTCOME_UNKNOWN,
+                "The command is in the governance log at height " + height + ", but the client was closed before it"
+                        + " had read what that changed. It is safe to repeat the call.");
     }
 }

@@ -410,6 +410,10 @@ public final class TopicDirectory {
                         + (topic.partitionCount() - 1) + ".");
     }
 
+    public boolean isClosed() {
+        return isClosed;
+    }
+
     public void close() {
         isClosed = true;
         denials.close();

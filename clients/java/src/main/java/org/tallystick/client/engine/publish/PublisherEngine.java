@@ -151,6 +151,12 @@ public final class PublisherEngine {
 
     private Deque<PendingMessage> lookUp(String name) {
         var waiting = new ArrayDeque<PendingMessage>();
+        lookUp(name, waiting);
+        return waiting;
+    }
+
+    private void lookUp(String name, Deque<PendingMessage> waiting) {
+        long startMicros = scheduler.now();
         topics.find(
                 name,
                 Scheduler.NEVER,
@@ -161,10 +167,17 @@ public final class PublisherEngine {
                     }
                 },
                 error -> {
-                    awaitingTopic.remove(name);
-                    results.failAll(waiting, error);
+                    // A later message may have been sent after the topic's creation, and these answers given before it.
+                    boolean isDenial = error.failure() == Failure.NO_SUCH_TOPIC;
+                    while (!waiting.isEmpty() && (!isDenial || waiting.element().acceptedAtMicros <= startMicros)) {
+                        results.fail(waiting.remove(), error);
+                    }
+                    if (waiting.isEmpty()) {
+                        awaitingTopic.remove(name);
+                    } else {
+                        lookUp(name, waiting);
+                    }
                 });
-        return waiting;
     }
 
     private void assign(Topic topic, PendingMessage message) {
