@@ -276,6 +276,10 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-client-35](bug-new-client-35.md) | NEW-CLIENT-35: later messages passed a resent run that the log held only in part |
 | [bug-new-client-36](bug-new-client-36.md) | NEW-CLIENT-36: messages that were in the log failed with `SEQUENCE_CONFLICT` |
 | [bug-new-client-37](bug-new-client-37.md) | NEW-CLIENT-37: a saved start at a later time gave earlier messages after a restart |
+| [bug-new-client-38](bug-new-client-38.md) | NEW-CLIENT-38: the second slice of a `sendTogether` was published behind a conflict |
+| [bug-new-client-39](bug-new-client-39.md) | NEW-CLIENT-39: a reader's first save undid a Kafka commit |
+| [bug-new-client-40](bug-new-client-40.md) | NEW-CLIENT-40: a message that was sent after its topic's creation failed with `NO_SUCH_TOPIC` |
+| [bug-new-client-41](bug-new-client-41.md) | NEW-CLIENT-41: a governance command that was logged failed with `CLOSED` |
 | [bug-new-commands-1](bug-new-commands-1.md) | NEW-COMMANDS-1: a node started with a heap that two liars could fill |
 | [bug-new-commands-2](bug-new-commands-2.md) | NEW-COMMANDS-2: small faults of the commands and the node's process |
 | [bug-new-core-1](bug-new-core-1.md) | NEW-CORE-1: in a following group, a restored backup made another member vote twice |
