@@ -80,6 +80,7 @@ import org.tallystick.consensus.message.Relay;
 import org.tallystick.consensus.message.Signed;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.message.ViewQuery;
+import org.tallystick.consensus.rules.SettledHeight;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.governance.ApprovedRecovery;
 import org.tallystick.ledger.log.Batch;
@@ -138,6 +139,8 @@ public final class Replica {
     private final AbandonedBatches abandoned;
     private final RecoveryBaseFetcher recoveryBases;
     private final SummaryFetcher summaries;
+    /** What a quorum of the group should have by now. To wait for a later topic to spread is no fault that an operator must hear of. */
+    private final SettledHeight spread;
     /** Null in group 0. */
     private final @Nullable GovernanceFetcher governanceFetcher;
 
@@ -203,6 +206,7 @@ public final class Replica {
         governanceFetcher = seat.ordersGovernance() ? null : new GovernanceFetcher(env, core, peers, pacemaker, disk);
 
         core.restore(recovered);
+        spread = new SettledHeight(8 * tuning.heartbeatMicros(), partitions.governanceHeight());
         followCatalog(partitions.all());
         if (awaitedRecovery() > 0) {
             effects.note("This node has reported for recovery " + awaitedRecovery()
@@ -433,6 +437,7 @@ public final class Replica {
                 requests.dropForbidden();
             }
             governanceFollowedUp = partitions.governanceHeight();
+            spread.onLearned(governanceFollowedUp, clock.now);
             core.retryAll();
             requests.retryEarly();
         }
@@ -459,11 +464,12 @@ public final class Replica {
     }
 
     public ReplicaStatus status() {
+        long spreadHeight = spread.at(clock.now);
         int abstaining = 0;
         int changingView = 0;
         int[] led = new int[env.seat().size()];
         for (Partition partition : partitions.all()) {
-            abstaining += partition.maySpeak() ? 0 : 1;
+            abstaining += partition.maySpeak() || partition.isNewSince(spreadHeight) ? 0 : 1;
             changingView += requestTimers.awaitsLeader(partition) ? 1 : 0;
             led[partition.leader()]++;
         }

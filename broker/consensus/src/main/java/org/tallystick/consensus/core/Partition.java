@@ -595,6 +595,14 @@ public final class Partition {
         return shared.eligibility.isDiskVouchedFor() && !hasForgotten && !lacksRecoveryBase && isKnownToAQuorum();
     }
 
+    /** True if it was placed above that governance height, and nothing but {@link #isKnownToAQuorum} can keep it silent. */
+    public boolean isNewSince(long governanceHeight) {
+        return placedAt > governanceHeight
+                && shared.eligibility.isDiskVouchedFor()
+                && !hasForgotten
+                && !lacksRecoveryBase;
+    }
+
     /** Until then too few replicas have the partition to vote in it. */
     public boolean isKnownToAQuorum() {
         return placedAt <= shared.eligibility.sharedGovernanceHeight();

@@ -16,6 +16,7 @@ public final class SettledHeight {
     }
 
     public void onLearned(long height, long now) {
+        settled = at(now);
         recent.add(new Learned(now, height));
     }
 
