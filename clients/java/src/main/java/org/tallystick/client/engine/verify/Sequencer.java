@@ -43,6 +43,7 @@ import org.tallystick.ledger.wire.ToClient;
  * add                    new -> queued
  * cut                    queued -> in a slice
  * withdraw, failQueued   queued -> not published
+ * onAskedAbout           queued -> not published, if a quorum shows that it skips numbers or would follow a conflict
  * onLogged               in a slice -> acknowledged; or, if another slice has its place, queued, in conflict or fenced
  * onTrimmed              the same, but a logged message has no receipt
  * onAbsent               in a slice -> queued for the next ID, or not published
@@ -135,6 +136,9 @@ public final class Sequencer<M extends OutgoingRecord> {
     /** The last recovery before the batch that proved {@link #provenNextSequence}. */
     private long provenInRecovery;
 
+    /** The first queued message, if the members have been asked about its number. */
+    private @Nullable M askedAbout;
+
     /** The session of the slice that ends at {@link #provenNextSequence}. */
     private long sessionBeforeNext;
 
@@ -215,11 +219,60 @@ public final class Sequencer<M extends OutgoingRecord> {
                         && !last.maySkip
                         && !shouldRenew()
                         && (first.sequence == null || first.sequence == nextSequence));
-        return mayFollow || isResend(first) ? first.bytesInSlice() + InFlightSlice.OVERHEAD_BYTES : 0;
+        // What the log lacks of a resend comes back to the front of the queue, and nothing may pass it (P2).
+        boolean awaitsAResend = !resends.isEmpty()
+                && resends.stream().anyMatch(resend -> resend.header.nextSequence() > provenNextSequence);
+        return (mayFollow && !awaitsAResend) || isResend(first)
+                ? first.bytesInSlice() + InFlightSlice.OVERHEAD_BYTES
+                : 0;
     }
 
     private boolean isResend(M message) {
         return message.sequence != null && message.sequence < provenNextSequence;
+    }
+
+    /**
+     * The next message, if a quorum must say how far the log goes before it is cut. One whose number may skip others is such a one. Once
+     * it is signed, a refusal cannot keep it out of the log, because an earlier process can still fill the gap.
+     *
+     * @param mayHaveExpired whether the ID may have. The members' answer to the slice then says more
+     */
+    public @Nullable M nextInDoubt(boolean mayHaveExpired) {
+        M first = queue.peek();
+        if (first == null || first.sequence == null || isResend(first)) {
+            return null;
+        }
+        boolean maySkip = !mayHaveExpired && !first.equals(askedAbout) && liesBeyondTheLog(first.sequence);
+        return maySkip || first.behindConflict != null ? first : null;
+    }
+
+    private boolean liesBeyondTheLog(long sequence) {
+        return pipeline.isEmpty() && sequence > provenNextSequence;
+    }
+
+    /**
+     * Fails that message unsent, or lets it be cut. A log that holds nothing of this ID shows nothing: the ID may have ended since it
+     * logged this very message.
+     *
+     * @param latest null if too few answered
+     */
+    public void onAskedAbout(M message, @Nullable ProvenLastSlice latest) {
+        if (!message.equals(queue.peek()) || isResend(message)) {
+            return;
+        }
+        long sequence = Objects.requireNonNull(message.sequence);
+        long expected = latest == null ? 0 : latest.nextSequence();
+        if (message.behindConflict == null) {
+            if (expected > 0 && sequence > expected && liesBeyondTheLog(sequence)) {
+                fail(take(0), PublishErrors.gap(sequence, expected));
+            } else {
+                askedAbout = message;
+            }
+        } else if (latest != null && sequence < expected) {
+            learn(latest.session(), expected, latest.recovery());
+        } else {
+            fail(take(0), expected > 0 ? message.behindConflict : PublishErrors.notCompared());
+        }
     }
 
     private boolean shouldRenew() {
@@ -248,6 +301,7 @@ public final class Sequencer<M extends OutgoingRecord> {
         }
         List<M> messages = take(Math.min(roomBytes - InFlightSlice.OVERHEAD_BYTES, bodyBytes));
         M first = messages.get(0);
+        askedAbout = null;
         boolean isResend = isResend(first);
         if (!ownsNumbers && !isResend) {
             nextSequence = provenNextSequence;
@@ -426,11 +480,12 @@ public final class Sequencer<M extends OutgoingRecord> {
                 results.fail(message, conflict);
             }
         }
-        if (conflict == null) {
-            requeueFrom(passed, slice);
-        } else {
-            fail(slice.messages.subList(passed, slice.messages.size()), conflict);
+        if (conflict != null) {
+            for (M later : slice.messages.subList(passed, slice.messages.size())) {
+                later.behindConflict = conflict;
+            }
         }
+        requeueFrom(passed, slice);
         listener.onSettled(slice, true);
         return true;
     }
@@ -564,12 +619,13 @@ public final class Sequencer<M extends OutgoingRecord> {
             listener.onNotAuthentic(PublishErrors.notAuthentic());
             return true;
         }
-        // It is signed, and a liar could keep it until the log would take it. A later session gets there first.
+        // It is signed, and a liar could keep it until the log would take it. This process's next slice, of a later
+        // session, bars it.
         session++;
         // A share comes back, and the next slice must then take the number that this one has left unused.
         ownsNumbers &= reason == Refusal.SEQUENCE_GAP;
         ClientException error = reason == Refusal.SEQUENCE_GAP
-                ? PublishErrors.gap(slice.header.firstSequence(), provenNextSequence)
+                ? PublishErrors.refusedAsGap(slice.header.firstSequence(), provenNextSequence)
                 : PublishErrors.overQuota(partition);
         abandonPipeline(any -> error);
         return true;
