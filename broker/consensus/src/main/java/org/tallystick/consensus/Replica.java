@@ -80,7 +80,6 @@ import org.tallystick.consensus.message.Relay;
 import org.tallystick.consensus.message.Signed;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.message.ViewQuery;
-import org.tallystick.consensus.rules.SettledHeight;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.governance.ApprovedRecovery;
 import org.tallystick.ledger.log.Batch;
@@ -139,8 +138,6 @@ public final class Replica {
     private final AbandonedBatches abandoned;
     private final RecoveryBaseFetcher recoveryBases;
     private final SummaryFetcher summaries;
-    /** What a quorum of the group should have by now. To wait for a later topic to spread is no fault that an operator must hear of. */
-    private final SettledHeight spread;
     /** Null in group 0. */
     private final @Nullable GovernanceFetcher governanceFetcher;
 
@@ -206,7 +203,6 @@ public final class Replica {
         governanceFetcher = seat.ordersGovernance() ? null : new GovernanceFetcher(env, core, peers, pacemaker, disk);
 
         core.restore(recovered);
-        spread = new SettledHeight(8 * tuning.heartbeatMicros(), partitions.governanceHeight());
         followCatalog(partitions.all());
         if (awaitedRecovery() > 0) {
             effects.note("This node has reported for recovery " + awaitedRecovery()
@@ -437,7 +433,6 @@ public final class Replica {
                 requests.dropForbidden();
             }
             governanceFollowedUp = partitions.governanceHeight();
-            spread.onLearned(governanceFollowedUp, clock.now);
             core.retryAll();
             requests.retryEarly();
         }
@@ -464,7 +459,7 @@ public final class Replica {
     }
 
     public ReplicaStatus status() {
-        long spreadHeight = spread.at(clock.now);
+        long spreadHeight = partitions.spreadHeight();
         int abstaining = 0;
         int changingView = 0;
         int[] led = new int[env.seat().size()];

@@ -28,6 +28,8 @@ import org.tallystick.ledger.roster.Seat;
 public final class Partitions {
     /** A new batch must be judged under all the governance that a voter has held for this long. */
     private static final long GOVERNANCE_GRACE_MICROS = 10_000_000;
+    /** A quorum of a following group usually has a new topic within three heartbeats. */
+    private static final long SPREADING_MICROS = 800_000;
 
     private final Partition.Shared shared;
     private final Seat seat;
@@ -44,6 +46,7 @@ public final class Partitions {
     private final Map<Integer, RecoveredPartition> stored = new HashMap<>();
 
     private final SettledHeight settled;
+    private final SettledHeight spread;
     private boolean isImpostor;
 
     Partitions(Partition.Shared shared, Clock clock, Effects effects, List<Batch> storedGovernance) {
@@ -56,6 +59,7 @@ public final class Partitions {
         long storedHeight =
                 storedGovernance.isEmpty() ? 0 : storedGovernance.getLast().height();
         settled = new SettledHeight(GOVERNANCE_GRACE_MICROS, storedHeight);
+        spread = new SettledHeight(SPREADING_MICROS, storedHeight);
         rights = new PublishRights(clock, catalog, storedHeight);
     }
 
@@ -111,6 +115,11 @@ public final class Partitions {
         return settled.at(clock.now());
     }
 
+    /** What a quorum of the group should have by now. To wait for a later topic is no fault that an operator must hear of. */
+    public long spreadHeight() {
+        return spread.at(clock.now());
+    }
+
     /** Is shown the slices of a partition's next batch in turn, and passes those that fit their shares of the governance log. */
     public Predicate<Slice> governanceSharesFor(Partition partition, long timeMillis) {
         return partition.id == Catalog.GOVERNANCE_PARTITION ? catalog.shares().trial(timeMillis)::admit : _ -> true;
@@ -118,6 +127,7 @@ public final class Partitions {
 
     void applyGovernance(Batch batch) {
         settled.onLearned(batch.height(), clock.now());
+        spread.onLearned(batch.height(), clock.now());
         List<Partition> created = create(batch);
         // Until it has rejoined the governance log, it cannot tell a new partition from one that it once voted in (P7).
         Partition governance = byId.get(Catalog.GOVERNANCE_PARTITION);
