@@ -6,8 +6,6 @@
 
 **Fix.** The status leaves out a partition that the node has had for under eight heartbeats, if nothing else keeps it silent there. One that takes longer to spread still counts. No rule for voting has changed.
 
-**Also.** The same tester found that `/ready` said "It cannot reach a quorum" of a node that had reported for a recovery and not enacted it. It now says that, and so does the runbook. `tally status` still shows such a node only as cut off.
-
-**Tests.** `NewTopicStatusTest`, which fails without the fix, and `HealthSamplerTest#aNodeThatAwaitsARecoverySaysSoAndBlamesNoNetwork`. `GroupsTest#aNodeSaysNothingInAPartitionUntilAQuorumOfItsGroupKnowsOfIt` shows the longer wait.
+**Test.** `NewTopicStatusTest`, which fails without the fix. `GroupsTest#aNodeSaysNothingInAPartitionUntilAQuorumOfItsGroupKnowsOfIt` shows the longer wait.
 
 **Cost.** None.

@@ -176,11 +176,6 @@ public final class HealthSampler {
         if (isLeaving.getAsBoolean()) {
             return Optional.of("It is stopping.");
         }
-        int awaited = last.awaitedRecovery;
-        if (awaited > 0) {
-            return Optional.of("It has reported for recovery " + awaited
-                    + ", and takes no part until `tally recover enact` has been run on it.");
-        }
         if (status.standing() != Standing.CURRENT) {
             return Optional.of(
                     status.standing() == Standing.CUT_OFF ? "It cannot reach a quorum." : "It is catching up.");

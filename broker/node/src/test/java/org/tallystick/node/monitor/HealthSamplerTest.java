@@ -58,30 +58,6 @@ class HealthSamplerTest {
     }
 
     @Test
-    void aNodeThatAwaitsARecoverySaysSoAndBlamesNoNetwork(@TempDir Path folder) {
-        var meters = new SimpleMeterRegistry();
-        var healthSampler = new HealthSampler(
-                new Seat(Founding.onLoopback(folder, 7).roster(), 0, 0),
-                new ReplicaThread(meters, (_, _) -> {}, System::nanoTime).newInbox(),
-                () -> 0,
-                () -> false,
-                meters);
-
-        healthSampler.keep(new HealthSampler.Sample(
-                System.nanoTime(),
-                healthSampler.status(),
-                Collections.nCopies(7, new MemberConduct(false, 0)),
-                new LeaderGauges(0, 0, 0, 0),
-                2,
-                0,
-                0));
-
-        assertThat(healthSampler.whyNotReady(healthSampler.status()))
-                .contains(
-                        "It has reported for recovery 2, and takes no part until `tally recover enact` has been run on it.");
-    }
-
-    @Test
     void aNodeThatIsFarBehindIsNotShownAsCurrent(@TempDir Path folder) {
         var seat = new Seat(Founding.onLoopback(folder, 7).roster(), 0, 0);
         var meters = Metrics.newRegistry(seat);
