@@ -315,6 +315,7 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-core-33](bug-new-core-33.md) | NEW-CORE-33: a node that had taken a forged view could not serve that batch while the partition was idle |
 | [bug-new-core-34](bug-new-core-34.md) | NEW-CORE-34: a node anchored kept batches in a checkpoint that a recovery had lost |
 | [bug-new-core-35](bug-new-core-35.md) | NEW-CORE-35: a lost batch stopped a subscriber of the new log with a false `DIVERGED` |
+| [bug-new-core-36](bug-new-core-36.md) | NEW-CORE-36: creating a topic made `tally status` call a healthy group halted |
 | [bug-new-disks-1](bug-new-disks-1.md) | NEW-DISKS-1: two failed reads at a start made a node forget its last votes, and not know it |
 | [bug-new-disks-2](bug-new-disks-2.md) | NEW-DISKS-2: two failed reads made an archive pass or a move destroy a good copy |
 | [bug-new-disks-4](bug-new-disks-4.md) | NEW-DISKS-4: the scrub skipped the journal's frames |
