@@ -195,5 +195,5 @@ A developer of the gateway who wrote none of these fixes took them out later.
 
 These pages say that their authors saw the test fail, and it was not tried again: CI-2, OPS-1, SEC-8, NEW-CLIENT-1, NEW-CORE-1 to 4, 7 and 9, NEW-KAFKA-1 and 5, and NEW-OPERATOR-1 and 3.
 
-Those of [SEC-1](bug-sec-1.md), [SEC-6](bug-sec-6.md), [SEC-10](bug-sec-10.md) and [REC-5](bug-rec-5.md) have been since, as their pages say. The same goes for the second tests of LIB-2 and SEC-7.
-Their first reproducers failed on e44506e5, but most have been shortened since.
+The tests on real processes of [SEC-1](bug-sec-1.md), [SEC-6](bug-sec-6.md), [SEC-10](bug-sec-10.md) and [REC-5](bug-rec-5.md) were run without their fixes later, as their pages say.
+The second tests of LIB-2 and SEC-7 were not, for lack of cores. Their first reproducers failed on e44506e5.

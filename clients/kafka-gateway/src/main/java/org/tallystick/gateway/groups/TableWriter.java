@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import org.apache.kafka.common.errors.CoordinatorNotAvailableException;
 import org.apache.kafka.common.errors.InvalidCommitOffsetSizeException;
 import org.jspecify.annotations.Nullable;
@@ -74,15 +75,22 @@ final class TableWriter {
         if (!known.isDone() || known.isCompletedExceptionally()) {
             return known.thenApply(Held::table);
         }
+        long certified = known.resultNow().version.writes();
         return register.countWrites()
                 .thenComposeAsync(
                         writes -> {
-                            if (writes < known.resultNow().version.writes() && known.equals(held)) {
+                            if (writes < certified && isAt(certified)) {
                                 held = null;
                             }
                             return read();
                         },
                         thread);
+    }
+
+    private boolean isAt(long writes) {
+        return held != null
+                && held.state() == Future.State.SUCCESS
+                && held.resultNow().version.writes() == writes;
     }
 
     private CompletableFuture<Held> held() {

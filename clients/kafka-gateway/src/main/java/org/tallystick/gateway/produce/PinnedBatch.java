@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.Publisher;
 import org.tallystick.client.TallyClient;
@@ -23,6 +24,28 @@ import org.tallystick.ledger.proof.SliceProof;
  */
 record PinnedBatch(
         TallyClient client, Publisher publisher, TopicPartition partition, long firstSequence, List<Content> contents) {
+    private static final long FRESH_MILLIS = TimeUnit.MINUTES.toMillis(1);
+
+    /** No retry is recognised after this long. */
+    private static final long MAX_MILLIS_BETWEEN_TRIES = TimeUnit.HOURS.toMillis(1);
+
+    /** The records as the client sent them. */
+    private record Arrival(List<Content> contents, long atMillis) {
+        boolean mayHaveHad(int index, @Nullable Long earlierMillis) {
+            Long stampMillis = contents.get(index).timestampMillis();
+            return stampMillis != null
+                    && earlierMillis != null
+                    && isFresh(stampMillis, atMillis)
+                    && earlierMillis <= stampMillis
+                    && earlierMillis >= stampMillis - MAX_MILLIS_BETWEEN_TRIES;
+        }
+    }
+
+    /** P1: any other timestamp is the app's own, and part of what it publishes. */
+    static boolean isFresh(@Nullable Long stampMillis, long arrivedAtMillis) {
+        return stampMillis != null && Math.abs(stampMillis - arrivedAtMillis) <= FRESH_MILLIS;
+    }
+
     /**
      * @throws ClientException if a record is too large, and then none is sent
      */
@@ -35,25 +58,28 @@ record PinnedBatch(
      *
      * @param guesses the timestamps of earlier tries. They serve an app that may not read the topic
      */
-    CompletableFuture<BatchOutcome> restampAfter(BatchOutcome outcome, List<Long> guesses) {
-        return guess(outcome, guesses, 0)
+    CompletableFuture<BatchOutcome> restampAfter(BatchOutcome outcome, List<Long> guesses, long arrivedAtMillis) {
+        return guess(new Arrival(contents, arrivedAtMillis), outcome, guesses, 0)
                 .exceptionally(error -> new BatchOutcome(outcome.logged(), outcome.receipts(), error));
     }
 
     /** A batch's slices may have been logged from different tries, so the guesses begin again whenever one has got further. */
-    private CompletableFuture<BatchOutcome> guess(BatchOutcome outcome, List<Long> guesses, int next) {
+    private CompletableFuture<BatchOutcome> guess(Arrival arrival, BatchOutcome outcome, List<Long> guesses, int next) {
         if (next == guesses.size() || conflictIn(outcome) == null) {
-            return readAndRestamp(outcome, -1);
+            return readAndRestamp(arrival, outcome, -1);
+        }
+        if (!arrival.mayHaveHad(outcome.logged(), guesses.get(next))) {
+            return guess(arrival, outcome, guesses, next + 1);
         }
         PinnedBatch again = restamped(outcome.logged(), guesses.get(next));
         return again.send()
                 .thenCompose(guessed -> guessed.logged() > outcome.logged()
-                        ? again.guess(guessed, guesses, 0)
-                        : guess(outcome, guesses, next + 1));
+                        ? again.guess(arrival, guessed, guesses, 0)
+                        : guess(arrival, outcome, guesses, next + 1));
     }
 
     /** @param triedUpTo the last record that has been given the log's timestamp. Each round goes further, so they end */
-    private CompletableFuture<BatchOutcome> readAndRestamp(BatchOutcome outcome, int triedUpTo) {
+    private CompletableFuture<BatchOutcome> readAndRestamp(Arrival arrival, BatchOutcome outcome, int triedUpTo) {
         SliceProof holder = conflictIn(outcome);
         int index = outcome.logged();
         if (holder == null || index <= triedUpTo) {
@@ -65,8 +91,11 @@ record PinnedBatch(
             Content logged = found.orElseThrow(
                             () -> ClientException.outcomeUnknown("The record under its number cannot be read"))
                     .content();
+            if (!arrival.mayHaveHad(index, logged.timestampMillis())) {
+                return CompletableFuture.completedFuture(outcome);
+            }
             PinnedBatch again = restamped(index, logged.timestampMillis());
-            return again.send().thenCompose(next -> again.readAndRestamp(next, index));
+            return again.send().thenCompose(next -> again.readAndRestamp(arrival, next, index));
         });
     }
 

@@ -50,14 +50,16 @@ final class ProducerState {
         RecentBatches.Room room();
     }
 
-    /** @param hash of its records without their timestamps. They may be more than one slice holds */
+    /** @param hash of its records without the timestamps that a client gives anew. They may be more than one slice holds */
     private record Try(SequenceRun run, long position, Digest hash) {
-        static Try of(SequenceRun run, long position, List<Content> contents) {
+        static Try of(SequenceRun run, long position, List<Content> contents, long arrivedAtMillis) {
             return new Try(
                     run,
                     position,
                     MerkleTree.rootOf(contents.stream()
-                            .map(one -> new Content(one.key(), one.value(), one.headers(), null))
+                            .map(one -> PinnedBatch.isFresh(one.timestampMillis(), arrivedAtMillis)
+                                    ? new Content(one.key(), one.value(), one.headers(), null)
+                                    : one)
                             .map(unstamped -> Records.hashOf(unstamped.encode(Compression.NONE)))
                             .toList()));
         }
@@ -296,7 +298,32 @@ final class ProducerState {
             throw outOfOrder();
         }
         int end = index + (int) Math.min(batch.contents().size() - index, run.endPosition() - position);
+        List<Content> records = batch.contents().subList(index, end);
+        if (batch.bytes() > Limits.MIB
+                && mayBeAnothers(run, position, batch)
+                && (onlyTry == null || !onlyTry.equals(Try.of(run, position, records, arrivedAtMillis)))) {
+            // P4: if the first slice is in conflict, the next may have free numbers, and would be logged without it.
+            end = index + countInOneSlice(records);
+        }
         return followedByTheRest(sendUnder(run, position, batch, index, end), position + end - index, batch, end);
+    }
+
+    /** P1: kafkajs passes the numbers of a batch that it has given up to its next one. */
+    private static boolean mayBeAnothers(SequenceRun run, long position, IncomingBatch batch) {
+        return batch.sender() == ClientSoftware.UNNAMED
+                && !run.isContested()
+                && (!run.isCertain() || position < run.sentUpTo());
+    }
+
+    /** It encodes them all, so one that is too large is refused before any is sent. */
+    private static int countInOneSlice(List<Content> records) {
+        long bytes = 0;
+        int count = 0;
+        for (Content one : records) {
+            bytes += one.encode(Compression.NONE).length + Limits.MIB / Limits.MAX_SLICE_RECORDS;
+            count += bytes <= Limits.MIB ? 1 : 0;
+        }
+        return Math.max(1, count);
     }
 
     /** Sends the records from this index on, if there are any, once those before it are acknowledged. */
@@ -402,12 +429,10 @@ final class ProducerState {
                 run.id, partition, run.sequenceAt(position), batch.contents().subList(from, to));
         CompletableFuture<BatchOutcome> sent = pinned.send();
         largestBatchBytes = Math.max(largestBatchBytes, batch.bytes());
-        // P1: kafkajs passes the numbers of a batch that it has given up to its next one.
-        boolean mayBeAnothers = batch.sender() == ClientSoftware.UNNAMED
-                && !run.isContested()
-                && (!run.isCertain() || position < run.sentUpTo());
+        boolean mayBeAnothers = mayBeAnothers(run, position, batch);
+        long arrivalMillis = arrivedAtMillis;
         Try tried = batch.sender() == ClientSoftware.UNNAMED && mayTrimSoon
-                ? Try.of(run, position, pinned.contents())
+                ? Try.of(run, position, pinned.contents(), arrivalMillis)
                 : null;
         onlyTry =
                 run.isCertain() && position >= run.sentUpTo() ? tried : Objects.equals(tried, onlyTry) ? onlyTry : null;
@@ -420,7 +445,8 @@ final class ProducerState {
                                 // in their timestamps alone. Clients that stamp anew never raise their epoch.
                                 return batch.epoch() > 0
                                         ? CompletableFuture.completedFuture(outcome)
-                                        : Futures.on(thread, pinned.restampAfter(outcome, guessesFor(batch)));
+                                        : Futures.on(
+                                                thread, pinned.restampAfter(outcome, guessesFor(batch), arrivalMillis));
                             }
                             lastStampMillis = pinned.contents().getLast().timestampMillis();
                             return CompletableFuture.completedFuture(outcome);

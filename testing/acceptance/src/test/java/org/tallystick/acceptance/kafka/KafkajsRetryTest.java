@@ -104,7 +104,8 @@ class KafkajsRetryTest {
 
     private static String produceTo(String topic, int partition, String value) throws IOException {
         try (var client = new RawKafkaClient(gatewayRig.port)) {
-            client.sendBatch(topic, partition, RawKafkaClient.records(Compression.NONE, 1, 0, 0, value));
+            client.sendBatch(
+                    topic, partition, RawKafkaClient.records(Compression.NONE, producerOf(topic), 0, 0, value));
             return client.receiveOutcome();
         }
     }
@@ -144,6 +145,37 @@ class KafkajsRetryTest {
         assertThat(produce(topic, 0, 3_000, "other")).isEqualTo("REQUEST_TIMED_OUT");
         assertThat(produce(topic, 0, 4_000, "a")).isEqualTo("0");
         assertThat(produce(topic, 1, 5_000, "b")).isEqualTo("1");
+    }
+
+    /** kafkajs gives the numbers of a failed try to the next send in its queue. */
+    @Test
+    void aRecordThatDiffersInTheAppsOwnTimestampIsNoRetry() throws IOException {
+        String topic = gatewayRig.topic(1);
+        assertThat(produceStamped(topic, 0, 1_000, "gate-in")).isEqualTo("0");
+
+        assertThat(produceStamped(topic, 0, 2_000, "gate-in")).isEqualTo("OUT_OF_ORDER_SEQUENCE_NUMBER");
+        assertThat(produce(topic, 0, 0, "gate-in")).isEqualTo("OUT_OF_ORDER_SEQUENCE_NUMBER");
+        assertThat(produceStamped(topic, 0, 1_000, "gate-in")).isEqualTo("0");
+    }
+
+    @Test
+    void norIsItOnceTheFirstIsTrimmed() throws IOException {
+        assertThat(produceStamped(topicWhoseFirstBatchIsTrimmed(), 0, 2_000, "a"))
+                .isEqualTo("REQUEST_TIMED_OUT");
+    }
+
+    @Test
+    void noSliceOfABatchIsLoggedIfItsFirstNumberIsAnothers() throws IOException {
+        String topic = gatewayRig.topic(1);
+        String[] large = {"b".repeat(700_000), "c".repeat(700_000), "d".repeat(700_000)};
+        assertThat(produce(topic, 0, 1_000, "a")).isEqualTo("0");
+
+        assertThat(produce(topic, 0, 2_000, large)).isEqualTo("OUT_OF_ORDER_SEQUENCE_NUMBER");
+        assertThat(spanOf(topic).end().nextOffset()).isOne();
+
+        assertThat(produce(topic, 1, 3_000, large)).isEqualTo("1");
+        assertThat(produce(topic, 1, 4_000, large)).as("a retry").isEqualTo("1");
+        assertThat(spanOf(topic).end().nextOffset()).isEqualTo(4);
     }
 
     /** The log shows only that the numbers were used, but this gateway has sent nothing else under them. */
@@ -192,19 +224,31 @@ class KafkajsRetryTest {
         return topic;
     }
 
+    /** A producer's doubts in one topic would put off its refusals in another test's. */
+    private static long producerOf(String topic) {
+        return Integer.toUnsignedLong(topic.hashCode());
+    }
+
     private static LogSpan spanOf(String topic) {
         return gatewayRig.client.span(new TopicPartition(topic, 0)).join();
     }
 
+    /** Like kafkajs, it stamps each try with about the present time. */
+    private static String produce(String topic, int sequence, long aheadMillis, String... values) throws IOException {
+        return produceStamped(topic, sequence, System.currentTimeMillis() + aheadMillis, values);
+    }
+
     /** Each record has a timestamp of its own. */
-    private static String produce(String topic, int sequence, long firstTimestamp, String... values)
+    private static String produceStamped(String topic, int sequence, long firstTimestamp, String... values)
             throws IOException {
         SimpleRecord[] records = IntStream.range(0, values.length)
                 .mapToObj(n -> new SimpleRecord(firstTimestamp + n, values[n].getBytes(StandardCharsets.UTF_8)))
                 .toArray(SimpleRecord[]::new);
         try (var rawKafkaClient = new RawKafkaClient(gatewayRig.port)) {
             return rawKafkaClient.produce(
-                    topic, MemoryRecords.withIdempotentRecords(Compression.NONE, 1, (short) 0, sequence, records));
+                    topic,
+                    MemoryRecords.withIdempotentRecords(
+                            Compression.NONE, producerOf(topic), (short) 0, sequence, records));
         }
     }
 }
