@@ -238,12 +238,14 @@ final class SyncedState {
     }
 
     /** True if it has done just that with this commit. The flush may have reached the disk without being reported as synced. */
-    private boolean hasReplaced(Leaf committed) {
+    private boolean hasReplaced(Leaf committed, long certifiedHeight) {
         Partition partition = partition(committed.partition());
         Leaf now = partition.committed;
         return !isOfThisRecovery(committed)
+                && LeaderSchedule.recoveryOf(partition.view) > LeaderSchedule.recoveryOf(committed.view())
                 && now != null
                 && now.view() == 0
+                && now.height() >= certifiedHeight
                 && (now.height() == 0 || hasCertified(now));
     }
 
@@ -262,7 +264,7 @@ final class SyncedState {
                     || (before.committed != null
                             && !isForgottenCommit(before.committed)
                             && stillCounts(before.committed)
-                            && !later.hasReplaced(before.committed)
+                            && !later.hasReplaced(before.committed, before.certifiedHeight)
                             && !later.hasCommitted(before.committed))) {
                 return Optional.of("a vote, lock, view or batch of partition " + entry.getKey() + ": it had " + before
                         + ", and has " + after);
