@@ -13,6 +13,8 @@ A flag for "opens a session" would not have been enough: the first slice of a se
 Of two slices for one number, the higher session's may now be the useless one. So a node prefers the one that follows a session which it knows to be the last (`Requests.isInLine`).
 Where it could not tell them apart, the leader may have kept the wrong one, so that slice is left to its partition's timer and accuses nobody.
 
+**What remains,** by reading. A numbered slice that names no session can still be logged after a loss when its number comes. That is the order which the app chose. If its process had the later clock, the successor gets `FENCED` and must start again, which the simulator has always allowed.
+
 **Tests.** `SliceOfALostSessionTest`, with a slice that continues a lost session and one that opens another. `PreviousSessionTest` has the rule, and both ways to abuse it. The simulator now also holds each logged slice against the session that it names.
 
 **Cost.** The format of slices has changed, and with it receipts, exports, the vectors, both other verifiers and the data folder. A slice is 8 bytes longer on the wire, and as a rule one byte in the journal.
