@@ -20,5 +20,4 @@ in large replies from others, and those probably now wait longer for their next 
 **Later.** Other fixes changed the messages, and seeds 1 to 6 then gave 145, 499, 172, 212, 190 and 187 ms, against limits of 190, 197, 175, 205, 201 and 176. So three of six miss.
 The 499 ms is not explained. It is the same without the fix for [NEW-PROGRESS-12](bug-new-progress-12.md).
 
-**Test.** Which seeds miss changes with every change of the code, so no test rests on one. `StoriesTest#cutWithEverySeed` plays seeds 2 to 13 until one misses the p99, and is marked as a known bug.
-`cut` holds the story's own seed to all its other targets, and demands that it or one of those twelve meets every target. The limits and the workload are as they always were.
+**Test.** `StoriesTest#cut` holds the story to all its targets, with the limit, workload and seed that it always had. Which seeds miss changes with the code, so `cutWithEverySeed` plays seeds 2 to 13 until one misses the p99, and is marked as a known bug.

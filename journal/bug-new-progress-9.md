@@ -15,5 +15,4 @@ With the old cap on an inbox's debt it was 88 and 86 ms with seeds 1 and 3, so t
 
 **Later.** Other fixes changed the messages, and seeds 1 to 4 then gave 90, 87, 101 and 87 ms, against limits of 95, 101, 92 and 98. Nothing was done about the cause, so that is chance too.
 
-**Test.** Which seeds miss changes with every change of the code, so no test rests on one. `StoriesTest#spamWithEverySeed` plays seeds 2 to 13 until one misses the p99, and is marked as a known bug.
-`spam` holds the story's own seed to all its other targets, and demands that it or one of those twelve meets every target. The limits and the workload are as they always were.
+**Test.** `StoriesTest#spam` holds the story to all its targets, with the limit, workload and seed that it always had. Which seeds miss changes with the code, so `spamWithEverySeed` plays seeds 2 to 13 until one misses the p99, and is marked as a known bug.

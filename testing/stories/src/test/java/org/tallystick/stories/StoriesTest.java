@@ -28,12 +28,12 @@ class StoriesTest {
 
     @Test
     void spam() {
-        meetsItsTargetsAndTheP99WithSomeSeed("spam");
+        meetsItsTargets("spam");
     }
 
     @Test
     void cut() {
-        meetsItsTargetsAndTheP99WithSomeSeed("cut");
+        meetsItsTargets("cut");
     }
 
     @Test
@@ -95,26 +95,12 @@ class StoriesTest {
     }
 
     /** A third to a half of all seeds miss the p99 of these stories, and any change of the code draws anew which. */
-    private static void meetsItsTargetsAndTheP99WithSomeSeed(String name) {
-        Story own = Stories.named(name).orElseThrow();
-        Playback playback = own.play();
-        meets(own, playback, reading -> !isP99(reading));
-
-        assertThat(meetsAll(own, playback) || otherSeedsOf(name).anyMatch(story -> meetsAll(story, story.play())))
-                .as("some seed of ./tally story %s meets every target", name)
-                .isTrue();
-    }
-
     private static Stream<Story> otherSeedsOf(String name) {
         return IntStream.rangeClosed(2, 13).mapToObj(Stories.named(name).orElseThrow()::withSeed);
     }
 
     private static boolean isP99(Target.Reading reading) {
         return reading.text().startsWith("worst p99");
-    }
-
-    private static boolean meetsAll(Story story, Playback playback) {
-        return story.judge(playback).stream().allMatch(Target.Reading::isMet);
     }
 
     private static void meetsItsTargets(String name) {
@@ -126,10 +112,8 @@ class StoriesTest {
     }
 
     private static void meets(Story story, Predicate<Target.Reading> isHeld) {
-        meets(story, story.play(), isHeld);
-    }
+        Playback playback = story.play();
 
-    private static void meets(Story story, Playback playback, Predicate<Target.Reading> isHeld) {
         assertThat(story.judge(playback))
                 .as(() ->
                         "./tally story " + story.name() + "\n" + StoryTable.of(playback, Target.WINDOW_SECONDS, false))
