@@ -459,11 +459,12 @@ public final class Replica {
     }
 
     public ReplicaStatus status() {
+        long spreadHeight = partitions.spreadHeight();
         int abstaining = 0;
         int changingView = 0;
         int[] led = new int[env.seat().size()];
         for (Partition partition : partitions.all()) {
-            abstaining += partition.maySpeak() ? 0 : 1;
+            abstaining += partition.maySpeak() || partition.isNewSince(spreadHeight) ? 0 : 1;
             changingView += requestTimers.awaitsLeader(partition) ? 1 : 0;
             led[partition.leader()]++;
         }
