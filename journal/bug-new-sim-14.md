@@ -8,6 +8,6 @@ The check allowed that after a sync, and called it a loss without one. It now al
 
 **An excuse that was not noted.** On ddd7c875, seeds 11100268 and 11100504 with `--losses --rosters --registers --expiring-ids` broke `LIARS_CANNOT_HARM_A_STANDING` and `PROGRESS`. The power failed in the last flush of `enact`, which excuses the node's lost votes.
 The simulated network still took the node for one that has lost votes unawares. Such a node is kept from hearing a quorum's surveys until a witness tells it, and no witness could. The excuse is now also noted when a start finds it on the disk.
-No check has changed for this. Both seeds pass on that commit with this change alone. It has no scripted test.
+No check has changed for this. Both seeds pass on that commit with this change alone, and so does 732059 with `--losses --rosters` on 0f8fdcb1. It has no scripted test.
 
 **Cost.** None.
