@@ -3,6 +3,8 @@ package org.tallystick.stories;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -34,18 +36,16 @@ class StoriesTest {
         meetsItsTargets("cut");
     }
 
-    /** The story's own seed meets the target by chance. */
     @Test
     @KnownBug("NEW-PROGRESS-9")
-    void spamWithAnotherSeed() {
-        meets(Stories.named("spam").orElseThrow().withSeed(3), _ -> true);
+    void spamWithEverySeed() {
+        otherSeedsOf("spam").forEach(story -> meets(story, StoriesTest::isP99));
     }
 
-    /** The same holds here. */
     @Test
     @KnownBug("NEW-PROGRESS-11")
-    void cutWithAnotherSeed() {
-        meets(Stories.named("cut").orElseThrow().withSeed(2), _ -> true);
+    void cutWithEverySeed() {
+        otherSeedsOf("cut").forEach(story -> meets(story, StoriesTest::isP99));
     }
 
     @Test
@@ -92,6 +92,15 @@ class StoriesTest {
     @Test
     void oneWriterLeavesTheOthersAlone() {
         meets("one-writer", reading -> !reading.text().contains("of the job"));
+    }
+
+    /** A third to a half of all seeds miss the p99 of these stories, and any change of the code draws anew which. */
+    private static Stream<Story> otherSeedsOf(String name) {
+        return IntStream.rangeClosed(2, 13).mapToObj(Stories.named(name).orElseThrow()::withSeed);
+    }
+
+    private static boolean isP99(Target.Reading reading) {
+        return reading.text().startsWith("worst p99");
     }
 
     private static void meetsItsTargets(String name) {
