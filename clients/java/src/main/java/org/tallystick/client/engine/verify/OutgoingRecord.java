@@ -12,8 +12,7 @@ public abstract class OutgoingRecord {
 
     /** The runs that the application has sent together. */
     private static final class Call {
-        @Nullable
-        ClientException conflict;
+        private @Nullable ClientException conflict;
     }
 
     final byte[] bytes;
