@@ -83,6 +83,7 @@ import org.tallystick.consensus.message.ViewQuery;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.governance.ApprovedRecovery;
 import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.roster.Seat;
@@ -144,6 +145,7 @@ public final class Replica {
     private long tickedAt = Clock.NEVER;
     private long nextHeartbeatAt = Clock.NEVER;
     private long governanceFollowedUp;
+    private boolean hasHeldATrim;
     private long leaderChanges;
     private long certifiedBatches;
 
@@ -182,7 +184,8 @@ public final class Replica {
                 env, partitions, core.epochs(), backlogs, peers, timeout, disk, diskShares, quotas, relays);
 
         pacemaker = new Pacemaker(env, core, peers, timeout, requests::oldestLoggableSince, evidence::onBlamingLeader);
-        checkpointSchedule = new CheckpointSchedule(env, partitions, core.checkpoints(), pacemaker, timeout);
+        checkpointSchedule = new CheckpointSchedule(
+                env, partitions, core.checkpoints(), pacemaker, timeout, this::mayHaveMissedDecisions);
         preferredLeaders = new PreferredLeaders(env, partitions, peers, timeout, pacemaker);
         shutdown = new ControlledShutdown(env, partitions, peers, pacemaker);
         rejoins = new Rejoins(env, core, peers, pacemaker);
@@ -405,6 +408,10 @@ public final class Replica {
             locks.askForMissedStarts();
             if (governanceFetcher != null) {
                 governanceFetcher.step();
+                if (hasHeldATrim && !mayHaveMissedDecisions()) {
+                    hasHeldATrim = false;
+                    core.retryAll();
+                }
                 followUpGovernance();
             }
             rejoins.step();
@@ -414,6 +421,10 @@ public final class Replica {
             preferredLeaders.step();
             shutdown.step();
         }
+    }
+
+    private boolean mayHaveMissedDecisions() {
+        return governanceFetcher != null && governanceFetcher.mayHaveMissedDecisions();
     }
 
     private void followUpChanges() {
@@ -576,6 +587,13 @@ public final class Replica {
     private final class HeuristicVetoes implements Vetoes {
         @Override
         public boolean hasRoomFor(Partition partition, int leader, Batch batch) {
+            Checkpoint checkpoint = batch.checkpoint();
+            if (checkpoint != null
+                    && checkpoint.start().height() > partition.chain.marksKnownFrom()
+                    && mayHaveMissedDecisions()) {
+                hasHeldATrim = true;
+                return false;
+            }
             return disk.space().mayPrepare(batch)
                     && diskShares.mayPrepare(batch)
                     && (leader == env.self() || uncertifiedBytes.admitsBatch(partition, leader, clock.now));

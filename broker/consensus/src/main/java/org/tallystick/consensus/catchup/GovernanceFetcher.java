@@ -44,6 +44,7 @@ public final class GovernanceFetcher {
     private static final int STEPS_UNTIL_STUCK = 300;
 
     private final GovernanceOffers offers = new GovernanceOffers();
+    private final ParentCheck parentCheck;
     private final Environment env;
     private final Core core;
     private final Peers peers;
@@ -66,6 +67,12 @@ public final class GovernanceFetcher {
         this.core = core;
         this.peers = peers;
         this.disk = disk;
+        parentCheck = new ParentCheck(env);
+    }
+
+    /** True after a start or a pause, until it has all that the parent group decided meanwhile. */
+    public boolean mayHaveMissedDecisions() {
+        return parentCheck.isInDoubt();
     }
 
     /** Once for each heartbeat. */
@@ -76,6 +83,7 @@ public final class GovernanceFetcher {
         takeOffers();
         long height = core.partitions().governanceHeight();
         List<Peer> others = peers.others();
+        parentCheck.step(height);
         env.effects().askParent(env.self(), height);
         if (steps % STEPS_PER_SECOND_OPINION == 0) {
             env.effects().askParent(inTurn(others, steps / STEPS_PER_SECOND_OPINION).member, height);
@@ -128,6 +136,9 @@ public final class GovernanceFetcher {
         for (CertifiedRange range : reply.ranges()) {
             if (range.partition() == Catalog.GOVERNANCE_PARTITION) {
                 noteIfRival(range);
+                if (isFromParent && range.last().height() <= core.partitions().governanceHeight()) {
+                    parentCheck.onNothingNew(member);
+                }
                 offers.add(
                         new GovernanceOffers.Source(member, isFromParent),
                         range,

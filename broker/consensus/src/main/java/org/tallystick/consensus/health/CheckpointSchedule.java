@@ -2,6 +2,7 @@ package org.tallystick.consensus.health;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.tallystick.consensus.core.Checkpoints;
 import org.tallystick.consensus.core.Partition;
 import org.tallystick.consensus.core.Partitions;
@@ -30,6 +31,7 @@ public final class CheckpointSchedule {
     private final Checkpoints checkpoints;
     private final Pacemaker pacemaker;
     private final LeaderTimeout timeout;
+    private final BooleanSupplier mustWait;
     private int cursor;
 
     public CheckpointSchedule(
@@ -37,7 +39,9 @@ public final class CheckpointSchedule {
             Partitions partitions,
             Checkpoints checkpoints,
             Pacemaker pacemaker,
-            LeaderTimeout timeout) {
+            LeaderTimeout timeout,
+            BooleanSupplier mustWait) {
+        this.mustWait = mustWait;
         this.env = env;
         this.partitions = partitions;
         this.checkpoints = checkpoints;
@@ -106,7 +110,8 @@ public final class CheckpointSchedule {
     }
 
     private boolean mayBeDue(Partition partition, long governanceHeight) {
-        return checkpoints.mayBeDue(partition, env.wallMillis(), governanceHeight) || isWanted(partition);
+        return (checkpoints.mayBeDue(partition, env.wallMillis(), governanceHeight) || isWanted(partition))
+                && !mustWait.getAsBoolean();
     }
 
     public void tick() {

@@ -1,0 +1,113 @@
+package org.tallystick.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tallystick.consensus.MemoryExchange.MEMBERS;
+import static org.tallystick.consensus.MemoryExchange.SECOND;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallystick.consensus.MemoryExchange.Node;
+import org.tallystick.knownbugs.KnownBug;
+import org.tallystick.ledger.governance.Change;
+import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.governance.Motion;
+import org.tallystick.ledger.governance.MotionVote;
+import org.tallystick.ledger.governance.OpenMotion;
+import org.tallystick.ledger.governance.Revoke;
+import org.tallystick.ledger.governance.SetRetention;
+import org.tallystick.ledger.log.Checkpoint;
+import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.log.Submission;
+
+/** A following group is away for 40 s, while group 0 decides something. It then needs a while to hear from group 0 again. */
+class MissedDecisionsTest {
+    private static final int GROUP = 1;
+    private static final int PARTITION = 2;
+    private static final Retention BRIEF = new Retention(25_000, Retention.UNLIMITED);
+
+    private final MemoryExchange exchange = new MemoryExchange(2);
+
+    MissedDecisionsTest() {
+        exchange.govern(new CreateTopic("topic", 2, BRIEF, false, 2));
+        node(0).submit(message(0));
+        exchange.runUntil(() -> node(0).height(PARTITION) == 2);
+        IntStream.range(0, MEMBERS).forEach(member -> node(member).isUp = false);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itTrimsNothingUnderARetentionThatHasBeenLengthened(boolean restarts) {
+        decide(new SetRetention("topic", Retention.DEFAULT));
+
+        comeBack(restarts);
+        exchange.runFor(15 * SECOND);
+        exchange.hearsParent = _ -> true;
+        exchange.runFor(15 * SECOND);
+
+        assertThat(isTrimmed()).isFalse();
+    }
+
+    @Test
+    void itTrimsOnceItHasHeardThatNothingWasDecided() {
+        comeBack(true);
+        exchange.hearsParent = _ -> true;
+
+        assertThat(exchange.happensWithin(10 * SECOND, this::isTrimmed)).isTrue();
+    }
+
+    @Test
+    @KnownBug("NEW-CORE-38")
+    void itLogsNothingOfAnAppThatHasBeenRevoked() {
+        decide(new Revoke("member-0", "desk", null));
+
+        comeBack(false);
+        exchange.runFor(SECOND / 2);
+        node(0).submit(message(1));
+        exchange.runFor(SECOND / 2);
+        exchange.hearsParent = _ -> true;
+        exchange.runFor(5 * SECOND);
+
+        assertThat(node(0).timesLogged(message(1))).isZero();
+    }
+
+    private void decide(Change change) {
+        var motion = new Motion(0, 0, Retention.UNLIMITED, "", List.of(change));
+        exchange.govern(OpenMotion.sign(exchange.roster.exchange(), exchange.authorityOf(0), motion));
+        for (int voter = 1; change instanceof SetRetention && voter < 5; voter++) {
+            exchange.govern(MotionVote.sign(
+                    exchange.roster.exchange(), exchange.authorityOf(voter), motion.digest(), voter, true));
+        }
+    }
+
+    /** A paused node is woken by a resend. */
+    private void comeBack(boolean restarts) {
+        exchange.runFor(40 * SECOND);
+        exchange.hearsParent = _ -> false;
+        for (int member = 0; member < MEMBERS; member++) {
+            if (restarts) {
+                exchange.start(GROUP, member, node(member).journal());
+            } else {
+                node(member).isUp = true;
+                node(member).submit(message(0));
+            }
+        }
+    }
+
+    private boolean isTrimmed() {
+        return node(0).log(PARTITION).stream()
+                .flatMap(range -> range.batches().stream())
+                .anyMatch(batch -> batch.checkpoint() instanceof Checkpoint checkpoint
+                        && checkpoint.start().height() > 0);
+    }
+
+    private Submission message(long sequence) {
+        return exchange.slice(GROUP, PARTITION, exchange.app(0, "desk"), 0, sequence, new byte[1]);
+    }
+
+    private Node node(int member) {
+        return exchange.node(GROUP, member);
+    }
+}
