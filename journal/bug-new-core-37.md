@@ -5,7 +5,7 @@ even with group 0 in reach.
 
 **Cause.** A following node could not tell that its governance log was old. The overdue checkpoint went out at once, and the decision took some heartbeats to arrive.
 
-**Fix.** After a start, or a pause of over 2 s, a node asks the parent group for its own last batch again (`ParentCheck`). An answer that ends there shows that the member has no more. Until 3 s after q members have answered so,
+**Fix.** After a start with a governance log, or a pause of over 2 s, a node asks the parent group for its own last batch again (`ParentCheck`). An answer that ends there shows that the member has no more. Until 3 s after q members have answered so,
 the node proposes no checkpoint, times no leader for one, and prepares none that trims. No message has changed.
 
 **What remains.** The wait ends after ten minutes, because checkpoints also free disks and publisher IDs: see [NEW-CORE-38](bug-new-core-38.md). By reading, a group that runs on without hearing its parent does not wait, nor does one whose parent is a following group that is itself behind.

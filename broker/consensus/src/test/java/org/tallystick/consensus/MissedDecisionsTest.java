@@ -5,6 +5,7 @@ import static org.tallystick.consensus.MemoryExchange.MEMBERS;
 import static org.tallystick.consensus.MemoryExchange.SECOND;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,7 +19,7 @@ import org.tallystick.ledger.governance.MotionVote;
 import org.tallystick.ledger.governance.OpenMotion;
 import org.tallystick.ledger.governance.Revoke;
 import org.tallystick.ledger.governance.SetRetention;
-import org.tallystick.ledger.log.Checkpoint;
+import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.Submission;
 
@@ -99,8 +100,9 @@ class MissedDecisionsTest {
     private boolean isTrimmed() {
         return node(0).log(PARTITION).stream()
                 .flatMap(range -> range.batches().stream())
-                .anyMatch(batch -> batch.checkpoint() instanceof Checkpoint checkpoint
-                        && checkpoint.start().height() > 0);
+                .map(Batch::checkpoint)
+                .filter(Objects::nonNull)
+                .anyMatch(checkpoint -> checkpoint.start().height() > 0);
     }
 
     private Submission message(long sequence) {

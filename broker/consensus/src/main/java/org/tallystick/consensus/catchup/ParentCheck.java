@@ -42,10 +42,11 @@ final class ParentCheck {
         if (env.since(steppedAt) > PAUSE_MICROS) {
             confirmed.clear();
             steps = 0;
-            doubtsUntil = env.now() + PATIENCE_MICROS;
+            // With no decision it has no old rule to go by, and the peers that may give it some have their own doubts.
+            doubtsUntil = height == 0 ? env.now() : env.now() + PATIENCE_MICROS;
         }
         steppedAt = env.now();
-        if (++steps % STEPS_PER_QUESTION == 0 && height > 0 && isInDoubt() && !isConfirmed()) {
+        if (++steps % STEPS_PER_QUESTION == 0 && isInDoubt() && !isConfirmed()) {
             for (int member = 0; member < env.seat().size(); member++) {
                 if (!confirmed.get(member)) {
                     env.effects().askParent(member, height - 1);
