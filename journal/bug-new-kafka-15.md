@@ -15,6 +15,6 @@ that is 620 GB, and a member at that limit can publish nothing. It would need a 
 
 **A real attempt.** That design was then built, with writes that only amend the last one, and the test below passed on real processes. It was taken out again. By calculation a write still takes 500 bytes and 44 more for each partition
 in use, and a request to over 64 partitions repeats the whole claim. A busy producer would fill a member's share of 73 GiB within days, in just those topics whose owners have asked to keep little, and all of that member's apps would then wait.
-That is worse than one producer that must be restarted. The hashes would need a topic that keeps them for minutes. The amending writes now serve [NEW-KAFKA-20](bug-new-kafka-20.md), where a double is at stake.
+That is worse than one producer that must be restarted. The hashes need a topic that keeps them for minutes. [NEW-KAFKA-20](bug-new-kafka-20.md) has since brought one, and using its `Marks` for them is left to try.
 
 **Test.** `KafkajsRetryTest#theNextGatewayAcknowledgesThatRetryToo`, which is marked as expected to fail.

@@ -5,10 +5,10 @@ The gateway stopped, as it should. The next one logged a retry of a batch a seco
 
 **Cause.** The batch's run was lost with the claim's last writes, so the retry passed for a new batch. The gateway that stopped knew every run, and took them with it.
 
-**Fix.** Before it stops, it writes its claim once more on top of what was kept, with its runs and marks. If whole pages of the handover log are lost, it restates all runs.
+**Fix.** Before it stops, it writes its claim once more on top of what was kept, with its runs. If whole pages of the handover log are lost, it restates all runs.
 It writes nothing if a successor has written since the recovery.
 
-**What it does not cover.** A gateway that does not live to see the recovery: [NEW-KAFKA-24](bug-new-kafka-24.md).
+**Sibling.** A gateway that does not live to see the recovery: [NEW-KAFKA-24](bug-new-kafka-24.md).
 
 **Tests.** `LostRunsTest#aGatewayStoresItsRunsAgainBeforeItStops`, which fails without the fix. `HandoverLogTest` and `StoredRunsTest` have the lost pages.
 

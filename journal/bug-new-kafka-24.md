@@ -1,17 +1,15 @@
-# NEW-KAFKA-24: a retry is logged twice if a recovery has lost its run, and its gateway has died
+# NEW-KAFKA-24: a retry was logged twice if a recovery had lost its run, and its gateway had died
 
-This bug is open. It is what is left of [NEW-KAFKA-23](bug-new-kafka-23.md), and a developer of the gateway found it with that, on real processes.
+**How it showed.** A developer of the gateway found it with [NEW-KAFKA-23](bug-new-kafka-23.md), on real processes in two groups. A recovery lost the last writes of a gateway's claim, and the other group kept a batch that was sent under them.
+The gateway died before it had seen the recovery. The next one logged the batch's retry again.
 
-**How it shows.** A recovery loses acknowledged writes of a gateway's claim, and keeps a batch that was sent under them, as when the two are in different groups. The batch's acknowledgement is lost.
-The gateway dies or is replaced before it has seen the recovery. The producer outlives all that, and the next gateway logs its retry again.
+**Cause.** Nothing that was left said under which ID and numbers the batch had been sent.
 
-**Cause.** Nothing that is left says under which ID and numbers the batch was sent.
+**Fix.** The claim notes the last recovery that a holder has seen, and a holder writes it after any outage. One that takes over across a later recovery fails all batches of the producers whose IDs other gateways gave out,
+for as long as a retry is recognised. The error says that the outcome is unknown. Its successors hold to that. A loss need not be recorded, so this follows every such recovery.
 
-**What was tried.** A gateway that survives now stores its runs again. For one that does not, two ways were weighed and not built.
+Searching the partition for the batch was weighed. That needs the right to read, and misses a slice that a member still holds.
 
-- The next gateway could fail the first batches of every producer that is older than the recovery. But a loss need not be recorded, so it would have to do that after every recovery, and most lose nothing.
-- It could search the partition for the batch. That needs the right to read, and misses a slice that a member still holds.
+**Test.** `LostRunsTest#ifItHasDiedItsSuccessorsFailItsProducersAndServeNewOnes`. Without the fix the log held the record twice.
 
-The [recovery guide](../docs/guides/recovery.md#what-can-be-lost) now says to stop the producers before a new gateway starts.
-
-**Test.** `LostRunsTest#aRetryIsRecognisedEvenIfThatGatewayHasDied`, which is marked as expected to fail.
+**Cost.** If a gateway is replaced across a recovery of its claim's group, even one that lost nothing, running idempotent producers get `UNKNOWN_SERVER_ERROR` for 15 minutes, unless they are restarted. The claim has one more note.

@@ -1,6 +1,7 @@
 package org.tallystick.client;
 
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -42,10 +43,12 @@ public final class Register implements AutoCloseable {
     public static final int FIRST_INSTANCE = 1 << 30;
 
     private static final int PARTITIONS = 8;
+    private static final Retention BRIEF = new Retention(Duration.ofMinutes(30).toMillis(), Retention.UNLIMITED);
 
     private final TallyClient client;
     private final String member;
     private final String topic;
+    private final Retention retention;
     private final String name;
     private final byte[] key;
     private final long hash;
@@ -54,10 +57,11 @@ public final class Register implements AutoCloseable {
     private byte @Nullable [] next;
     private boolean isWriting;
 
-    Register(TallyClient client, String member, String app, String name) {
+    Register(TallyClient client, String member, String app, String name, boolean isBrief) {
         this.client = client;
         this.member = member;
-        this.topic = topicOf(member);
+        this.topic = isBrief ? briefTopicOf(member) : topicOf(member);
+        this.retention = isBrief ? BRIEF : Retention.DEFAULT;
         this.name = name;
         this.key = name.getBytes(StandardCharsets.UTF_8);
         // With the app's name, or every app's register of one name would draw on one partition's budget of IDs.
@@ -69,9 +73,14 @@ public final class Register implements AutoCloseable {
         return TopicCreationRules.registersOf(member);
     }
 
+    /** The same for {@link TallyClient#briefRegister}. */
+    public static String briefTopicOf(String member) {
+        return TopicCreationRules.briefRegistersOf(member);
+    }
+
     private CompletableFuture<Topic> createTopic() {
         AppSet own = AppSet.of(member);
-        return client.createTopic(new CreateTopic(topic, PARTITIONS, Retention.DEFAULT, false, 1, new Access(own, own)))
+        return client.createTopic(new CreateTopic(topic, PARTITIONS, retention, false, 1, new Access(own, own)))
                 .thenApply(TopicCreation::topic);
     }
 
@@ -192,9 +201,10 @@ public final class Register implements AutoCloseable {
      * @param writes how many writes it has had
      * @param offset where {@link #valueAt} finds the value again
      * @param timeMillis the certified time of the write that holds the value
+     * @param recovery the last that its group had had by that write
      * @param value null if it has never been written, or has expired
      */
-    public record Version(long writes, long offset, long timeMillis, byte @Nullable [] value) {}
+    public record Version(long writes, long offset, long timeMillis, long recovery, byte @Nullable [] value) {}
 
     /** As a quorum can prove it. It creates the topic if there is none. */
     public CompletableFuture<Version> latest() {
@@ -213,8 +223,9 @@ public final class Register implements AutoCloseable {
             Supplier<CompletableFuture<LastWrite>> lastWrite,
             Function<Receipt, Version> versionOf) {
         return counted.thenCompose(writes -> lastWrite.get())
-                .thenApply(last ->
-                        last.message().map(versionOf).orElseGet(() -> new Version(last.nextSequence(), -1, 0, null)));
+                .thenApply(last -> last.message()
+                        .map(versionOf)
+                        .orElseGet(() -> new Version(last.nextSequence(), -1, 0, 0, null)));
     }
 
     /** The cheapest way to see whether there is a later version. */
@@ -248,7 +259,12 @@ public final class Register implements AutoCloseable {
     }
 
     private Version versionOf(Receipt receipt) {
-        return new Version(receipt.sequence() + 1, receipt.offset(), receipt.timeMillis(), valueOf(receipt));
+        return new Version(
+                receipt.sequence() + 1,
+                receipt.offset(),
+                receipt.timeMillis(),
+                receipt.proof().batch().recovery(),
+                valueOf(receipt));
     }
 
     synchronized Publisher publisher() {

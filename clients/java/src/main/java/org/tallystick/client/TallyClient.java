@@ -154,8 +154,17 @@ public final class TallyClient implements AutoCloseable {
 
     /** A value of this app's own, kept in the exchange. */
     public Register register(String name) {
+        return register(name, false);
+    }
+
+    /** One that expires half an hour after its last write, so that frequent writes do not fill the member's share of the disks. */
+    public Register briefRegister(String name) {
+        return register(name, true);
+    }
+
+    private Register register(String name, boolean isBrief) {
         AppId app = identity.credential().app();
-        return new Register(this, roster().memberName(app.member()), app.name(), name);
+        return new Register(this, roster().memberName(app.member()), app.name(), name, isBrief);
     }
 
     /** Where a reader, or the Kafka consumer group, of this name goes on. */

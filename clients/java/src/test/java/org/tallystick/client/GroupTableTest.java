@@ -19,7 +19,7 @@ class GroupTableTest {
 
     private void certifyOnDay(int day) {
         table = GroupTable.following(
-                new Register.Version(1, 0, Duration.ofDays(day).toMillis(), table.encode()));
+                new Register.Version(1, 0, Duration.ofDays(day).toMillis(), 0, table.encode()));
     }
 
     @Test

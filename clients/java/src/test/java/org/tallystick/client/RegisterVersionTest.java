@@ -32,6 +32,7 @@ class RegisterVersionTest {
                         receipt.sequence() + 1,
                         receipt.offset(),
                         0,
+                        0,
                         receipt.content().value())));
 
         assertThat(version.value()).isNull();

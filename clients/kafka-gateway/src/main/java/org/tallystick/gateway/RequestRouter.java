@@ -77,7 +77,7 @@ final class RequestRouter implements RequestHandler {
             case FetchRequest fetch -> fetchHandler.answer(fetch);
             case ListOffsetsRequest offsets -> ListOffsetsHandler.answer(app, offsets);
             case InitProducerIdRequest producer ->
-                CompletableFuture.completedFuture(ProduceHandler.newProducerId(producer));
+                CompletableFuture.completedFuture(shared.produce.newProducerId(producer));
             case MetadataRequest metadata -> cluster.metadata(app, metadata);
             case DescribeClusterRequest _ -> CompletableFuture.completedFuture(cluster.describe(app));
             case FindCoordinatorRequest find -> CompletableFuture.completedFuture(cluster.coordinator(find));

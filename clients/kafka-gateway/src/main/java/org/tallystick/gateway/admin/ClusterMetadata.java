@@ -93,7 +93,9 @@ public record ClusterMetadata(String host, int port) {
         return new MetadataResponseTopic()
                 .setName(name)
                 .setTopicId(idOf(topic, isTwin))
-                .setIsInternal(isTwin || name.equals(Register.topicOf(topic.owner())))
+                .setIsInternal(isTwin
+                        || name.equals(Register.topicOf(topic.owner()))
+                        || name.equals(Register.briefTopicOf(topic.owner())))
                 .setPartitions(IntStream.range(0, topic.partitionCount())
                         .mapToObj(index -> new MetadataResponsePartition()
                                 .setPartitionIndex(index)

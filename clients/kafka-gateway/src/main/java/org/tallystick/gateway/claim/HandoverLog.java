@@ -9,12 +9,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.gateway.claim.Marks.Mark;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
@@ -26,20 +24,17 @@ import org.tallystick.ledger.log.Limits;
  * ServingClaim}, so a gateway that has been replaced can add none.
  *
  * <p>A write holds the newest entries, and the offsets of the earlier writes that hold the rest. So it stays small however
- * many there are. If only {@link Marks} have changed, it is smaller still: an <i>amendment</i> holds just those changes, and the
- * offset of the last whole write. The claim's thread does all the work.
+ * many there are. The claim's thread does all the work.
  */
 public final class HandoverLog {
     /** An entry is kept until its time has passed, or this many have followed it. What must last longer is appended again. */
     public static final int MAX_ENTRIES = 200_000;
 
-    public static final int MAX_MARK_BYTES = 16;
-    public static final int MAX_MARKS = 4096;
-
-    /** The values that every whole write repeats. With the most entries that a write can have, they still fit the register. */
+    /** The values that every write repeats. With the most entries that a write can have, they still fit the register. */
     public enum Note {
         CONSUMERS(256 * Limits.KIB),
-        STAMPS(64 * Limits.KIB);
+        STAMPS(64 * Limits.KIB),
+        RECOVERY(3 * Long.BYTES);
 
         public final int maxBytes;
 
@@ -48,15 +43,9 @@ public final class HandoverLog {
         }
     }
 
-    private static final long WHOLE = -1;
-    private static final int MAX_CHANGES_PER_AMENDMENT = 64;
-
-    /** So the write that an amendment rests on is trimmed hardly any sooner than the amendment. */
-    private static final long AMENDED_FOR_NANOS = TimeUnit.MINUTES.toNanos(1);
-
     private static final int ENTRIES_PER_PAGE = 200;
     private static final int MAX_ENTRIES_PER_WRITE = 2000;
-    private static final int MAX_ENTRY_BYTES_PER_WRITE = 480 * Limits.KIB;
+    private static final int MAX_ENTRY_BYTES_PER_WRITE = 600 * Limits.KIB;
 
     /** A member that does not answer costs each read a wait, and there may be a thousand. This many are still no flood. */
     private static final int PAGES_AT_ONCE = 16;
@@ -84,36 +73,18 @@ public final class HandoverLog {
         }
     }
 
-    /** @param amends the offset of the write that holds all else, or {@link #WHOLE} */
-    private record Contents(long amends, List<Page> pages, List<Entry> newest, List<byte[]> notes, List<Mark> marks) {
+    private record Contents(List<Page> pages, List<Entry> newest, List<byte[]> notes) {
         static Contents of(byte[] bytes) {
             return bytes.length == 0
-                    ? new Contents(WHOLE, List.of(), List.of(), noNotes(), List.of())
+                    ? new Contents(List.of(), List.of(), noNotes())
                     : ByteReader.decode(
                             bytes,
                             in -> new Contents(
-                                    in.i64(),
                                     in.list(MAX_ENTRIES, Page::read),
                                     in.list(MAX_ENTRIES_PER_WRITE, Entry::read),
                                     Stream.of(Note.values())
                                             .map(note -> in.bytes(note.maxBytes))
-                                            .toList(),
-                                    in.list(MAX_MARKS, Mark::read)));
-        }
-
-        byte[] encode() {
-            var out = new ByteWriter().i64(amends).list(pages).list(newest);
-            notes.forEach(out::bytes);
-            return out.list(marks).toArray();
-        }
-
-        Contents amendedBy(Contents amendment) {
-            return new Contents(
-                    WHOLE,
-                    pages,
-                    newest,
-                    notes,
-                    Stream.concat(marks.stream(), amendment.marks.stream()).toList());
+                                            .toList()));
         }
     }
 
@@ -133,16 +104,6 @@ public final class HandoverLog {
     private CompletableFuture<Void> noted = CompletableFuture.completedFuture(null);
 
     private boolean isNoteUnwritten;
-
-    private final Marks marks = new Marks();
-
-    /** Completes once the marks that have been set since the last {@link #encode} are certified. Null if there are none. */
-    private @Nullable CompletableFuture<Void> marked;
-
-    /** The offset of the last whole write. {@link #WHOLE} if the next must be one, because that is not certified. */
-    private long amendable = WHOLE;
-
-    private long amendableSinceNanos;
 
     private Runnable appendAgain = () -> {};
 
@@ -190,35 +151,6 @@ public final class HandoverLog {
         return noted;
     }
 
-    /** It is the last holder's until {@link #setMark} is called. Null if there is none, or its time has passed. */
-    public byte @Nullable [] mark(long key) {
-        return marks.get(key, System.currentTimeMillis());
-    }
-
-    public boolean hasRoomForMark(long key) {
-        return marks.hasRoomFor(key, System.currentTimeMillis());
-    }
-
-    /** That goes with the next write. Until then a later gateway may find it. */
-    public void removeMark(long key) {
-        marks.remove(key);
-    }
-
-    /** Completes, like {@link #append}, once this value or a later one is certified. Ask {@link #hasRoomForMark} first. */
-    public CompletableFuture<Void> setMark(long key, byte[] value, long keepUntilMillis) {
-        if (end != null) {
-            return CompletableFuture.failedFuture(end);
-        }
-        marks.set(new Mark(key, value, keepUntilMillis));
-        CompletableFuture<Void> certified = marked;
-        if (certified == null) {
-            certified = new CompletableFuture<>();
-            marked = certified;
-            onAppended.run();
-        }
-        return certified;
-    }
-
     /** What earlier gateways appended, oldest first. Only the first call returns any. */
     public List<byte[]> takeInherited() {
         var entries = List.copyOf(inherited);
@@ -228,25 +160,10 @@ public final class HandoverLog {
 
     /** Also after a write that has failed. */
     boolean hasUnwritten() {
-        return !unwritten.isEmpty() || isNoteUnwritten || marked != null || !beingWritten.isEmpty();
+        return !unwritten.isEmpty() || isNoteUnwritten || !beingWritten.isEmpty();
     }
 
     byte[] encode() {
-        if (marked != null) {
-            beingWritten.add(marked);
-            marked = null;
-        }
-        List<Mark> changes = marks.changes();
-        boolean isAmendment = amendable != WHOLE
-                && unwritten.isEmpty()
-                && !isNoteUnwritten
-                && changes.size() <= MAX_CHANGES_PER_AMENDMENT
-                && System.nanoTime() - amendableSinceNanos < AMENDED_FOR_NANOS;
-        return (isAmendment ? new Contents(amendable, List.of(), List.of(), noNotes(), changes) : whole()).encode();
-    }
-
-    private Contents whole() {
-        amendable = WHOLE;
         long now = System.currentTimeMillis();
         pages.removeIf(page -> page.keepUntilMillis < now);
         pages.subList(0, Math.max(0, pages.size() - MAX_ENTRIES / ENTRIES_PER_PAGE))
@@ -263,15 +180,13 @@ public final class HandoverLog {
             isNoteUnwritten = false;
             beingWritten.add(noted);
         }
-        return new Contents(WHOLE, pages, newest, notes, marks.takeAll(now));
+        var out = new ByteWriter().list(pages).list(newest);
+        notes.forEach(out::bytes);
+        return out.toArray();
     }
 
     /** What {@link #encode} returned last is certified at this offset. */
     void onWritten(long offset) {
-        if (amendable == WHOLE) {
-            amendable = offset;
-            amendableSinceNanos = System.nanoTime();
-        }
         if (newest.size() >= ENTRIES_PER_PAGE) {
             pages.add(new Page(
                     offset,
@@ -290,9 +205,17 @@ public final class HandoverLog {
 
     /** A recovery has lost the writes after this offset. The next write repeats all else. */
     void onWritesLost(long keptOffset) {
-        amendable = WHOLE;
         if (pages.removeIf(page -> page.offset > keptOffset)) {
             appendAgain.run();
+        }
+    }
+
+    /** Like {@link #setNote}, but nothing waits for it, and it is written even after {@link #fail}. */
+    void leaveNote(Note note, byte[] bytes) {
+        notes.set(note.ordinal(), bytes);
+        if (!isNoteUnwritten) {
+            isNoteUnwritten = true;
+            noted = new CompletableFuture<>();
         }
     }
 
@@ -300,9 +223,6 @@ public final class HandoverLog {
         end = error;
         var waiting = new ArrayList<>(beingWritten);
         waiting.add(noted);
-        if (marked != null) {
-            waiting.add(marked);
-        }
         unwritten.forEach(entry -> waiting.add(entry.written));
         waiting.forEach(written -> written.completeExceptionally(error));
     }
@@ -310,15 +230,6 @@ public final class HandoverLog {
     /** Goes on from what the last holder wrote. */
     CompletableFuture<Void> restore(byte[] bytes, Executor thread) {
         Contents last = Contents.of(bytes);
-        return last.amends == WHOLE
-                ? restore(last, thread)
-                : earlierWrites
-                        .apply(last.amends)
-                        .thenCompose(whole ->
-                                restore(Contents.of(whole.orElse(new byte[0])).amendedBy(last), thread));
-    }
-
-    private CompletableFuture<Void> restore(Contents last, Executor thread) {
         long now = System.currentTimeMillis();
         List<Page> kept =
                 last.pages.stream().filter(page -> page.keepUntilMillis >= now).toList();
@@ -335,7 +246,6 @@ public final class HandoverLog {
                     pages.clear();
                     pages.addAll(last.pages);
                     notes = new ArrayList<>(last.notes);
-                    marks.restore(last.marks);
                     newest.clear();
                     newest.addAll(last.newest);
                     entries.addAll(last.newest);

@@ -3,18 +3,33 @@ package org.tallystick.gateway.claim;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.client.Register;
+import org.tallystick.client.Register.Version;
+import org.tallystick.gateway.wire.Futures;
+import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 
-/** The {@link HandoverLog}'s marks: tiny values by key, which change often. None is dropped before its time. */
-final class Marks {
-    /** @param value empty for one that is removed */
-    record Mark(long key, byte[] value, long keepUntilMillis) implements Encodable {
+/**
+ * Tiny values by key that the app's next gateway must know, each for some minutes. None is dropped before its time.
+ *
+ * <p>They change with every request of some producers. So they have a register of their own, whose writes are kept only briefly. Every
+ * write is a compare-and-set, and holds them all. The claim's thread does all the work.
+ */
+public final class Marks {
+    public static final int MAX_MARKS = 4096;
+    private static final int MAX_VALUE_BYTES = 16;
+
+    private record Mark(long key, byte[] value, long keepUntilMillis) implements Encodable {
         static Mark read(ByteReader in) {
-            return new Mark(in.i64(), in.bytes(HandoverLog.MAX_MARK_BYTES), in.i64());
+            return new Mark(in.i64(), in.bytes(MAX_VALUE_BYTES), in.i64());
         }
 
         @Override
@@ -23,56 +38,119 @@ final class Marks {
         }
     }
 
+    private final Register register;
+    private final ServingClaim claim;
+    private final Executor thread;
     private final Map<Long, Mark> all = new HashMap<>();
 
-    /** The keys that {@link #takeAll} returned last. */
-    private Set<Long> taken = Set.of();
+    /** Its last write. Null before the first, and after one that has failed. */
+    private @Nullable Version own;
 
-    /** Since then. */
-    private final Map<Long, Mark> changed = new HashMap<>();
+    private boolean hasInherited;
+    private boolean isWriting;
 
-    byte @Nullable [] get(long key, long nowMillis) {
+    /** Completes with the write after the one that is under way. Null if nobody waits for that. */
+    private @Nullable CompletableFuture<Void> next;
+
+    public Marks(Register register, ServingClaim claim, Executor thread) {
+        this.register = register;
+        this.claim = claim;
+        this.thread = thread;
+    }
+
+    /** Completes once it has the earlier gateways' marks, and those can set no more. Call nothing else before. */
+    public CompletableFuture<Void> whenInherited() {
+        return hasInherited ? CompletableFuture.completedFuture(null) : written();
+    }
+
+    public byte @Nullable [] get(long key) {
         Mark mark = all.get(key);
-        return mark == null || mark.keepUntilMillis < nowMillis ? null : mark.value;
+        return mark == null || mark.keepUntilMillis < System.currentTimeMillis() ? null : mark.value;
     }
 
-    boolean hasRoomFor(long key, long nowMillis) {
-        if (all.size() >= HandoverLog.MAX_MARKS) {
-            all.values().stream()
-                    .filter(mark -> mark.keepUntilMillis < nowMillis)
-                    .toList()
-                    .forEach(mark -> remove(mark.key));
+    public boolean hasRoomFor(long key) {
+        if (all.size() >= MAX_MARKS) {
+            dropExpired();
         }
-        return all.size() < HandoverLog.MAX_MARKS || all.containsKey(key);
+        return all.size() < MAX_MARKS || all.containsKey(key);
     }
 
-    void set(Mark mark) {
-        all.put(mark.key, mark);
-        changed.put(mark.key, mark);
+    /** Completes once this value or a later one is certified. Ask {@link #hasRoomFor} first. */
+    public CompletableFuture<Void> set(long key, byte[] value, long keepUntilMillis) {
+        all.put(key, new Mark(key, value, keepUntilMillis));
+        return written();
     }
 
-    void remove(long key) {
+    /** That goes with the next write. Until then a later gateway may find it. */
+    public void remove(long key) {
         all.remove(key);
-        changed.remove(key);
-        if (taken.contains(key)) {
-            changed.put(key, new Mark(key, new byte[0], 0));
-        }
     }
 
-    List<Mark> changes() {
-        return List.copyOf(changed.values());
-    }
-
-    List<Mark> takeAll(long nowMillis) {
+    private void dropExpired() {
+        long nowMillis = System.currentTimeMillis();
         all.values().removeIf(mark -> mark.keepUntilMillis < nowMillis);
-        changed.clear();
-        taken = Set.copyOf(all.keySet());
-        return List.copyOf(all.values());
     }
 
-    void restore(List<Mark> oldestFirst) {
-        all.clear();
-        oldestFirst.forEach(mark -> all.put(mark.key, mark));
-        all.values().removeIf(mark -> mark.value.length == 0);
+    private CompletableFuture<Void> written() {
+        CompletableFuture<Void> result = next == null ? new CompletableFuture<>() : next;
+        next = result;
+        writeIfAwaited();
+        return result;
+    }
+
+    private void writeIfAwaited() {
+        CompletableFuture<Void> awaited = next;
+        if (isWriting || awaited == null) {
+            return;
+        }
+        isWriting = true;
+        next = null;
+        Version last = own;
+        Futures.attempt(() -> last == null ? takeOver() : write(last))
+                .whenCompleteAsync(
+                        (version, error) -> {
+                            own = version;
+                            hasInherited |= error == null;
+                            isWriting = false;
+                            var _ = error == null
+                                    ? awaited.complete(null)
+                                    : awaited.completeExceptionally(forProducers(error));
+                            writeIfAwaited();
+                        },
+                        thread);
+    }
+
+    /** The claim is confirmed after the read, so a successor's first write is either seen by that, or makes this one fail. */
+    private CompletableFuture<Version> takeOver() {
+        register.close();
+        return register.latest()
+                .thenCompose(found -> claim.confirmed()
+                        .thenComposeAsync(
+                                _ -> {
+                                    byte[] value = found.value();
+                                    if (!hasInherited) {
+                                        all.clear();
+                                        List<Mark> earlier = value == null
+                                                ? List.of()
+                                                : ByteReader.decode(value, in -> in.list(MAX_MARKS, Mark::read));
+                                        earlier.forEach(mark -> all.put(mark.key, mark));
+                                    }
+                                    return write(found);
+                                },
+                                thread));
+    }
+
+    private CompletableFuture<Version> write(Version last) {
+        dropExpired();
+        return register.replace(
+                last, new ByteWriter().list(List.copyOf(all.values())).toArray());
+    }
+
+    /** P4: a producer would take the register's error for its batch's. Only that its topic cannot be created is final. */
+    private static ApiException forProducers(Throwable error) {
+        ApiException cause = KafkaErrors.asKafkas(error);
+        return cause instanceof PolicyViolationException
+                ? cause
+                : new TimeoutException("The gateway could not store where these records go. " + cause.getMessage());
     }
 }

@@ -14,6 +14,7 @@ import org.tallystick.client.Register;
 import org.tallystick.client.Register.Version;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
+import org.tallystick.gateway.claim.HandoverLog.Note;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.KafkaErrors;
@@ -44,6 +45,9 @@ public final class ServingClaim {
 
     /** A holder that is busy writing makes a newcomer's question fail. So can a dead one's last write, but not this often. */
     private static final int MAX_TRIES = 5;
+
+    /** Of a producer ID, which has 62. */
+    private static final int UNTAGGED_BITS = 42;
 
     private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
     private static final SecureRandom RANDOM = new SecureRandom();
@@ -290,8 +294,8 @@ public final class ServingClaim {
                             if (found.writes() < held.writes() || isOther) {
                                 return stopAfterALoss(found, held);
                             }
-                            mustReread = false;
-                            return writeOrLook(held);
+                            // Its receipt shows whether there has been a recovery.
+                            return write(held);
                         },
                         thread);
     }
@@ -347,13 +351,47 @@ public final class ServingClaim {
         return register.replace(last, new Holder(process, socket, handover.encode(), false).encode())
                 .thenAcceptAsync(
                         written -> {
-                            term = own == null ? written.writes() : term;
+                            boolean isFirst = own == null;
+                            term = isFirst ? written.writes() : term;
                             own = written;
                             mustReread = false;
                             validUntilNanos = startNanos + VALIDITY.toNanos();
+                            noteRecovery(written.recovery(), isFirst);
                             handover.onWritten(written.offset());
                         },
                         thread);
+    }
+
+    /** Nothing waits for the note. A successor that does not find it comes to the same doubt by itself. */
+    private void noteRecovery(long recovery, boolean isTakeover) {
+        LostRuns known = LostRuns.decode(handover.note(Note.RECOVERY));
+        if (recovery > known.recovery()) {
+            LostRuns now = isTakeover
+                    ? new LostRuns(recovery, System.currentTimeMillis(), process)
+                    : new LostRuns(recovery, known.doubtedSinceMillis(), known.doubter());
+            handover.leaveNote(Note.RECOVERY, now.encode());
+        }
+    }
+
+    /** Its high bits show which process has given it out. Any thread may call it. */
+    public long newProducerId() {
+        return (tagOf(process) << UNTAGGED_BITS) | RANDOM.nextLong(1L << UNTAGGED_BITS);
+    }
+
+    private static long tagOf(long process) {
+        return process >>> (UNTAGGED_BITS + 1);
+    }
+
+    /**
+     * Whether a recovery may have lost a run under which this producer can still send a batch again. Like {@link #handover}, it is for
+     * this claim's thread, once confirmed.
+     */
+    public boolean mayHaveLostRunsOf(long producerId, Duration recognisedFor) {
+        LostRuns known = LostRuns.decode(handover.note(Note.RECOVERY));
+        long tag = producerId >>> UNTAGGED_BITS;
+        return System.currentTimeMillis() - known.doubtedSinceMillis() <= recognisedFor.toMillis()
+                && tag != tagOf(process)
+                && tag != tagOf(known.doubter());
     }
 
     private ServedElsewhereException refusedBy(Holder holder) {

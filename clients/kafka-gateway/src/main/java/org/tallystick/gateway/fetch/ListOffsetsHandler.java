@@ -45,8 +45,7 @@ public final class ListOffsetsHandler {
                 .thenApply(found -> found.setPartitionIndex(asked.partitionIndex()));
     }
 
-    /** @param time or one of Kafka's negative numbers, such as that for the end */
-    public static CompletableFuture<ListOffsetsPartitionResponse> find(
+    private static CompletableFuture<ListOffsetsPartitionResponse> find(
             TallyClient client, TopicPartition partition, long time) {
         if (time >= 0) {
             return client.offsetAt(partition, time)

@@ -3,6 +3,7 @@ package org.tallystick.gateway.groups;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -26,7 +27,6 @@ import org.apache.kafka.common.message.LeaveGroupResponseData.MemberResponse;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
-import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
@@ -37,13 +37,13 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.LeaveGroupRequest;
 import org.apache.kafka.common.requests.LeaveGroupResponse;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.claim.HandoverLog.Note;
 import org.tallystick.gateway.claim.ServingClaim;
-import org.tallystick.gateway.fetch.ListOffsetsHandler;
 import org.tallystick.gateway.fetch.ReceiptTopics;
 import org.tallystick.gateway.groups.OffsetMessages.Commit;
 import org.tallystick.gateway.wire.Futures;
@@ -65,8 +65,8 @@ public final class GroupCoordinator {
     /** Who sent a request. */
     public record Caller(String clientId, String host, MemoryShare memory) {}
 
-    /** What a request would commit, and why not in its other partitions. */
-    private record Offsets(Map<TopicPartition, Bookmark> bookmarks, Map<TopicPartition, Errors> objections) {}
+    /** What a request would commit or clear, and why not in its other partitions. */
+    private record Offsets(Map<TopicPartition, Optional<Bookmark>> bookmarks, Map<TopicPartition, Errors> objections) {}
 
     private final GatewayApp app;
     private final ServingClaim claim;
@@ -174,14 +174,16 @@ public final class GroupCoordinator {
                 .thenApply(_ -> offsets);
     }
 
-    /** The start or the end is stored as the offset that it has now, so a native reader can go on from it too. */
-    private CompletableFuture<Bookmark> bookmarkOf(TopicPartition asked, Commit commit) {
+    /** Kafka's -1 means no offset. The start is stored as the offset that it has now, so a native reader can go on from it too. */
+    private CompletableFuture<Optional<Bookmark>> bookmarkOf(TopicPartition asked, Commit commit) {
         return app.partition(ReceiptTopics.topicBehind(asked.topic()), asked.partition(), Right.READ)
-                .thenCompose(partition -> commit.offset() >= 0
-                        ? CompletableFuture.completedFuture(commit.offset())
-                        : ListOffsetsHandler.find(app.client(), partition, commit.offset())
-                                .thenApply(ListOffsetsPartitionResponse::offset))
-                .thenApply(offset -> new Bookmark(offset, null, commit.note()));
+                .thenCompose(partition -> commit.offset() == ListOffsetsRequest.EARLIEST_TIMESTAMP
+                        ? app.client()
+                                .span(partition)
+                                .thenApply(span -> span.start().nextOffset())
+                        : CompletableFuture.completedFuture(commit.offset()))
+                .thenApply(offset ->
+                        offset < 0 ? Optional.empty() : Optional.of(new Bookmark(offset, null, commit.note())));
     }
 
     private CompletableFuture<? extends ApiMessage> route(AbstractRequest request, Caller caller, Offsets offsets) {

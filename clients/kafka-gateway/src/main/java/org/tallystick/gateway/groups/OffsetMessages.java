@@ -31,7 +31,7 @@ import org.tallystick.ledger.roster.Names;
 final class OffsetMessages {
     private OffsetMessages() {}
 
-    /** @param offset may also be one of the numbers by which ListOffsets asks for the start and the end, which kafkajs commits */
+    /** @param offset may also be -2 for the start or -1 for none, which kafkajs commits */
     record Commit(long offset, String note) {}
 
     static Map<TopicPartition, Commit> commitsIn(OffsetCommitRequestData request) {

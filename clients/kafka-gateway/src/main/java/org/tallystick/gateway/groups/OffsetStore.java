@@ -3,6 +3,7 @@ package org.tallystick.gateway.groups;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -64,7 +65,7 @@ final class OffsetStore {
                         (table, saved) -> table.get(group).unlessFollowedBy(saved));
     }
 
-    CompletableFuture<Void> commit(String group, Map<TopicPartition, Bookmark> bookmarks) {
+    CompletableFuture<Void> commit(String group, Map<TopicPartition, Optional<Bookmark>> bookmarks) {
         CompletableFuture<Void> stored = tableOf(group).commit(group, takeOverFromNativeReader(group), bookmarks);
         CompletableFuture<?> ended = CompletableFuture.allOf(stored, committing.getOrDefault(group, stored))
                 .exceptionally(_ -> null);

@@ -1,8 +1,10 @@
 package org.tallystick.gateway.groups;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -44,7 +46,7 @@ final class TableWriter {
     private record Commit(
             String group,
             CompletableFuture<Bookmarks> savedNatively,
-            Map<TopicPartition, Bookmark> bookmarks,
+            Map<TopicPartition, Optional<Bookmark>> bookmarks,
             CompletableFuture<Void> done) {}
 
     private final String app;
@@ -120,9 +122,11 @@ final class TableWriter {
                 });
     }
 
-    /** Completes once it is certified. Commits take effect in the order of the calls. */
+    /** Completes once it is certified. Commits take effect in the order of the calls. An empty bookmark clears its partition. */
     CompletableFuture<Void> commit(
-            String group, CompletableFuture<Bookmarks> savedNatively, Map<TopicPartition, Bookmark> bookmarks) {
+            String group,
+            CompletableFuture<Bookmarks> savedNatively,
+            Map<TopicPartition, Optional<Bookmark>> bookmarks) {
         var commit = new Commit(group, savedNatively, bookmarks, new CompletableFuture<>());
         waiting.add(commit);
         writeWaiting();
@@ -177,7 +181,9 @@ final class TableWriter {
             return;
         }
         Bookmarks before = table.get(commit.group).unlessFollowedBy(commit.savedNatively.resultNow());
-        if (!table.put(commit.group, before.with(commit.bookmarks))) {
+        var after = new HashMap<>(before.byPartition());
+        commit.bookmarks.forEach((partition, bookmark) -> after.compute(partition, (_, _) -> bookmark.orElse(null)));
+        if (!table.put(commit.group, new Bookmarks(after, before.nativeSaves()))) {
             LOG.warn(
                     "The group {} of {} cannot commit: its offsets do not fit in the 1 MiB that it shares with an eighth of"
                             + " the app's groups. Commit less metadata, or use another app's credential. A group's"

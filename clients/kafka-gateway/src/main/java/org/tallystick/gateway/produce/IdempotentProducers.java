@@ -15,12 +15,14 @@ import org.apache.kafka.common.errors.OutOfOrderSequenceException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.UnknownServerException;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.claim.HandoverLog;
 import org.tallystick.gateway.claim.HandoverLog.Note;
+import org.tallystick.gateway.claim.Marks;
 import org.tallystick.gateway.claim.ServingClaim;
 import org.tallystick.gateway.produce.StoredRuns.Pair;
 import org.tallystick.gateway.wire.ClientSoftware;
@@ -44,6 +46,7 @@ final class IdempotentProducers implements ProducerState.Runs, MovedRetries.Stor
     private final Duration idle;
     private final SharedIds ids;
     private final StoredRuns stored;
+    private final Marks marks;
     private final Doubts doubts;
     private final TriedStamps stamps;
     private final RecentBatches.Room room = new RecentBatches.Room(RECENT_BATCHES_BYTES);
@@ -64,6 +67,7 @@ final class IdempotentProducers implements ProducerState.Runs, MovedRetries.Stor
         this.ids = new SharedIds(app, claim, thread, idle);
         this.stored = new StoredRuns(claim.handover()::append, ids::forgottenAtMillis);
         claim.handover().whenEntriesAreLost(stored::restateAll);
+        this.marks = new Marks(app.client().briefRegister("gateway"), claim, thread);
         this.doubts = new Doubts(thread, idle);
         this.stamps = new TriedStamps(idle);
     }
@@ -79,14 +83,14 @@ final class IdempotentProducers implements ProducerState.Runs, MovedRetries.Stor
             CompletableFuture<Errors> answered) {
         return CompletableFuture.supplyAsync(
                         () -> {
-                            CompletableFuture<Void> loaded = whenInherited();
+                            CompletableFuture<Void> loaded = whenRunsAreInherited();
                             forgetIdle();
                             var key = new Pair(batch.producerId(), partition);
                             boolean hasRoom = states.size() < MAX_STATES || states.containsKey(key);
                             ProducerState state = hasRoom ? stateOf(key) : waitingStateOf(key);
                             CompletableFuture<Topic> ready = hasRoom
-                                    ? allowed.thenCompose(
-                                            topic -> loaded.thenApplyAsync(_ -> unlessOverfull(topic), thread))
+                                    ? allowed.thenCompose(topic -> loaded.thenApplyAsync(
+                                            _ -> unlessOverfull(unlessInDoubt(batch, topic)), thread))
                                     : CompletableFuture.failedFuture(noRoom());
                             CompletableFuture<List<Receipt>> outcome =
                                     state.publish(batch, ready).exceptionallyCompose(this::failAsTheHolder);
@@ -124,6 +128,16 @@ final class IdempotentProducers implements ProducerState.Runs, MovedRetries.Stor
                     : new TimeoutException(
                             "This gateway cannot tell whether it still serves the app. " + cause.getMessage());
         });
+    }
+
+    /** P4: the error is final, or a producer that tries for ever would have its batch logged once the doubt has passed. */
+    private Topic unlessInDoubt(IncomingBatch batch, Topic topic) {
+        if (claim.mayHaveLostRunsOf(batch.producerId(), idle)) {
+            throw new UnknownServerException(
+                    "A recovery may have lost what an earlier gateway knew of this producer, so nothing"
+                            + " shows whether an earlier try of this batch is logged. Restart the producer.");
+        }
+        return topic;
     }
 
     /** P4: further runs would push inherited ones out of the handover log, so they wait until enough of those are past their time. */
@@ -196,9 +210,13 @@ final class IdempotentProducers implements ProducerState.Runs, MovedRetries.Stor
         return stamps.of(partition, batch);
     }
 
-    /** The claim need not be confirmed again: a gateway that has been replaced can begin no run, and set no mark. */
     @Override
     public CompletableFuture<Void> whenInherited() {
+        return whenRunsAreInherited().thenComposeAsync(_ -> marks.whenInherited(), thread);
+    }
+
+    /** The claim need not be confirmed again: a gateway that has been replaced can begin no run. */
+    private CompletableFuture<Void> whenRunsAreInherited() {
         if (inherited.isCompletedExceptionally()) {
             inherited = asTheHolder().thenRunAsync(this::inherit, thread);
         }
@@ -212,23 +230,23 @@ final class IdempotentProducers implements ProducerState.Runs, MovedRetries.Stor
 
     @Override
     public byte @Nullable [] mark(long key) {
-        return claim.handover().mark(key);
+        return marks.get(key);
     }
 
     /** P4: none is dropped to make room, as its request could then be logged again. */
     @Override
     public CompletableFuture<Void> setMark(long key, byte[] value) {
-        if (!claim.handover().hasRoomForMark(key)) {
-            throw new NotEnoughReplicasException("Within " + idle.toSeconds() + " s, " + HandoverLog.MAX_MARKS
+        if (!marks.hasRoomFor(key)) {
+            throw new NotEnoughReplicasException("Within " + idle.toSeconds() + " s, " + Marks.MAX_MARKS
                     + " answers for records without a key may have been lost, as the last on each connection may."
                     + " Give the records keys, or keep producers connected.");
         }
-        return claim.handover().setMark(key, value, System.currentTimeMillis() + idle.toMillis());
+        return marks.set(key, value, System.currentTimeMillis() + idle.toMillis());
     }
 
     @Override
     public void removeMark(long key) {
-        claim.handover().removeMark(key);
+        marks.remove(key);
     }
 
     private void inherit() {

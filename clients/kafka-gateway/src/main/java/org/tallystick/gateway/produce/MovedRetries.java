@@ -15,7 +15,7 @@ import org.apache.kafka.common.errors.UnknownServerException;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Content;
 import org.tallystick.client.model.TopicPartition;
-import org.tallystick.gateway.claim.HandoverLog;
+import org.tallystick.gateway.claim.Marks;
 import org.tallystick.gateway.wire.StepQueue;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
@@ -26,8 +26,8 @@ import org.tallystick.ledger.log.Records;
 /**
  * P4: keeps a retry from taking records to other partitions than its first try did, where they would pass for new ones.
  *
- * <p>kafkajs deals records without a key out in turn, and deals again at each try. So before such records are sent, a mark in the
- * {@link HandoverLog} says where they go. While it is there, the same records are taken only in the same places, and their sequence
+ * <p>kafkajs deals records without a key out in turn, and deals again at each try. So before such records are sent, one of the
+ * {@link Marks} says where they go. While it is there, the same records are taken only in the same places, and their sequence
  * numbers then tell a retry from a new request. Elsewhere they must be sent again, until the client's turns have come round.
  *
  * <p>An app may well send the same records twice, so the mark goes once the connection's next request shows that the answer has arrived.

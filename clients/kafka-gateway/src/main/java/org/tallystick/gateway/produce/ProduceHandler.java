@@ -1,6 +1,5 @@
 package org.tallystick.gateway.produce;
 
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
@@ -10,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.NotEnoughReplicasException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -30,6 +30,7 @@ import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.claim.ServingClaim;
+import org.tallystick.gateway.fetch.ReceiptTopics;
 import org.tallystick.gateway.wire.ClientSoftware;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.GatewayApp;
@@ -42,8 +43,6 @@ import org.tallystick.ledger.roster.Names;
 
 /** Answers one app's produce requests. An answer without an error means that a certificate has been verified. Thread-safe. */
 public final class ProduceHandler {
-    private static final SecureRandom RANDOM = new SecureRandom();
-
     private static final int MAX_PARTITIONS = 16_384;
 
     /** The Java client knows this value alone. */
@@ -61,6 +60,7 @@ public final class ProduceHandler {
 
     private final GatewayApp app;
     private final IdempotentProducers idempotent;
+    private final ServingClaim claim;
     private final Executor thread;
     private final Duration producerIdle;
     private @Nullable Publisher plain;
@@ -69,6 +69,7 @@ public final class ProduceHandler {
     public ProduceHandler(GatewayApp app, ServingClaim claim, Executor thread, Duration producerIdle) {
         this.app = app;
         this.idempotent = new IdempotentProducers(app, claim, thread, producerIdle);
+        this.claim = claim;
         this.thread = thread;
         this.producerIdle = producerIdle;
     }
@@ -85,11 +86,11 @@ public final class ProduceHandler {
     }
 
     /** The ID means nothing until the producer first sends, so nothing is stored. */
-    public static InitProducerIdResponseData newProducerId(InitProducerIdRequest request) {
+    public InitProducerIdResponseData newProducerId(InitProducerIdRequest request) {
         return request.data().transactionalId() != null
                 ? new InitProducerIdResponseData().setErrorCode(KafkaErrors.codeOf(noTransactions()))
                 : new InitProducerIdResponseData()
-                        .setProducerId(RANDOM.nextLong(1L << 62))
+                        .setProducerId(claim.newProducerId())
                         .setProducerEpoch((short) 0);
     }
 
@@ -157,7 +158,10 @@ public final class ProduceHandler {
             CompletableFuture<Errors> answered) {
         MemoryShare memory = caller.memory();
         IncomingBatch batch = IncomingBatch.of(part.records(), caller.software(), memory.unpacking());
-        ApiException refusal = batch.refusal();
+        ApiException refusal = ReceiptTopics.isReceiptsTopic(topic)
+                ? new InvalidTopicException(
+                        "The gateway keeps names that begin so for receipts, which can only be read.")
+                : batch.refusal();
         boolean isTaken = refusal == null && memory.takeForBatch(batch.bytes());
         int charged = isTaken ? batch.bytes() : 0;
         CompletableFuture<TopicPartition> allowed = isTaken

@@ -14,12 +14,18 @@ import org.tallystick.ledger.roster.Roster;
 /** Who may create which topic. */
 public final class TopicCreationRules {
     private static final String REGISTERS = ".registers";
+    private static final String BRIEF_REGISTERS = ".brief-registers";
 
     private TopicCreationRules() {}
 
     /** The topic in which a member's apps keep their registers. No other member can create it, even before that one has joined. */
     public static String registersOf(String member) {
         return member + REGISTERS;
+    }
+
+    /** The same for registers that are written often, and kept briefly. */
+    public static String briefRegistersOf(String member) {
+        return member + BRIEF_REGISTERS;
     }
 
     /** The member in whose namespace a name lies: the one with the longest name that is followed there by a dot. */
@@ -137,8 +143,10 @@ public final class TopicCreationRules {
      * closes that namespace while it is pending. The name of the registers is always kept, as a liar may guess who will join.
      */
     private static @Nullable String reservationOf(String name, String owner, Catalog catalog) {
-        if (name.endsWith(REGISTERS) && !name.equals(registersOf(owner))) {
-            return "a name that ends in '" + REGISTERS + "' is kept for the member whose name comes before that";
+        for (String ending : List.of(REGISTERS, BRIEF_REGISTERS)) {
+            if (name.endsWith(ending) && !name.equals(owner + ending)) {
+                return "a name that ends in '" + ending + "' is kept for the member whose name comes before that";
+            }
         }
         // A proposal takes one signature, so it must not close any part of a present member's namespace.
         if (namespaceOf(name, catalog.roster()).isPresent()) {

@@ -223,6 +223,18 @@ class GatewayTest {
         }
     }
 
+    /** A fetch of that name would give another topic's receipts. */
+    @Test
+    void aTopicThatHidesBehindATwinTakesNoBatch() throws IOException {
+        String hidden = "__receipts." + gatewayRig.topic(1);
+        gatewayRig.client.createTopic(hidden, 1).join();
+
+        try (var client = new RawKafkaClient(gatewayRig.port)) {
+            assertThat(client.produce(hidden, RawKafkaClient.records(Compression.NONE, 77, 0, 0, "a")))
+                    .isEqualTo("INVALID_TOPIC_EXCEPTION");
+        }
+    }
+
     @Test
     void whatIsNotSupportedIsRefusedWithAReason() throws Exception {
         String topic = gatewayRig.name("made");

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.client.Register;
 import org.tallystick.client.model.LogSpan;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.TopicPartition;
@@ -100,6 +102,41 @@ class KafkajsRetryTest {
         assertThat(produceTo(topic, 0, "b")).isEqualTo("0");
         assertThat(produceTo(topic, 1, "c")).isEqualTo("0");
         assertThat(gatewayRig.log(topic)).map(Message::text).containsExactlyInAnyOrder("a", "b", "c");
+    }
+
+    /** A month of writes for each request would fill the member's share of the disks. */
+    @Test
+    void whereRecordsWentIsNotKeptForLong() throws IOException {
+        String topic = gatewayRig.topic(3);
+        String member = gatewayRig.exchange.roster().memberName(0);
+        try (var client = new RawKafkaClient(gatewayRig.port)) {
+            long before = endsOf(Register.topicOf(member));
+            for (int sequence = 0; sequence < 100; sequence++) {
+                var records =
+                        RawKafkaClient.records(Compression.NONE, producerOf(topic), 0, sequence, "record " + sequence);
+                assertThat(client.produce(topic, records)).isEqualTo(Integer.toString(sequence));
+            }
+
+            assertThat(endsOf(Register.topicOf(member)) - before).isLessThan(100);
+        }
+        assertThat(gatewayRig
+                        .client
+                        .topic(Register.briefTopicOf(member))
+                        .join()
+                        .retention()
+                        .millis())
+                .isEqualTo(Duration.ofMinutes(30).toMillis());
+    }
+
+    private static long endsOf(String topic) {
+        return IntStream.range(0, gatewayRig.client.topic(topic).join().partitionCount())
+                .mapToLong(index -> gatewayRig
+                        .client
+                        .span(new TopicPartition(topic, index))
+                        .join()
+                        .end()
+                        .nextOffset())
+                .sum();
     }
 
     private static String produceTo(String topic, int partition, String value) throws IOException {

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.IntFunction;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.compress.Compression;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -14,7 +15,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.acceptance.cli.TallyProcess;
 import org.tallystick.client.Register;
 import org.tallystick.client.model.Message;
-import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.Founding;
 
@@ -31,13 +31,12 @@ class LostRunsTest {
 
     @Test
     void aGatewayStoresItsRunsAgainBeforeItStops() throws Exception {
-        assertThat(logAfterARetry(true)).containsExactly("a");
+        assertThat(logAfterARetry(true)).containsExactly("a", "new");
     }
 
-    @KnownBug("NEW-KAFKA-24")
     @Test
-    void aRetryIsRecognisedEvenIfThatGatewayHasDied() throws Exception {
-        assertThat(logAfterARetry(false)).containsExactly("a");
+    void ifItHasDiedItsSuccessorsFailItsProducersAndServeNewOnes() throws Exception {
+        assertThat(logAfterARetry(false)).containsExactly("a", "new");
     }
 
     private List<String> logAfterARetry(boolean survives) throws Exception {
@@ -62,7 +61,14 @@ class LostRunsTest {
                 }
             }
             try (var _ = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
-                produce(topic);
+                assertThat(produce(topic)).isEqualTo(survives ? "0" : "UNKNOWN_SERVER_ERROR");
+            }
+            try (var _ = gatewayRig.startGateway(port, app).awaitOutput("ready:");
+                    var producer = gatewayRig.producer("bootstrap.servers=127.0.0.1:" + port)) {
+                assertThat(produce(topic))
+                        .as("at the gateway after that")
+                        .isEqualTo(survives ? "0" : "UNKNOWN_SERVER_ERROR");
+                producer.send(new ProducerRecord<>(topic, "new")).get();
             }
             return gatewayRig.log(topic).stream().map(Message::text).toList();
         }
@@ -74,7 +80,8 @@ class LostRunsTest {
             String outcome;
             do {
                 outcome = client.produce(topic, RawKafkaClient.records(Compression.NONE, 1, 0, 0, "a"));
-            } while (outcome.equals("REQUEST_TIMED_OUT") && System.nanoTime() - deadline < 0);
+            } while (List.of("REQUEST_TIMED_OUT", "NOT_ENOUGH_REPLICAS").contains(outcome)
+                    && System.nanoTime() - deadline < 0);
             return outcome;
         }
     }

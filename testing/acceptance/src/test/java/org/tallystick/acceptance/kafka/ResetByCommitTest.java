@@ -13,7 +13,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** kafkajs resets a group by committing -2 for the start or -1 for the end, and does so by itself at an offset that is out of range. */
+/** kafkajs resets a group by committing -2 for the start or -1 for none, and does so by itself at an offset that is out of range. */
 class ResetByCommitTest {
     private static final int RECORDS = 3;
 
@@ -35,9 +35,8 @@ class ResetByCommitTest {
                         .containsExactly("message 0");
 
                 consumer.commitSync(Map.of(partition, new OffsetAndMetadata(1)));
-                GatewayRig.until("the end was committed", () -> commit(client, topic, -1) == Errors.NONE);
-                assertThat(consumer.committed(Set.of(partition)))
-                        .containsEntry(partition, new OffsetAndMetadata(RECORDS));
+                GatewayRig.until("the offset was cleared", () -> commit(client, topic, -1) == Errors.NONE);
+                assertThat(consumer.committed(Set.of(partition)).get(partition)).isNull();
                 assertThat(commit(client, topic, -3)).isEqualTo(Errors.INVALID_REQUEST);
             }
         }
