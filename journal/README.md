@@ -276,6 +276,10 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-client-35](bug-new-client-35.md) | NEW-CLIENT-35: later messages passed a resent run that the log held only in part |
 | [bug-new-client-36](bug-new-client-36.md) | NEW-CLIENT-36: messages that were in the log failed with `SEQUENCE_CONFLICT` |
 | [bug-new-client-37](bug-new-client-37.md) | NEW-CLIENT-37: a saved start at a later time gave earlier messages after a restart |
+| [bug-new-client-38](bug-new-client-38.md) | NEW-CLIENT-38: the second slice of a `sendTogether` was published behind a conflict |
+| [bug-new-client-39](bug-new-client-39.md) | NEW-CLIENT-39: a reader's first save undid a Kafka commit |
+| [bug-new-client-40](bug-new-client-40.md) | NEW-CLIENT-40: a message that was sent after its topic's creation failed with `NO_SUCH_TOPIC` |
+| [bug-new-client-41](bug-new-client-41.md) | NEW-CLIENT-41: a governance command that was logged failed with `CLOSED` |
 | [bug-new-commands-1](bug-new-commands-1.md) | NEW-COMMANDS-1: a node started with a heap that two liars could fill |
 | [bug-new-commands-2](bug-new-commands-2.md) | NEW-COMMANDS-2: small faults of the commands and the node's process |
 | [bug-new-core-1](bug-new-core-1.md) | NEW-CORE-1: in a following group, a restored backup made another member vote twice |
@@ -311,6 +315,7 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-core-33](bug-new-core-33.md) | NEW-CORE-33: a node that had taken a forged view could not serve that batch while the partition was idle |
 | [bug-new-core-34](bug-new-core-34.md) | NEW-CORE-34: a node anchored kept batches in a checkpoint that a recovery had lost |
 | [bug-new-core-35](bug-new-core-35.md) | NEW-CORE-35: a lost batch stopped a subscriber of the new log with a false `DIVERGED` |
+| [bug-new-core-36](bug-new-core-36.md) | NEW-CORE-36: creating a topic made `tally status` call a healthy group halted |
 | [bug-new-disks-1](bug-new-disks-1.md) | NEW-DISKS-1: two failed reads at a start made a node forget its last votes, and not know it |
 | [bug-new-disks-2](bug-new-disks-2.md) | NEW-DISKS-2: two failed reads made an archive pass or a move destroy a good copy |
 | [bug-new-disks-4](bug-new-disks-4.md) | NEW-DISKS-4: the scrub skipped the journal's frames |
@@ -358,6 +363,8 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-kafka-23](bug-new-kafka-23.md) | NEW-KAFKA-23: a gateway that stopped after a loss left its successor to log a retry again |
 | [bug-new-kafka-24](bug-new-kafka-24.md) | NEW-KAFKA-24: a retry is logged twice if a recovery has lost its run, and its gateway has died |
 | [bug-new-kafka-25](bug-new-kafka-25.md) | NEW-KAFKA-25: after one timeout, a refused record stalled a librdkafka producer, or ended it |
+| [bug-new-kafka-26](bug-new-kafka-26.md) | NEW-KAFKA-26: a kafkajs record with the app's own timestamp was acknowledged in another's place |
+| [bug-new-kafka-27](bug-new-kafka-27.md) | NEW-KAFKA-27: half of a kafkajs batch was logged, though it was called out of order |
 | [bug-new-library-1](bug-new-library-1.md) | NEW-LIBRARY-1: `Register.replace` could overwrite a value that `latest` had not shown |
 | [bug-new-library-2](bug-new-library-2.md) | NEW-LIBRARY-2: `proveExtension` called the start of a log expired |
 | [bug-new-library-3](bug-new-library-3.md) | NEW-LIBRARY-3: one member could make an export or an audit last for weeks |
@@ -372,6 +379,7 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-operator-10](bug-new-operator-10.md) | NEW-OPERATOR-10: once its topic had been deleted, `tally status` failed for good whenever a node was down |
 | [bug-new-operator-11](bug-new-operator-11.md) | NEW-OPERATOR-11: the makers of a fork could have an audit read nothing, and report no problem |
 | [bug-new-operator-12](bug-new-operator-12.md) | NEW-OPERATOR-12: a node on a lost branch was said to be rebuilding |
+| [bug-new-operator-13](bug-new-operator-13.md) | NEW-OPERATOR-13: a node that had yet to enact a recovery was only said to be cut off |
 | [bug-new-progress-1](bug-new-progress-1.md) | NEW-PROGRESS-1: a leader with a slow line kept its partitions for good |
 | [bug-new-progress-2](bug-new-progress-2.md) | NEW-PROGRESS-2: one liar could push records out of a topic with a size limit, with no right to publish there |
 | [bug-new-progress-3](bug-new-progress-3.md) | NEW-PROGRESS-3: one app could stretch honest nodes' timeouts to seconds |
