@@ -40,7 +40,7 @@ class MovedRetriesTest implements MovedRetries.Store {
             new Access(AppSet.NOBODY, AppSet.NOBODY),
             false);
 
-    private enum Loss {
+    enum Loss {
         CONNECTION_BREAKS,
         ANSWER_IS_A_TIMEOUT,
         ANSWER_IS_TOO_SLOW,
@@ -117,9 +117,7 @@ class MovedRetriesTest implements MovedRetries.Store {
 
     @Test
     void ifItPausesForAsLongAsATimeoutItIsHeldUpOnce() {
-        for (int n = 0; n < 20; n++, nowMillis += TIMEOUT_MILLIS) {
-            send(List.of("ping"));
-        }
+        pingSlowly();
 
         assertThat(log).hasSize(20);
         assertThat(refusals).isEqualTo(PARTITIONS - 1);
@@ -127,7 +125,7 @@ class MovedRetriesTest implements MovedRetries.Store {
 
     @Test
     void itsOtherRecordsAreStillSuspectAfterSuchAPause() {
-        ifItPausesForAsLongAsATimeoutItIsHeldUpOnce();
+        pingSlowly();
         attempt(deal(List.of("a"))).request.onAnswered(false);
         nowMillis += TIMEOUT_MILLIS;
 
@@ -165,6 +163,12 @@ class MovedRetriesTest implements MovedRetries.Store {
 
         assertThat(log).hasSize(20);
         assertThat(marks).isEmpty();
+    }
+
+    private void pingSlowly() {
+        for (int n = 0; n < 20; n++, nowMillis += TIMEOUT_MILLIS) {
+            send(List.of("ping"));
+        }
     }
 
     private MovedRetries connect() {
