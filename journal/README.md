@@ -364,10 +364,11 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-kafka-21](bug-new-kafka-21.md) | NEW-KAFKA-21: a confirmed commit was undone by the same consumer's earlier one |
 | [bug-new-kafka-22](bug-new-kafka-22.md) | NEW-KAFKA-22: a kafkajs group whose offset had expired crashed at every start |
 | [bug-new-kafka-23](bug-new-kafka-23.md) | NEW-KAFKA-23: a gateway that stopped after a loss left its successor to log a retry again |
-| [bug-new-kafka-24](bug-new-kafka-24.md) | NEW-KAFKA-24: a retry is logged twice if a recovery has lost its run, and its gateway has died |
+| [bug-new-kafka-24](bug-new-kafka-24.md) | NEW-KAFKA-24: a retry was logged twice if a recovery had lost its run, and its gateway had died |
 | [bug-new-kafka-25](bug-new-kafka-25.md) | NEW-KAFKA-25: after one timeout, a refused record stalled a librdkafka producer, or ended it |
 | [bug-new-kafka-26](bug-new-kafka-26.md) | NEW-KAFKA-26: a kafkajs record with the app's own timestamp was acknowledged in another's place |
 | [bug-new-kafka-27](bug-new-kafka-27.md) | NEW-KAFKA-27: half of a kafkajs batch was logged, though it was called out of order |
+| [bug-new-kafka-28](bug-new-kafka-28.md) | NEW-KAFKA-28: a batch was acknowledged in a topic that no Kafka client could read |
 | [bug-new-library-1](bug-new-library-1.md) | NEW-LIBRARY-1: `Register.replace` could overwrite a value that `latest` had not shown |
 | [bug-new-library-2](bug-new-library-2.md) | NEW-LIBRARY-2: `proveExtension` called the start of a log expired |
 | [bug-new-library-3](bug-new-library-3.md) | NEW-LIBRARY-3: one member could make an export or an audit last for weeks |
