@@ -280,6 +280,7 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-client-39](bug-new-client-39.md) | NEW-CLIENT-39: a reader's first save undid a Kafka commit |
 | [bug-new-client-40](bug-new-client-40.md) | NEW-CLIENT-40: a message that was sent after its topic's creation failed with `NO_SUCH_TOPIC` |
 | [bug-new-client-41](bug-new-client-41.md) | NEW-CLIENT-41: a governance command that was logged failed with `CLOSED` |
+| [bug-new-client-42](bug-new-client-42.md) | NEW-CLIENT-42: a denied message can be logged once a recovery has lost its rival |
 | [bug-new-commands-1](bug-new-commands-1.md) | NEW-COMMANDS-1: a node started with a heap that two liars could fill |
 | [bug-new-commands-2](bug-new-commands-2.md) | NEW-COMMANDS-2: small faults of the commands and the node's process |
 | [bug-new-core-1](bug-new-core-1.md) | NEW-CORE-1: in a following group, a restored backup made another member vote twice |
@@ -316,6 +317,8 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-core-34](bug-new-core-34.md) | NEW-CORE-34: a node anchored kept batches in a checkpoint that a recovery had lost |
 | [bug-new-core-35](bug-new-core-35.md) | NEW-CORE-35: a lost batch stopped a subscriber of the new log with a false `DIVERGED` |
 | [bug-new-core-36](bug-new-core-36.md) | NEW-CORE-36: creating a topic made `tally status` call a healthy group halted |
+| [bug-new-core-37](bug-new-core-37.md) | NEW-CORE-37: a following group that came back trimmed under a retention that had been lengthened |
+| [bug-new-core-38](bug-new-core-38.md) | NEW-CORE-38: a following group that comes back logs a message of an app that was revoked meanwhile (open) |
 | [bug-new-disks-1](bug-new-disks-1.md) | NEW-DISKS-1: two failed reads at a start made a node forget its last votes, and not know it |
 | [bug-new-disks-2](bug-new-disks-2.md) | NEW-DISKS-2: two failed reads made an archive pass or a move destroy a good copy |
 | [bug-new-disks-4](bug-new-disks-4.md) | NEW-DISKS-4: the scrub skipped the journal's frames |
@@ -361,10 +364,11 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-kafka-21](bug-new-kafka-21.md) | NEW-KAFKA-21: a confirmed commit was undone by the same consumer's earlier one |
 | [bug-new-kafka-22](bug-new-kafka-22.md) | NEW-KAFKA-22: a kafkajs group whose offset had expired crashed at every start |
 | [bug-new-kafka-23](bug-new-kafka-23.md) | NEW-KAFKA-23: a gateway that stopped after a loss left its successor to log a retry again |
-| [bug-new-kafka-24](bug-new-kafka-24.md) | NEW-KAFKA-24: a retry is logged twice if a recovery has lost its run, and its gateway has died |
+| [bug-new-kafka-24](bug-new-kafka-24.md) | NEW-KAFKA-24: a retry was logged twice if a recovery had lost its run, and its gateway had died |
 | [bug-new-kafka-25](bug-new-kafka-25.md) | NEW-KAFKA-25: after one timeout, a refused record stalled a librdkafka producer, or ended it |
 | [bug-new-kafka-26](bug-new-kafka-26.md) | NEW-KAFKA-26: a kafkajs record with the app's own timestamp was acknowledged in another's place |
 | [bug-new-kafka-27](bug-new-kafka-27.md) | NEW-KAFKA-27: half of a kafkajs batch was logged, though it was called out of order |
+| [bug-new-kafka-28](bug-new-kafka-28.md) | NEW-KAFKA-28: a batch was acknowledged in a topic that no Kafka client could read |
 | [bug-new-library-1](bug-new-library-1.md) | NEW-LIBRARY-1: `Register.replace` could overwrite a value that `latest` had not shown |
 | [bug-new-library-2](bug-new-library-2.md) | NEW-LIBRARY-2: `proveExtension` called the start of a log expired |
 | [bug-new-library-3](bug-new-library-3.md) | NEW-LIBRARY-3: one member could make an export or an audit last for weeks |
