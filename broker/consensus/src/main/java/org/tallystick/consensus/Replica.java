@@ -38,6 +38,7 @@ import org.tallystick.consensus.health.LaneQueues;
 import org.tallystick.consensus.health.Lateness;
 import org.tallystick.consensus.health.LeaderTimeout;
 import org.tallystick.consensus.health.MemberConduct;
+import org.tallystick.consensus.health.OwedDecisions;
 import org.tallystick.consensus.health.Pacemaker;
 import org.tallystick.consensus.health.Peer;
 import org.tallystick.consensus.health.Peers;
@@ -82,6 +83,7 @@ import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.message.ViewQuery;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.governance.ApprovedRecovery;
+import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.proof.QuorumProof;
@@ -141,6 +143,8 @@ public final class Replica {
     private final SummaryFetcher summaries;
     /** Null in group 0. */
     private final @Nullable GovernanceFetcher governanceFetcher;
+    /** Null in every other group. */
+    private final @Nullable OwedDecisions owedDecisions;
 
     private long tickedAt = Clock.NEVER;
     private long nextHeartbeatAt = Clock.NEVER;
@@ -206,6 +210,8 @@ public final class Replica {
         governanceFetcher = seat.ordersGovernance() ? null : new GovernanceFetcher(env, core, peers, pacemaker, disk);
 
         core.restore(recovered);
+        Partition governance = partitions.get(Catalog.GOVERNANCE_PARTITION);
+        owedDecisions = governance == null ? null : new OwedDecisions(env, governance);
         followCatalog(partitions.all());
         if (awaitedRecovery() > 0) {
             effects.note("This node has reported for recovery " + awaitedRecovery()
@@ -402,17 +408,20 @@ public final class Replica {
         }
         if (isHeartbeatDue) {
             nextHeartbeatAt = clock.now + env.tuning().heartbeatMicros();
+            if (owedDecisions != null) {
+                owedDecisions.step();
+            }
             checkpointSchedule.tick();
             core.onHeartbeatDue(catchUp.isChasing());
             abandoned.tick();
             locks.askForMissedStarts();
             if (governanceFetcher != null) {
                 governanceFetcher.step();
-                if (hasHeldATrim && !mayHaveMissedDecisions()) {
-                    hasHeldATrim = false;
-                    core.retryAll();
-                }
                 followUpGovernance();
+            }
+            if (hasHeldATrim && !mayHaveMissedDecisions()) {
+                hasHeldATrim = false;
+                core.retryAll();
             }
             rejoins.step();
             recoveryBases.step();
@@ -424,7 +433,8 @@ public final class Replica {
     }
 
     private boolean mayHaveMissedDecisions() {
-        return governanceFetcher != null && governanceFetcher.mayHaveMissedDecisions();
+        return (governanceFetcher != null && governanceFetcher.mayHaveMissedDecisions())
+                || (owedDecisions != null && owedDecisions.isInDoubt());
     }
 
     private void followUpChanges() {

@@ -11,6 +11,7 @@ import org.tallystick.consensus.env.Environment;
 import org.tallystick.consensus.env.Timings;
 import org.tallystick.consensus.message.CheckpointsWanted;
 import org.tallystick.consensus.rules.Chain;
+import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.RowRemoval;
 
 /** Finds the partitions whose checkpoint is due, so that their leader proposes it and their timer runs for it. */
@@ -111,7 +112,7 @@ public final class CheckpointSchedule {
 
     private boolean mayBeDue(Partition partition, long governanceHeight) {
         return (checkpoints.mayBeDue(partition, env.wallMillis(), governanceHeight) || isWanted(partition))
-                && !mustWait.getAsBoolean();
+                && (partition.id == Catalog.GOVERNANCE_PARTITION || !mustWait.getAsBoolean());
     }
 
     public void tick() {

@@ -1,0 +1,54 @@
+package org.tallystick.consensus.health;
+
+import org.tallystick.consensus.core.Partition;
+import org.tallystick.consensus.env.Clock;
+import org.tallystick.consensus.env.Environment;
+import org.tallystick.consensus.env.Timings;
+import org.tallystick.consensus.rules.PublishRights;
+
+/**
+ * Tells a node of group 0 that a decision may have been acknowledged long ago, though it has no certificate for it, as after a power
+ * cut. That decision may have lengthened a retention, and a trim cannot be undone (P1). A quorum has attested it, so any quorum
+ * that could prepare a trim has an honest member that either has the decision or owes it.
+ */
+public final class OwedDecisions {
+    /** A shorter wait for a certificate is within the time that a decision may take to apply. */
+    private static final long LATE_MICROS = 2 * Timings.SILENCE_MICROS;
+
+    private final Environment env;
+    private final Partition governance;
+    private long height;
+
+    /** When it last owed nothing, or had a new certificate. */
+    private long settledAt = Clock.NEVER;
+
+    private long doubtsUntil = Clock.NEVER;
+
+    public OwedDecisions(Environment env, Partition governance) {
+        this.env = env;
+        this.governance = governance;
+        height = governance.certifiedHeight();
+    }
+
+    /** After a start or a pause it is true at once, since messages are handled before the next step. */
+    public boolean isInDoubt() {
+        return isLate() || env.now() < doubtsUntil;
+    }
+
+    /** Once for each heartbeat. */
+    public void step() {
+        boolean hasGrown = governance.certifiedHeight() > height;
+        height = governance.certifiedHeight();
+        if (hasGrown && isLate()) {
+            // Voters insist on what they have learned only after a grace.
+            doubtsUntil = env.now() + PublishRights.GRACE_MICROS;
+        }
+        if (hasGrown || governance.heightOwed() <= height) {
+            settledAt = env.now();
+        }
+    }
+
+    private boolean isLate() {
+        return env.since(settledAt) > LATE_MICROS;
+    }
+}
