@@ -52,6 +52,33 @@ class MissedDecisionsTest {
     }
 
     @Test
+    void norAfterAnOutageOfItsNetwork() {
+        IntStream.range(0, MEMBERS).forEach(member -> node(member).isUp = true);
+        exchange.network = (from, _, _) -> from.seat.groupId() != GROUP;
+        exchange.hearsParent = _ -> false;
+        decide(new SetRetention("topic", Retention.DEFAULT));
+        exchange.runFor(40 * SECOND);
+
+        exchange.network = (_, _, _) -> true;
+        exchange.hearsParent = _ -> true;
+
+        assertThat(exchange.happensWithin(15 * SECOND, this::isTrimmed)).isFalse();
+    }
+
+    /** The monotonic clock has stood still, and only the wall clock has gone on. */
+    @Test
+    void norAfterItsMachinesWereSuspended() {
+        IntStream.range(0, MEMBERS).forEach(member -> node(member).isUp = true);
+        exchange.hearsParent = _ -> false;
+        decide(new SetRetention("topic", Retention.DEFAULT));
+
+        IntStream.range(0, MEMBERS).forEach(member -> node(member).clockErrorMillis = 40_000);
+        exchange.hearsParent = _ -> true;
+
+        assertThat(exchange.happensWithin(15 * SECOND, this::isTrimmed)).isFalse();
+    }
+
+    @Test
     void itTrimsOnceItHasHeardThatNothingWasDecided() {
         comeBack(true);
         exchange.hearsParent = _ -> true;

@@ -17,6 +17,7 @@ import org.tallystick.consensus.rules.Chain;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.wire.Standing;
 
 /**
  * Fetches the governance log in a group that does not order it. It asks the parent group and its own peers, and takes a batch that
@@ -83,7 +84,9 @@ public final class GovernanceFetcher {
         takeOffers();
         long height = core.partitions().governanceHeight();
         List<Peer> others = peers.others();
-        parentCheck.step(height);
+        if (peers.standing() != Standing.CUT_OFF) {
+            parentCheck.step(height);
+        }
         env.effects().askParent(env.self(), height);
         if (steps % STEPS_PER_SECOND_OPINION == 0) {
             env.effects().askParent(inTurn(others, steps / STEPS_PER_SECOND_OPINION).member, height);

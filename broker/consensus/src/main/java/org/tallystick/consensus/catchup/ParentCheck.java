@@ -25,6 +25,7 @@ final class ParentCheck {
     private final BitSet confirmed = new BitSet();
 
     private long steppedAt = Clock.NEVER;
+    private long steppedAtMillis;
     private long steps;
     private long doubtsUntil;
 
@@ -34,18 +35,24 @@ final class ParentCheck {
 
     /** After a pause it is true at once, since messages are handled before the next step. */
     boolean isInDoubt() {
-        return env.since(steppedAt) > PAUSE_MICROS || env.now() < doubtsUntil;
+        return wasAway() || env.now() < doubtsUntil;
     }
 
-    /** Once for each heartbeat. */
+    /** Only the wall clock shows that a machine was suspended. */
+    private boolean wasAway() {
+        return env.since(steppedAt) > PAUSE_MICROS || env.wallMillis() - steppedAtMillis > PAUSE_MICROS / 1000;
+    }
+
+    /** Once for each heartbeat, unless the node is cut off from its group. So that counts as a pause. */
     void step(long height) {
-        if (env.since(steppedAt) > PAUSE_MICROS) {
+        if (wasAway()) {
             confirmed.clear();
             steps = 0;
             // With no decision it has no old rule to go by, and the peers that may give it some have their own doubts.
             doubtsUntil = height == 0 ? env.now() : env.now() + PATIENCE_MICROS;
         }
         steppedAt = env.now();
+        steppedAtMillis = env.wallMillis();
         if (++steps % STEPS_PER_QUESTION == 0 && isInDoubt() && !isConfirmed()) {
             for (int member = 0; member < env.seat().size(); member++) {
                 if (!confirmed.get(member)) {
