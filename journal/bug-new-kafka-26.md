@@ -8,7 +8,7 @@ but the log held one of them twice.
 **Fix.** Only a timestamp within a minute of the request's arrival counts as the client's, and it gives way only to an earlier one of the last hour. Any other record stays in conflict.
 The hash by which a trimmed batch is recognised had the same flaw, and now leaves out only such timestamps.
 
-**What no gateway can see.** An app's own timestamp that is the present time looks just like the client's. So two such records that are otherwise equal can still be taken for each other.
+**What is left.** [NEW-KAFKA-31](bug-new-kafka-31.md).
 
 **Tests.** `KafkajsRetryTest#aRecordThatDiffersInTheAppsOwnTimestampIsNoRetry` and `#norIsItOnceTheFirstIsTrimmed`. Both fail without the fix.
 The other cases there stamped their tries with times in 1970, which kafkajs never does. They now use the present time.

@@ -175,7 +175,7 @@ public final class MovedRetries {
                 ? DONE
                 : CompletableFuture.allOf(request.topics.toArray(CompletableFuture<?>[]::new));
         order.then(() -> ready.thenComposeAsync(_ -> canMove(request) ? store.whenInherited() : DONE, thread)
-                        .thenApplyAsync(_ -> admit(request, before), thread))
+                        .thenApplyAsync(_ -> admit(request), thread))
                 .thenCompose(stored -> stored)
                 .whenComplete((_, error) -> {
                     var _ = error == null
@@ -190,8 +190,7 @@ public final class MovedRetries {
                         .anyMatch(topic -> topic.resultNow().partitionCount() > 1);
     }
 
-    /** @param before the connection's request before it */
-    private CompletableFuture<Void> admit(Request request, @Nullable Request before) {
+    private CompletableFuture<Void> admit(Request request) {
         if (last != null) {
             removeMarkIfAnswered(last, request);
         }
@@ -210,14 +209,11 @@ public final class MovedRetries {
                             + " not logged again. Give records a key or a partition, and restart the producer."));
         }
         if (mark != null && mark.layout != request.layout) {
-            if (!staysInOnePartition(request, before)) {
-                long sinceMillis = mark.refusedSinceMillis > 0 ? mark.refusedSinceMillis : nowMillis;
-                return failing(
-                        store.setMark(request.key, new Mark(mark.layout, sinceMillis).encode()),
-                        new NotEnoughReplicasException(
-                                "These records may have been logged in other partitions. Send them there again."));
-            }
-            repeated = request.key;
+            long sinceMillis = mark.refusedSinceMillis > 0 ? mark.refusedSinceMillis : nowMillis;
+            return failing(
+                    store.setMark(request.key, new Mark(mark.layout, sinceMillis).encode()),
+                    new NotEnoughReplicasException(
+                            "These records may have been logged in other partitions. Send them there again."));
         }
         return setMark(request, new Mark(request.layout, 0));
     }
@@ -231,14 +227,6 @@ public final class MovedRetries {
 
     private static CompletableFuture<Void> failing(CompletableFuture<Void> stored, ApiException error) {
         return stored.thenCompose(_ -> CompletableFuture.failedFuture(error));
-    }
-
-    /** Records that are dealt in turn would have moved on, so the app has chosen that partition. */
-    private static boolean staysInOnePartition(Request request, @Nullable Request before) {
-        return request.keylessTopics.size() == 1
-                && before != null
-                && before.key == request.key
-                && before.layout == request.layout;
     }
 
     /** An answer that is held up on its way shows only in the pause, which is as long as the client's timeout. */

@@ -18,6 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.tallystick.client.model.Content;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.Topic;
@@ -134,13 +135,36 @@ class MovedRetriesTest implements MovedRetries.Store {
         assertThat(log.values()).containsOnlyOnce("a");
     }
 
+    /** Other sends may have taken a whole round of turns in between, or the app may deal at random. */
     @Test
-    void anAppThatChoosesAnotherPartitionForTheSameRecordIsRefusedOnce() {
+    void aRetryThatComesToTheSameOtherPartitionTwiceIsStillRefused() {
         attempt(Map.of(0, List.of("a")));
         connection = connect();
 
         assertThat(attempt(Map.of(1, List.of("a"))).verdict).isEqualTo(Verdict.AGAIN);
-        assertThat(attempt(Map.of(1, List.of("a"))).verdict).isEqualTo(Verdict.SENT);
+        assertThat(attempt(Map.of(1, List.of("a"))).verdict).isEqualTo(Verdict.AGAIN);
+    }
+
+    /** On its defaults kafkajs makes six tries, so it comes round only in up to five partitions. Here it makes four. */
+    @KnownBug("NEW-KAFKA-29")
+    @Test
+    void aClientWithFewerTriesThanATurnTakesGetsItsAcknowledgement() {
+        attempt(deal(List.of("a")));
+        connection = connect();
+
+        assertThat(IntStream.range(1, PARTITIONS - 1).mapToObj(_ -> attempt(deal(List.of("a"))).verdict))
+                .contains(Verdict.SENT);
+    }
+
+    @KnownBug("NEW-KAFKA-30")
+    @Test
+    void aClientThatGivesUpEarlyOnAnAnswerThatIsHeldUpIsLoggedOnce() {
+        attempt(deal(List.of("a"))).request.onAnswered(false);
+        nowMillis += TIMEOUT_MILLIS / 10;
+
+        send(List.of("a"));
+
+        assertThat(log.values()).containsExactly("a");
     }
 
     @Test

@@ -195,6 +195,17 @@ class KafkajsRetryTest {
         assertThat(produceStamped(topic, 0, 1_000, "gate-in")).isEqualTo("0");
     }
 
+    /** On the wire these two events are just what a record and its retry are. */
+    @Test
+    @KnownBug("NEW-KAFKA-31")
+    void norIsOneThatTheAppHasStampedWithThePresentTime() throws IOException {
+        String topic = gatewayRig.topic(1);
+        long nowMillis = System.currentTimeMillis();
+        produceStamped(topic, 0, nowMillis, "gate-in");
+
+        assertThat(produceStamped(topic, 0, nowMillis + 1, "gate-in")).isNotEqualTo("0");
+    }
+
     @Test
     void norIsItOnceTheFirstIsTrimmed() throws IOException {
         assertThat(produceStamped(topicWhoseFirstBatchIsTrimmed(), 0, 2_000, "a"))

@@ -1,0 +1,9 @@
+# NEW-KAFKA-31: two kafkajs records that differ only in a present timestamp can be taken for each other
+
+This bug is open. It is what is left of [NEW-KAFKA-26](bug-new-kafka-26.md), and the author of that fix found it by reading.
+
+**How it shows.** An app stamps two otherwise equal records itself, within a minute of sending them. The first one's answer is lost, and kafkajs gives its number to the second. That is acknowledged, and the log holds the first one's timestamp.
+
+**Why it stays.** The request is byte for byte what kafkajs sends when it stamps a retry anew. To refuse it would bring [GW-2](bug-gw-2.md) back, where every lost answer stopped the producer.
+
+**Test.** `KafkajsRetryTest#norIsOneThatTheAppHasStampedWithThePresentTime`, which is marked as expected to fail.
