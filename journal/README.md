@@ -371,6 +371,9 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-kafka-26](bug-new-kafka-26.md) | NEW-KAFKA-26: a kafkajs record with the app's own timestamp was acknowledged in another's place |
 | [bug-new-kafka-27](bug-new-kafka-27.md) | NEW-KAFKA-27: half of a kafkajs batch was logged, though it was called out of order |
 | [bug-new-kafka-28](bug-new-kafka-28.md) | NEW-KAFKA-28: a batch was acknowledged in a topic that no Kafka client could read |
+| [bug-new-kafka-29](bug-new-kafka-29.md) | NEW-KAFKA-29: in a topic of over five partitions, a lost answer makes a default kafkajs producer's sends fail |
+| [bug-new-kafka-30](bug-new-kafka-30.md) | NEW-KAFKA-30: a kafkajs record without a key is doubled if the client gives up on an answer unnoticed |
+| [bug-new-kafka-31](bug-new-kafka-31.md) | NEW-KAFKA-31: two kafkajs records that differ only in a present timestamp can be taken for each other |
 | [bug-new-library-1](bug-new-library-1.md) | NEW-LIBRARY-1: `Register.replace` could overwrite a value that `latest` had not shown |
 | [bug-new-library-2](bug-new-library-2.md) | NEW-LIBRARY-2: `proveExtension` called the start of a log expired |
 | [bug-new-library-3](bug-new-library-3.md) | NEW-LIBRARY-3: one member could make an export or an audit last for weeks |
