@@ -77,7 +77,29 @@ final class FetchBuffers implements MessageHandler {
         }
         bytes += buffer.bytes() - before;
         buffer.askedAtNanos = System.nanoTime();
+        renewStaleSpan(partition, buffer);
         return buffer;
+    }
+
+    /** The consumer is not told where the log ends until a quorum has shown that. */
+    private void renewStaleSpan(TopicPartition partition, PartitionBuffer buffer) {
+        if (buffer.span == null || !buffer.span.possiblyStale() || buffer.isAskingForSpan) {
+            return;
+        }
+        buffer.isAskingForSpan = true;
+        var _ = spanAfterAPause(partition)
+                .whenCompleteAsync(
+                        (span, error) -> {
+                            buffer.isAskingForSpan = false;
+                            buffer.span = error == null ? span : buffer.span;
+                        },
+                        thread);
+    }
+
+    private CompletableFuture<LogSpan> spanAfterAPause(TopicPartition partition) {
+        return CompletableFuture.supplyAsync(
+                        () -> partition, CompletableFuture.delayedExecutor(SECOND_LOOK_MILLIS, TimeUnit.MILLISECONDS))
+                .thenCompose(app.client()::span);
     }
 
     private void start(TopicPartition partition, PartitionBuffer buffer) {
@@ -113,11 +135,7 @@ final class FetchBuffers implements MessageHandler {
             }
             return offset <= span.end().nextOffset()
                     ? CompletableFuture.completedFuture(span)
-                    : CompletableFuture.supplyAsync(
-                                    () -> partition,
-                                    CompletableFuture.delayedExecutor(SECOND_LOOK_MILLIS, TimeUnit.MILLISECONDS))
-                            .thenCompose(app.client()::span)
-                            .thenApply(again -> requireReached(again, offset));
+                    : spanAfterAPause(partition).thenApply(again -> requireReached(again, offset));
         });
     }
 

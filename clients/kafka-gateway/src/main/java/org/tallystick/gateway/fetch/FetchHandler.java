@@ -207,9 +207,15 @@ public final class FetchHandler {
         return part;
     }
 
-    /** @param readUpTo an offset that the log is known to have reached since the span was found */
+    /**
+     * Consumers take the high watermark for the end, so it is left unknown if that may lie before an acknowledged record.
+     *
+     * @param readUpTo an offset that the log is known to have reached since the span was found
+     */
     static PartitionData served(int partition, LogSpan span, long readUpTo, MemoryRecords records) {
-        long end = Math.max(span.end().nextOffset(), readUpTo);
+        long end = span.possiblyStale()
+                ? FetchResponse.INVALID_HIGH_WATERMARK
+                : Math.max(span.end().nextOffset(), readUpTo);
         return new PartitionData()
                 .setPartitionIndex(partition)
                 .setHighWatermark(end)

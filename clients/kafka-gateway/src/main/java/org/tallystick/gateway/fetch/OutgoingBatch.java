@@ -47,11 +47,11 @@ final class OutgoingBatch {
                 || verifiedFor.possiblyStale() != message.possiblyStale()) {
             verifiedFor = message;
             verified = verifiedHeaders(
-                    message.publisherMember(), message.publisherApp(), message.timeMillis(), message.chainHash());
-            if (message.possiblyStale()) {
-                verified = new ArrayList<>(verified);
-                verified.addFirst(new RecordHeader(VerifiedHeaders.POSSIBLY_STALE, (byte[]) null));
-            }
+                    message.publisherMember(),
+                    message.publisherApp(),
+                    message.timeMillis(),
+                    message.chainHash(),
+                    message.possiblyStale());
         }
         // Not through the message, which would keep what it has unpacked.
         try {
@@ -63,11 +63,16 @@ final class OutgoingBatch {
         }
     }
 
-    static List<RecordHeader> verifiedHeaders(String member, String app, long timeMillis, Digest chainHash) {
-        return List.of(
+    static List<RecordHeader> verifiedHeaders(
+            String member, String app, long timeMillis, Digest chainHash, boolean isPossiblyStale) {
+        var headers = new ArrayList<>(List.of(
                 header(VerifiedHeaders.PUBLISHER, member + "/" + app),
                 header(VerifiedHeaders.TIME, Long.toString(timeMillis)),
-                header(VerifiedHeaders.CHAIN_HASH, chainHash.toString()));
+                header(VerifiedHeaders.CHAIN_HASH, chainHash.toString())));
+        if (isPossiblyStale) {
+            headers.addFirst(new RecordHeader(VerifiedHeaders.POSSIBLY_STALE, (byte[]) null));
+        }
+        return headers;
     }
 
     private static RecordHeader header(String name, String value) {

@@ -35,6 +35,8 @@ final class PartitionBuffer {
 
     long askedAtNanos;
 
+    boolean isAskingForSpan;
+
     PartitionBuffer(long offset) {
         firstOffset = offset;
     }

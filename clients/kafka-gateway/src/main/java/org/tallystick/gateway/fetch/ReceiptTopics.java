@@ -29,12 +29,13 @@ public final class ReceiptTopics {
     }
 
     /** Those of the message that it proves. */
-    private static List<RecordHeader> headersOf(Receipt receipt, GatewayApp app) {
+    private static List<RecordHeader> headersOf(Receipt receipt, GatewayApp app, boolean isPossiblyStale) {
         return OutgoingBatch.verifiedHeaders(
                 receipt.publisherMember(app.client().roster()),
                 receipt.publisher().app().name(),
                 receipt.timeMillis(),
-                receipt.chainHash());
+                receipt.chainHash(),
+                isPossiblyStale);
     }
 
     /** One receipt for each fetch. It never fails. */
@@ -51,7 +52,7 @@ public final class ReceiptTopics {
                         var batch = new OutgoingBatch(offset, 0, 0, true);
                         batch.add(
                                 new Content(null, receipt.encode(), List.of(), null),
-                                headersOf(receipt, app),
+                                headersOf(receipt, app, span.possiblyStale()),
                                 receipt.timeMillis());
                         return FetchHandler.served(twin.partition(), span, offset + 1, batch.build());
                     });

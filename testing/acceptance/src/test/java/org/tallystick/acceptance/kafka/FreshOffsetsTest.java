@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.MetricName;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.junit.jupiter.api.AfterAll;
@@ -67,5 +69,35 @@ class FreshOffsetsTest {
             outage.end();
         }
         gatewayRig.exchange.awaitCurrent();
+    }
+
+    /** A consumer takes the high watermark for the end, as {@code kcat -e} does. */
+    @Test
+    void aFetchGivesAHighWatermarkOnlyOnceAQuorumHasShownTheEnd() {
+        var partition = new TopicPartition(gatewayRig.topic(1), 0);
+        gatewayRig.produce(partition.topic(), 0, 1);
+        try (var consumer = gatewayRig.consumer()) {
+            ActiveFault outage = gatewayRig.exchange.begin(Fault.PAUSE, 4, 5, 6);
+            try {
+                consumer.assign(List.of(partition));
+                consumer.seek(partition, 0);
+                GatewayRig.poll(consumer, 1);
+                assertThat(lagsIn(consumer)).isEmpty();
+            } finally {
+                outage.end();
+            }
+            GatewayRig.until(
+                    "a fetch gave the end",
+                    () -> consumer.poll(Duration.ofMillis(50)).isEmpty()
+                            && !lagsIn(consumer).isEmpty());
+        }
+        gatewayRig.exchange.awaitCurrent();
+    }
+
+    /** Unlike {@code currentLag}, this does not ask for the end. */
+    private static List<MetricName> lagsIn(KafkaConsumer<?, ?> consumer) {
+        return consumer.metrics().keySet().stream()
+                .filter(metric -> metric.name().equals("records-lag"))
+                .toList();
     }
 }

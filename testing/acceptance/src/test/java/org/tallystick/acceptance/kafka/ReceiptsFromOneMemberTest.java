@@ -36,7 +36,9 @@ class ReceiptsFromOneMemberTest {
                                 .hasSize(1));
                 assertThat(readFirst(gatewayRig, "__receipts." + topic))
                         .as("its receipt")
-                        .hasSize(1);
+                        .singleElement()
+                        .satisfies(record -> assertThat(record.headers().headers("tallystick.possibly-stale"))
+                                .hasSize(1));
             } finally {
                 outage.end();
             }
