@@ -82,9 +82,9 @@ public final class SavedPositions implements AutoCloseable {
 
     private CompletableFuture<Held> takeOver() {
         Publisher publisher = register.publisher();
-        return committed().thenCombine(register.takeOver(publisher), (committed, own) -> {
-            requireNoCommitSinceResume(committed);
-            return new Held(publisher, committed.unlessFollowedBy(bookmarksIn(own)));
+        return groupTable().thenCombine(register.takeOver(publisher), (commits, own) -> {
+            requireNoCommitSinceResume(commits);
+            return new Held(publisher, commits.get(group).unlessFollowedBy(bookmarksIn(own)));
         });
     }
 
@@ -96,10 +96,12 @@ public final class SavedPositions implements AutoCloseable {
     }
 
     /** A gateway fences only a reader that has saved. One that has merely resumed would undo the commit with its first save. */
-    private synchronized void requireNoCommitSinceResume(Bookmarks committed) {
+    private synchronized void requireNoCommitSinceResume(GroupTable commits) {
         Bookmarks seen = committedAtResume;
         committedAtResume = null;
-        if (seen != null && !committed.equals(seen) && !committed.byPartition().isEmpty()) {
+        if (seen != null
+                && commits.groups().contains(group)
+                && !commits.get(group).equals(seen)) {
             throw new ClientException(
                     Failure.FENCED,
                     "The Kafka consumer group '" + group + "' has committed since this reader resumed, so nothing was"
@@ -108,8 +110,11 @@ public final class SavedPositions implements AutoCloseable {
     }
 
     private CompletableFuture<Bookmarks> committed() {
-        return table.read()
-                .thenApply(value -> GroupTable.decode(value.orElse(null)).get(group));
+        return groupTable().thenApply(commits -> commits.get(group));
+    }
+
+    private CompletableFuture<GroupTable> groupTable() {
+        return table.read().thenApply(value -> GroupTable.decode(value.orElse(null)));
     }
 
     private static Bookmarks bookmarksIn(Optional<byte[]> saved) {

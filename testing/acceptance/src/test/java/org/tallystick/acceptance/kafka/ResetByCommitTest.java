@@ -35,16 +35,16 @@ class ResetByCommitTest {
                         .containsExactly("message 0");
 
                 consumer.commitSync(Map.of(partition, new OffsetAndMetadata(1)));
-                GatewayRig.until("the offset was cleared", () -> commit(client, topic, -1) == Errors.NONE);
+                GatewayRig.until("the offset was cleared", () -> commit(client, topic, topic, -1) == Errors.NONE);
                 assertThat(consumer.committed(Set.of(partition)).get(partition)).isNull();
-                assertThat(commit(client, topic, -3)).isEqualTo(Errors.INVALID_REQUEST);
+                assertThat(commit(client, topic, topic, -3)).isEqualTo(Errors.INVALID_REQUEST);
             }
         }
     }
 
-    private static Errors commit(RawKafkaClient client, String topic, long offset) {
+    static Errors commit(RawKafkaClient client, String group, String topic, long offset) {
         try {
-            client.sendCommit(topic, topic, offset);
+            client.sendCommit(group, topic, offset);
             return client.receiveCommitOutcome();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
