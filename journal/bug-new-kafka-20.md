@@ -14,7 +14,7 @@ and was not overtaken, and less than the request's timeout has passed. An app th
 Reading the other partitions after a restart was weighed. It would miss a slice that is still on its way, and an app that may not read them.
 
 **A bug of the first fix.** It kept the marks in the claim, and so for 30 days. A reviewer calculated that a busy producer would fill its member's share of the disks. `KafkajsRetryTest#whereRecordsWentIsNotKeptForLong` holds that now.
-By reading, a recovery that loses marks lets a moved retry through at the next gateway, unless that one [fails the producer](bug-new-kafka-24.md) anyway.
+A recovery that loses marks is [NEW-KAFKA-40](bug-new-kafka-40.md).
 
 **What no gateway can see.** A retry that looks in every way like a prompt new request with the same bytes. That takes a client which gives up on a connection that stays open, with a `requestTimeout` well below its send's `timeout`,
 or just as its request arrives, or on records that it has been repeating on purpose. To suspect those too would hold up every app that sends one record twice.

@@ -5,10 +5,12 @@ The gateway died before it had seen the recovery. The next one logged the batch'
 
 **Cause.** Nothing that was left said under which ID and numbers the batch had been sent.
 
-**Fix.** The claim notes the last recovery that a holder has seen, and a holder writes it after any outage. One that takes over across a later recovery fails all batches of the producers whose IDs other gateways gave out,
+**Fix.** The claim notes the last recovery that a holder has seen, and a holder learns of one from its next write. One that takes over across a later recovery fails all batches of the producers whose IDs other gateways gave out,
 for as long as a retry is recognised. The error says that the outcome is unknown. Its successors hold to that. A loss need not be recorded, so this follows every such recovery.
 
 Searching the partition for the batch was weighed. That needs the right to read, and misses a slice that a member still holds.
+
+**What followed.** [NEW-KAFKA-40](bug-new-kafka-40.md) and [NEW-KAFKA-41](bug-new-kafka-41.md) mend this fix. [NEW-KAFKA-44](bug-new-kafka-44.md) is left of the bug.
 
 **Test.** `LostRunsTest#ifItHasDiedItsSuccessorsFailItsProducersAndServeNewOnes`. Without the fix the log held the record twice.
 

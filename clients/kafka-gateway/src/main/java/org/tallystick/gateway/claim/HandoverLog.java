@@ -34,7 +34,8 @@ public final class HandoverLog {
     public enum Note {
         CONSUMERS(256 * Limits.KIB),
         STAMPS(64 * Limits.KIB),
-        RECOVERY(3 * Long.BYTES);
+        RECOVERY(3 * Long.BYTES),
+        RECOVERY_OF_MARKS(3 * Long.BYTES);
 
         public final int maxBytes;
 
@@ -207,6 +208,13 @@ public final class HandoverLog {
     void onWritesLost(long keptOffset) {
         if (pages.removeIf(page -> page.offset > keptOffset)) {
             appendAgain.run();
+        }
+    }
+
+    /** For a note which says that no entry is missing. It could otherwise be written before them. */
+    void leaveNoteUnlessEntriesWait(Note note, byte[] bytes) {
+        if (unwritten.isEmpty()) {
+            leaveNote(note, bytes);
         }
     }
 

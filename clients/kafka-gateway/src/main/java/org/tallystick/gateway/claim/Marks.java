@@ -11,6 +11,7 @@ import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.Register;
 import org.tallystick.client.Register.Version;
+import org.tallystick.gateway.claim.HandoverLog.Note;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.ledger.codec.ByteReader;
@@ -110,7 +111,10 @@ public final class Marks {
                 .whenCompleteAsync(
                         (version, error) -> {
                             own = version;
-                            hasInherited |= error == null;
+                            if (error == null) {
+                                claim.noteRecovery(Note.RECOVERY_OF_MARKS, version.recovery(), !hasInherited);
+                                hasInherited = true;
+                            }
                             isWriting = false;
                             var _ = error == null
                                     ? awaited.complete(null)

@@ -46,9 +46,6 @@ public final class ServingClaim {
     /** A holder that is busy writing makes a newcomer's question fail. So can a dead one's last write, but not this often. */
     private static final int MAX_TRIES = 5;
 
-    /** Of a producer ID, which has 62. */
-    private static final int UNTAGGED_BITS = 42;
-
     private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
     private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -95,6 +92,7 @@ public final class ServingClaim {
     private final ScheduledExecutorService thread;
     private final String socket;
     private final long process = RANDOM.nextLong(1, Long.MAX_VALUE);
+    private final ProducerIds producerIds = new ProducerIds(process, RANDOM.nextLong());
     private final HandoverLog handover;
     private final CompletableFuture<ServedElsewhereException> lost = new CompletableFuture<>();
     private volatile long validUntilNanos = System.nanoTime();
@@ -104,6 +102,7 @@ public final class ServingClaim {
     private @Nullable Version own;
 
     private long term;
+    private long heldSinceMillis;
     private boolean mustReread;
     private boolean isWorking;
     private @Nullable Future<?> timer;
@@ -294,8 +293,9 @@ public final class ServingClaim {
                             if (found.writes() < held.writes() || isOther) {
                                 return stopAfterALoss(found, held);
                             }
-                            // Its receipt shows whether there has been a recovery.
-                            return write(held);
+                            // No write, as a return to backups from before it would then stop this gateway for nothing.
+                            mustReread = false;
+                            return writeOrLook(held);
                         },
                         thread);
     }
@@ -353,33 +353,33 @@ public final class ServingClaim {
                         written -> {
                             boolean isFirst = own == null;
                             term = isFirst ? written.writes() : term;
+                            heldSinceMillis = isFirst ? System.currentTimeMillis() : heldSinceMillis;
                             own = written;
                             mustReread = false;
                             validUntilNanos = startNanos + VALIDITY.toNanos();
-                            noteRecovery(written.recovery(), isFirst);
+                            noteRecovery(Note.RECOVERY, written.recovery(), isFirst);
                             handover.onWritten(written.offset());
                         },
                         thread);
     }
 
     /** Nothing waits for the note. A successor that does not find it comes to the same doubt by itself. */
-    private void noteRecovery(long recovery, boolean isTakeover) {
-        LostRuns known = LostRuns.decode(handover.note(Note.RECOVERY));
-        if (recovery > known.recovery()) {
-            LostRuns now = isTakeover
-                    ? new LostRuns(recovery, System.currentTimeMillis(), process)
-                    : new LostRuns(recovery, known.doubtedSinceMillis(), known.doubter());
-            handover.leaveNote(Note.RECOVERY, now.encode());
+    void noteRecovery(Note note, long recovery, boolean isTakeover) {
+        LostRuns known = LostRuns.decode(handover.note(note));
+        if (recovery <= known.recovery()) {
+            return;
+        }
+        if (isTakeover) {
+            handover.leaveNote(note, new LostRuns(recovery, heldSinceMillis, process).encode());
+        } else {
+            handover.leaveNoteUnlessEntriesWait(
+                    note, new LostRuns(recovery, known.doubtedSinceMillis(), known.doubter()).encode());
         }
     }
 
-    /** Its high bits show which process has given it out. Any thread may call it. */
+    /** Any thread may call it. */
     public long newProducerId() {
-        return (tagOf(process) << UNTAGGED_BITS) | RANDOM.nextLong(1L << UNTAGGED_BITS);
-    }
-
-    private static long tagOf(long process) {
-        return process >>> (UNTAGGED_BITS + 1);
+        return producerIds.next();
     }
 
     /**
@@ -387,11 +387,19 @@ public final class ServingClaim {
      * this claim's thread, once confirmed.
      */
     public boolean mayHaveLostRunsOf(long producerId, Duration recognisedFor) {
-        LostRuns known = LostRuns.decode(handover.note(Note.RECOVERY));
-        long tag = producerId >>> UNTAGGED_BITS;
+        return isInDoubt(Note.RECOVERY, producerId, recognisedFor);
+    }
+
+    /** The same for its {@link Marks}, once those are inherited. Another group may hold them, which has its own recoveries. */
+    public boolean mayHaveLostMarksOf(long producerId, Duration recognisedFor) {
+        return isInDoubt(Note.RECOVERY_OF_MARKS, producerId, recognisedFor);
+    }
+
+    private boolean isInDoubt(Note note, long producerId, Duration recognisedFor) {
+        LostRuns known = LostRuns.decode(handover.note(note));
         return System.currentTimeMillis() - known.doubtedSinceMillis() <= recognisedFor.toMillis()
-                && tag != tagOf(process)
-                && tag != tagOf(known.doubter());
+                && !ProducerIds.isFrom(process, producerId)
+                && !ProducerIds.isFrom(known.doubter(), producerId);
     }
 
     private ServedElsewhereException refusedBy(Holder holder) {

@@ -132,7 +132,11 @@ final class IdempotentProducers implements ProducerState.Runs, MovedRetries.Stor
 
     /** P4: the error is final, or a producer that tries for ever would have its batch logged once the doubt has passed. */
     private Topic unlessInDoubt(IncomingBatch batch, Topic topic) {
-        if (claim.mayHaveLostRunsOf(batch.producerId(), idle)) {
+        boolean mayHaveMoved = batch.sender() == ClientSoftware.UNNAMED
+                && topic.partitionCount() > 1
+                && batch.contents().stream().anyMatch(content -> content.key() == null);
+        if (claim.mayHaveLostRunsOf(batch.producerId(), idle)
+                || (mayHaveMoved && claim.mayHaveLostMarksOf(batch.producerId(), idle))) {
             throw new UnknownServerException(
                     "A recovery may have lost what an earlier gateway knew of this producer, so nothing"
                             + " shows whether an earlier try of this batch is logged. Restart the producer.");

@@ -58,6 +58,21 @@ class HandoverLogTest {
                 .isLessThan(Limits.MIB - 32 * Limits.KIB);
     }
 
+    /** It tells a successor that no run is lost, and the gateway may die before its next write. */
+    @Test
+    void aNoteThatIsLeftIsNotWrittenBeforeTheEntries() {
+        var log = new HandoverLog(_ -> new CompletableFuture<>(), () -> {});
+        IntStream.range(0, 5_000).forEach(_ -> log.append(new byte[1], Long.MAX_VALUE));
+        log.encode();
+        log.leaveNoteUnlessEntriesWait(HandoverLog.Note.RECOVERY, new byte[] {1});
+        log.onWritten(0);
+
+        var next = new HandoverLog(_ -> CompletableFuture.completedFuture(Optional.empty()), () -> {});
+        next.restore(log.encode(), Runnable::run).join();
+
+        assertThat(next.note(HandoverLog.Note.RECOVERY)).isEmpty();
+    }
+
     /** Its offset may since hold anything. */
     @Test
     void aPageThatARecoveryHasLostIsNotListedAndItsEntriesAreAskedForAgain() {

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.acceptance.cli.TallyProcess;
 import org.tallystick.client.Register;
 import org.tallystick.client.model.Message;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.Founding;
 
@@ -37,6 +38,55 @@ class LostRunsTest {
     @Test
     void ifItHasDiedItsSuccessorsFailItsProducersAndServeNewOnes() throws Exception {
         assertThat(logAfterARetry(false)).containsExactly("a", "new");
+    }
+
+    /** Here group 1 holds only the marks, which say where kafkajs's records without a key have gone. */
+    @Test
+    void aRetryIsNotTakenInAnotherPartitionIfItsMarkIsLost() throws Exception {
+        Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
+        try (var gatewayRig = new GatewayRig(folder)) {
+            gatewayRig.topic(8);
+            String topic = gatewayRig.topic(3);
+            String member = gatewayRig.exchange.roster().memberName(0);
+            assertThat(produce(gatewayRig.port, topic, 2, "first")).isEqualTo("0");
+            assertThat(List.of(topic, Register.topicOf(member), Register.briefTopicOf(member)))
+                    .flatMap(name -> gatewayRig.client.topic(name).join().groups())
+                    .containsExactly(0, 0, 1);
+            backUp(gatewayRig);
+            assertThat(produce(gatewayRig.port, topic, 0, "a")).isEqualTo("0");
+            restoreAndRecover(gatewayRig);
+
+            for (int restart = 0; restart < 2; restart++) {
+                gatewayRig.killAndRestartGateway();
+                assertThat(produce(gatewayRig.port, topic, 1, "a")).isEqualTo("UNKNOWN_SERVER_ERROR");
+            }
+
+            assertThat(gatewayRig.log(topic)).map(Message::text).containsExactly("a", "first");
+        }
+    }
+
+    @KnownBug("NEW-KAFKA-44")
+    @Test
+    void norDoesAGatewayLogARetryIfItsSuccessorsTakeoverIsLostToo() throws Exception {
+        Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
+        try (var gatewayRig = new GatewayRig(folder)) {
+            Path app = gatewayRig.newProfile(OWNER, "app");
+            try (TallyProcess first = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
+                String topic = gatewayRig.topic(1);
+                first.signal("STOP");
+                backUp(gatewayRig);
+                int otherPort = GatewayRig.freePort();
+                try (var _ = gatewayRig.startGateway(otherPort, app).awaitOutput("ready:")) {
+                    assertThat(produce(otherPort, topic, 0, "a")).isEqualTo("0");
+                }
+                restoreAndRecover(gatewayRig);
+                first.signal("CONT");
+
+                produce(topic);
+
+                assertThat(gatewayRig.log(topic)).map(Message::text).containsExactly("a");
+            }
+        }
     }
 
     private List<String> logAfterARetry(boolean survives) throws Exception {
@@ -75,11 +125,16 @@ class LostRunsTest {
     }
 
     private String produce(String topic) throws IOException {
+        return produce(port, topic, 0, "a");
+    }
+
+    private static String produce(int port, String topic, int partition, String value) throws IOException {
         long deadline = System.nanoTime() + GatewayRig.PATIENCE.toNanos();
         try (var client = new RawKafkaClient(port)) {
             String outcome;
             do {
-                outcome = client.produce(topic, RawKafkaClient.records(Compression.NONE, 1, 0, 0, "a"));
+                client.sendBatch(topic, partition, RawKafkaClient.records(Compression.NONE, 1, 0, 0, value));
+                outcome = client.receiveOutcome();
             } while (List.of("REQUEST_TIMED_OUT", "NOT_ENOUGH_REPLICAS").contains(outcome)
                     && System.nanoTime() - deadline < 0);
             return outcome;
