@@ -374,6 +374,12 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-kafka-29](bug-new-kafka-29.md) | NEW-KAFKA-29: in a topic of over five partitions, a lost answer makes a default kafkajs producer's sends fail |
 | [bug-new-kafka-30](bug-new-kafka-30.md) | NEW-KAFKA-30: a kafkajs record without a key is doubled if the client gives up on an answer unnoticed |
 | [bug-new-kafka-31](bug-new-kafka-31.md) | NEW-KAFKA-31: two kafkajs records that differ only in a present timestamp can be taken for each other |
+| [bug-new-kafka-40](bug-new-kafka-40.md) | NEW-KAFKA-40: a recovery that lost only the marks let a kafkajs retry into another partition |
+| [bug-new-kafka-41](bug-new-kafka-41.md) | NEW-KAFKA-41: three faults in the fix of NEW-KAFKA-24 |
+| [bug-new-kafka-42](bug-new-kafka-42.md) | NEW-KAFKA-42: without a quorum, a fetch gave an end that could be too low |
+| [bug-new-kafka-43](bug-new-kafka-43.md) | NEW-KAFKA-43: a receipt that was read without a quorum was not marked |
+| [bug-new-kafka-44](bug-new-kafka-44.md) | NEW-KAFKA-44: a retry is logged twice if a recovery has lost a whole takeover, and the earlier gateway comes back |
+| [bug-new-kafka-45](bug-new-kafka-45.md) | NEW-KAFKA-45: a commit that cleared a group's last offset did not fence a reader |
 | [bug-new-library-1](bug-new-library-1.md) | NEW-LIBRARY-1: `Register.replace` could overwrite a value that `latest` had not shown |
 | [bug-new-library-2](bug-new-library-2.md) | NEW-LIBRARY-2: `proveExtension` called the start of a log expired |
 | [bug-new-library-3](bug-new-library-3.md) | NEW-LIBRARY-3: one member could make an export or an audit last for weeks |
