@@ -5,7 +5,7 @@ A test then showed worse: a message without a number took the place of `b` (P2).
 
 **Cause.** A resend is not in the pipeline, so later messages were cut at once, before `b` had come back to the queue.
 
-**Fix.** While a resend reaches beyond what the log is known to hold, only other resends are cut.
+**Fix.** A resend ends where the log is known to end ([NEW-CLIENT-43](bug-new-client-43.md)). The rest of its run stays at the front of the queue until the resend is settled.
 
 **Tests.** `RestartTest#laterMessagesWaitBehindARunThatReachesBeyondTheLog` and `soDoesOneThatTakesTheNextNumber`, which failed before the fix.
 

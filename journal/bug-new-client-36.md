@@ -4,9 +4,9 @@
 
 **Cause.** The rest of a run was failed with the first slice's conflict, and was never compared with the log.
 
-**Fix.** The rest goes back to the queue, marked so that it is never published. What the log is known to have reached is compared like any resend. For the remainder a quorum is asked how far the log goes.
+**Fix.** The rest goes back to the queue, marked so that it is never published. A quorum is asked how far the log goes, and what it has reached is compared like any resend.
 Only what lies beyond that fails with the conflict. Without a quorum it fails with `OUTCOME_UNKNOWN`.
 
 **Tests.** `RestartTest#whatTheLogHoldsOfARunBehindAConflictGetsItsReceipt` and `andIsNotDeniedIfTooFewSayHowFarTheLogGoes`, which failed before the fix.
 
-**Cost.** After a conflict, a round trip for each further slice that the run covers, and one to all members.
+**Cost.** After a conflict, two round trips for each further slice that the run covers, one of them to all members.

@@ -57,6 +57,12 @@ public final class Register implements AutoCloseable {
     private byte @Nullable [] next;
     private boolean isWriting;
 
+    /** The version whose write the publisher will name as the one before its own, if that is known. */
+    private volatile @Nullable Version followed;
+
+    /** The publisher's last {@link #replace}. Any other write since would fence it. */
+    private volatile @Nullable Version written;
+
     Register(TallyClient client, String member, String app, String name, boolean isBrief) {
         this.client = client;
         this.member = member;
@@ -209,9 +215,15 @@ public final class Register implements AutoCloseable {
     /** As a quorum can prove it. It creates the topic if there is none. */
     public CompletableFuture<Version> latest() {
         return latest(
-                countWrites(),
-                () -> partition().thenCompose(partition -> client.lastWriteOf(partition, instance())),
-                this::versionOf);
+                        countWrites(),
+                        () -> partition().thenCompose(partition -> client.lastWriteOf(partition, instance())),
+                        this::versionOf)
+                .thenApply(this::follow);
+    }
+
+    private Version follow(Version version) {
+        followed = version;
+        return version;
     }
 
     /**
@@ -230,7 +242,12 @@ public final class Register implements AutoCloseable {
 
     /** The cheapest way to see whether there is a later version. */
     public CompletableFuture<Long> countWrites() {
-        return partition().thenCompose(partition -> publisher().nextSequence(partition));
+        return partition()
+                .thenCompose(partition -> publisher().nextSequence(partition))
+                .thenApply(writes -> {
+                    followed = null;
+                    return writes;
+                });
     }
 
     /**
@@ -241,10 +258,31 @@ public final class Register implements AutoCloseable {
         // Without the mark, another writer's message with the same value would pass for this one.
         var marked = new Content(
                 key, value.clone(), List.of(Header.of("write", UUID.randomUUID().toString())), null);
-        return partition()
+        boolean isFollowed = expected.equals(followed) || expected.equals(written);
+        return (isFollowed ? partition() : requireNotLost(expected).thenCompose(any -> partition()))
                 .thenCompose(partition ->
                         publisher().send(new OutgoingMessage(topic, partition.partition(), expected.writes(), marked)))
-                .thenApply(this::versionOf);
+                .thenApply(receipt -> {
+                    Version own = versionOf(receipt);
+                    written = own;
+                    return own;
+                });
+    }
+
+    /** A recovery can lose a write, and another can then take its number. */
+    private CompletableFuture<Void> requireNotLost(Version expected) {
+        return latest().thenAccept(found -> {
+            boolean isSame = found.offset() == expected.offset()
+                    && found.timeMillis() == expected.timeMillis()
+                    && Arrays.equals(found.value(), expected.value());
+            boolean isExpired = found.offset() < 0;
+            if (found.writes() == expected.writes() && !isSame && !isExpired) {
+                throw new ClientException(
+                        Failure.SEQUENCE_CONFLICT,
+                        "A recovery has lost that version of '" + name
+                                + "', and another write has taken its place. Nothing" + " was written. Read it again.");
+            }
+        });
     }
 
     /** The value of an earlier version. Empty if it has expired. */
@@ -282,6 +320,8 @@ public final class Register implements AutoCloseable {
         synchronized (this) {
             open = publisher;
             publisher = null;
+            followed = null;
+            written = null;
         }
         if (open != null) {
             open.abort();

@@ -57,7 +57,7 @@ public record Bookmarks(Map<TopicPartition, Bookmark> byPartition, long nativeSa
             return new Bookmark(position.nextOffset(), position.batch(), position.view(), 0, note);
         }
 
-        /** @param offset for Kafka's consumers, which cannot start at a time */
+        /** @param offset no message below it is wanted. Kafka's consumers start there */
         public static Bookmark atTime(long timeMillis, long offset) {
             return new Bookmark(offset, null, 0, Math.max(0, timeMillis), "");
         }
@@ -90,7 +90,7 @@ public record Bookmarks(Map<TopicPartition, Bookmark> byPartition, long nativeSa
             if (batch != null) {
                 return new Position(partition, nextOffset, batch, view);
             }
-            return fromTimeMillis == 0 ? Start.offset(nextOffset) : Start.time(fromTimeMillis);
+            return fromTimeMillis == 0 ? Start.offset(nextOffset) : new Start.Time(fromTimeMillis, nextOffset);
         }
     }
 

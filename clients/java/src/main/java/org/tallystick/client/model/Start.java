@@ -11,7 +11,12 @@ public sealed interface Start permits Start.Offset, Start.Time, Start.Landmark, 
         }
     }
 
-    record Time(long timeMillis) implements Start {}
+    /** @param fromOffset nothing below it is wanted either, so it is no gap if that has expired */
+    record Time(long timeMillis, long fromOffset) implements Start {
+        public Time(long timeMillis) {
+            this(timeMillis, 0);
+        }
+    }
 
     enum Landmark implements Start {
         EARLIEST,

@@ -105,4 +105,19 @@ class RegisterValuesTest {
             assertThatThrownBy(second.replace(seen, new byte[] {2})::join).hasMessageContaining("different bytes");
         }
     }
+
+    /** That is what a writer holds if a recovery has lost its version, and another write has since taken that number. */
+    @Test
+    void aVersionThatOnlyHasTheSameNumberReplacesNothing() {
+        try (Register register = client.register("overtaken")) {
+            register.write(new byte[] {50}).join();
+            Register.Version last = register.latest().join();
+            register.close();
+            var lost = new Register.Version(last.writes(), last.offset(), last.timeMillis() - 1, 0, new byte[] {110});
+
+            assertThatThrownBy(register.replace(lost, new byte[] {120})::join).hasMessageContaining("has lost");
+            register.close();
+            assertThat(register.replace(last, new byte[] {60}).join().writes()).isEqualTo(last.writes() + 1);
+        }
+    }
 }

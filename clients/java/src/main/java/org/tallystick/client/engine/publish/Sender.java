@@ -235,7 +235,7 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
             QuorumQuery.askForLastSlice(
                     route, () -> new ProvenLastSlice(trusted, publisher, sequencer.partition), asked -> {
                         awaitingNumbers.remove(sequencer);
-                        sequencer.onAskedAbout(inDoubt, asked.kept());
+                        sequencer.onAskedAbout(inDoubt, asked.kept(), asked.recovery());
                         if (sequencer.queuedCount() > 0) {
                             picker.add(sequencer);
                             pump.request();

@@ -91,6 +91,7 @@ public final class Cursor {
             nextOffset = offset.offset();
         } else if (start instanceof Start.Time time) {
             fromTimeMillis = time.timeMillis();
+            nextOffset = time.fromOffset();
         }
         if (!needsLandmark() && height < 0 && nextOffset == 0 && fromTimeMillis == 0) {
             pin(trusted.genesis(partition), 0);

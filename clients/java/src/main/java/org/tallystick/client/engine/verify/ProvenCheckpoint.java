@@ -130,7 +130,9 @@ public final class ProvenCheckpoint implements Inquiry {
     private boolean isLost(Position position) {
         KeptHead kept = witnesses.agreed();
         ChainHead batch = position.batch();
-        return kept != null && kept.givesUp(LeaderSchedule.recoveryOf(position.view()), batch.height(), batch.hash());
+        return kept != null
+                && batch.height() > 0
+                && kept.givesUp(LeaderSchedule.recoveryOf(position.view()), batch.height(), batch.hash());
     }
 
     /** Completes with the proof, or fails with the reason why the members' answers hold none. */

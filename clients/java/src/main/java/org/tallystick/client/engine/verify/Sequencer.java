@@ -219,13 +219,10 @@ public final class Sequencer<M extends OutgoingRecord> {
                         && !last.maySkip
                         && !shouldRenew()
                         && (first.sequence == null || first.sequence == nextSequence));
-        // What the log lacks of a resend comes back to the front of the queue, and nothing may pass it (P2).
         // What was sent with a resend must not be published behind other bytes.
-        boolean awaitsAResend = !resends.isEmpty()
-                && resends.stream()
-                        .anyMatch(resend -> resend.header.nextSequence() > provenNextSequence
-                                || first.wasSentWith(resend.firstMessage()));
-        return (mayFollow && !awaitsAResend) || isResend(first)
+        boolean awaitsAResend =
+                !resends.isEmpty() && resends.stream().anyMatch(resend -> first.wasSentWith(resend.firstMessage()));
+        return (mayFollow || isResend(first)) && !awaitsAResend
                 ? first.bytesInSlice() + InFlightSlice.OVERHEAD_BYTES
                 : 0;
     }
@@ -236,17 +233,20 @@ public final class Sequencer<M extends OutgoingRecord> {
 
     /**
      * The next message, if a quorum must say how far the log goes before it is cut. One whose number may skip others is such a one. Once
-     * it is signed, a refusal cannot keep it out of the log, because an earlier process can still fill the gap.
+     * it is signed, a refusal cannot keep it out of the log, because an earlier process can still fill the gap. So is one behind a
+     * conflict, whose resend would be logged if a recovery has lost its number.
      *
      * @param mayHaveExpired whether the ID may have. The members' answer to the slice then says more
      */
     public @Nullable M nextInDoubt(boolean mayHaveExpired) {
         M first = queue.peek();
-        if (first == null || first.sequence == null || isResend(first)) {
+        if (first == null || first.sequence == null) {
             return null;
         }
-        boolean maySkip = !mayHaveExpired && !first.equals(askedAbout) && liesBeyondTheLog(first.sequence);
-        return maySkip || first.conflict() != null ? first : null;
+        boolean isInDoubt = first.conflict() != null
+                ? !first.equals(askedAbout) || !isResend(first)
+                : !first.equals(askedAbout) && !mayHaveExpired && liesBeyondTheLog(first.sequence);
+        return isInDoubt ? first : null;
     }
 
     private boolean liesBeyondTheLog(long sequence) {
@@ -258,24 +258,24 @@ public final class Sequencer<M extends OutgoingRecord> {
      * logged this very message.
      *
      * @param latest null if too few answered
+     * @param recovery the one that the answers name
      */
-    public void onAskedAbout(M message, @Nullable ProvenLastSlice latest) {
-        if (!message.equals(queue.peek()) || isResend(message)) {
+    public void onAskedAbout(M message, @Nullable ProvenLastSlice latest, int recovery) {
+        ClientException conflict = message.conflict();
+        if (conflict != null && latest != null) {
+            onLatest(latest, recovery);
+        }
+        if (!message.equals(queue.peek())) {
             return;
         }
         long sequence = Objects.requireNonNull(message.sequence);
         long expected = latest == null ? 0 : latest.nextSequence();
-        ClientException conflict = message.conflict();
-        if (conflict == null) {
-            if (expected > 0 && sequence > expected && liesBeyondTheLog(sequence)) {
-                fail(take(0), PublishErrors.gap(sequence, expected));
-            } else {
-                askedAbout = message;
-            }
-        } else if (latest != null && sequence < expected) {
-            learn(latest.session(), expected, latest.recovery());
-        } else {
+        if (conflict == null && expected > 0 && sequence > expected && liesBeyondTheLog(sequence)) {
+            fail(take(0), PublishErrors.gap(sequence, expected));
+        } else if (conflict != null && (latest == null || !isResend(message))) {
             fail(take(0), expected > 0 ? conflict : PublishErrors.notCompared());
+        } else {
+            askedAbout = message;
         }
     }
 
@@ -342,6 +342,10 @@ public final class Sequencer<M extends OutgoingRecord> {
         var taken = new ArrayList<M>(1);
         int bytes = 0;
         for (M next, last = null; (next = queue.peek()) != null; last = next) {
+            // P4: a resend can be logged after a loss, so it must hold no number that the pipeline will give out.
+            if (last != null && isResend(last) && !isResend(next)) {
+                break;
+            }
             if (last == null || !last.sharesRunWith(next)) {
                 bytes += next.bytesInSlice();
                 boolean fits = bytes <= maxBytes && taken.size() + next.recordsInSlice() <= Limits.MAX_SLICE_RECORDS;

@@ -68,6 +68,16 @@ class TrimmedPositionAfterALossTest {
                 .isEqualTo(Failure.DIVERGED);
     }
 
+    @Test
+    void theStartOfAPartitionThatWasEmptyIsNotLost() {
+        Position start = exchange.await(app.engine.queries().span(ScriptedExchange.SECOND))
+                .end();
+        exchange.log.recover(FIRST_ID, 1);
+
+        assertThat(exchange.failureOf(app.engine.proveExtension(start)).failure())
+                .isEqualTo(Failure.NO_CHECKPOINT_YET);
+    }
+
     /** The base is a lock that a later view had abandoned. That view's batch is lower, and is no ancestor. */
     @Test
     void andOneOfALaterViewBelowTheBase() {
