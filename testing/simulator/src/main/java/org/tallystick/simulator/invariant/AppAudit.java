@@ -254,7 +254,7 @@ public final class AppAudit {
         Logged first = at(partition, offset);
         Logged skipped = offset > messageRecord.trimmedOffsets(partition) ? at(partition, offset - 1) : null;
         Invariant.P3_SUBSCRIBER_SEES_THE_LOG.require(
-                start instanceof Start.Time(long millis, _)
+                start instanceof Start.Time(long millis, long _)
                         ? first != null
                                 && first.timeMillis() >= millis
                                 && (skipped == null || skipped.timeMillis() < millis)
