@@ -7,6 +7,8 @@
 **Fix.** `resume` remembers what the group had committed. If that has changed when the first save takes the register, the save fails with `FENCED`, as a later one would have.
 To take the register in `resume` was the other way. Reading would then have needed a write.
 
+**Second reading.** A tester of the library saw that resuming another topic made it forget that. It is now remembered for each topic, which `alsoIfItResumesAnotherTopicAfterTheCommit` shows.
+
 **Test.** `SavedPositionsTest#aKafkaCommitFencesAReaderThatHasResumedAndHasYetToSave`, which failed before the fix.
 
 **Cost.** None. Between two native readers the first save still takes the positions over, which is how a restarted one replaces the other.

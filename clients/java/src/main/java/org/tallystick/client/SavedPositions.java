@@ -44,8 +44,8 @@ public final class SavedPositions implements AutoCloseable {
     /** Null before the first save, and after one that failed. The next save then takes the register over. */
     private @Nullable Held held;
 
-    /** What the Kafka consumer group had committed when reading resumed, until the next save takes the register over. */
-    private @Nullable Bookmarks committedAtResume;
+    /** By topic, what the Kafka consumer group had committed when reading resumed, until the next save takes the register over. */
+    private final Map<String, Bookmarks> committedAtResume = new HashMap<>();
 
     private boolean isSaving;
 
@@ -88,18 +88,18 @@ public final class SavedPositions implements AutoCloseable {
         });
     }
 
-    private synchronized Bookmarks noteCommitted(Bookmarks committed) {
+    private synchronized Bookmarks noteCommitted(Topic topic, Bookmarks committed) {
         if (held == null && !isSaving) {
-            committedAtResume = committed;
+            committedAtResume.put(topic.name(), committed);
         }
         return committed;
     }
 
     /** A gateway fences only a reader that has saved. One that has merely resumed would undo the commit with its first save. */
     private synchronized void requireNoCommitSinceResume(Bookmarks committed) {
-        Bookmarks seen = committedAtResume;
-        committedAtResume = null;
-        if (seen != null && !committed.equals(seen) && !committed.byPartition().isEmpty()) {
+        boolean isUnchanged = committedAtResume.values().stream().allMatch(committed::equals);
+        committedAtResume.clear();
+        if (!isUnchanged && !committed.byPartition().isEmpty()) {
             throw new ClientException(
                     Failure.FENCED,
                     "The Kafka consumer group '" + group + "' has committed since this reader resumed, so nothing was"
@@ -124,7 +124,7 @@ public final class SavedPositions implements AutoCloseable {
         List<TopicPartition> partitions = IntStream.range(0, topic.partitionCount())
                 .mapToObj(index -> new TopicPartition(topic.name(), index))
                 .toList();
-        return load(committed().thenApply(this::noteCommitted))
+        return load(committed().thenApply(committed -> noteCommitted(topic, committed)))
                 .thenCompose(saved -> forAll(partitions, partition -> {
                             Bookmark bookmark = saved.byPartition().get(partition);
                             return subscriber.seek(

@@ -195,6 +195,23 @@ class SavedPositionsTest {
         }
     }
 
+    @Test
+    void alsoIfItResumesAnotherTopicAfterTheCommit() {
+        var partition = new TopicPartition("one", 0);
+        try (TallyClient client = TallyClient.connect(profile, ClientOptions.DEFAULT)) {
+            Topic one = client.createTopic("one", 1).join().topic();
+            Topic other = client.createTopic("other", 1).join().topic();
+            commitAsAGateway(client, "two-topics", partition, 5);
+            commitAsAGateway(client, "two-topics", new TopicPartition("other", 0), 5);
+            SavedPositions saved = client.savedPositions("two-topics");
+            saved.resume(client.newSubscriber(), one, Start.earliest()).join();
+            commitAsAGateway(client, "two-topics", partition, 25);
+            saved.resume(client.newSubscriber(), other, Start.earliest()).join();
+
+            assertThat(succeeds(save(saved, partition, 6))).isFalse();
+        }
+    }
+
     private static void commitAsAGateway(TallyClient client, String group, TopicPartition partition, long offset) {
         try (Register register = client.register(GroupTable.registerName(GroupTable.indexOf(group)))) {
             Register.Version last = register.latest().join();

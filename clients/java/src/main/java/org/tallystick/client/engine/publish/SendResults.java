@@ -114,7 +114,10 @@ final class SendResults implements Sequencer.Results<PendingMessage> {
                         new ClientException(
                                 Failure.TIMED_OUT,
                                 "The message could not be sent" + when + ", and is not published. Too few members may"
-                                        + " be reachable: check their status. It is safe to send it again."));
+                                        + " be reachable: check their status. It is safe to send it again"
+                                        + (oldest.isPinned()
+                                                ? " under the same number, which an earlier copy may hold."
+                                                : ".")));
             } else {
                 tell(
                         oldest,

@@ -78,6 +78,7 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
 
     private final Scheduler.DeferredTask pump;
     private final Scheduler.Alarm pumpLater;
+    private final Scheduler.Alarm lookBehindSilence;
     private final PublishHedge hedge;
     private final ProofScreen screen;
     private final SendController controller = new SendController();
@@ -115,6 +116,7 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
         this.onFatal = onFatal;
         this.pump = scheduler.deferred(this::pump);
         this.pumpLater = scheduler.alarm(this::pump);
+        this.lookBehindSilence = scheduler.alarm(this::lookBehindSilence);
         this.hedge = new PublishHedge(scheduler, route, unanswered.values(), this::transmit);
         this.screen = new ProofScreen(scheduler, route, this::take, this::askEveryone);
         route.add(this);
@@ -287,6 +289,9 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
     }
 
     private void transmit(Link to, List<Transmission> toSend) {
+        if (to.recovery() > 0 && !lookBehindSilence.isSet()) {
+            lookBehindSilence.setIn(SLOW_RETRY_MICROS);
+        }
         var request = new ArrayList<Submission>(toSend.size());
         // A connection loses nothing, so a second copy behind the first would only take up a line that may be slow.
         boolean isLong = inFlightBytes >= SendController.MIN_WINDOW_BYTES;
@@ -342,9 +347,32 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
 
     private void lookForALoss(Link from, int partition, long session, long nextSequence) {
         Sequencer<PendingMessage> sequencer = sequencers.get(partition);
-        if (sequencer != null
-                && sequencer.mayResendALostNumber(session, nextSequence, from.recovery())
-                && lookingForALoss.add(sequencer)) {
+        if (sequencer != null && sequencer.mayResendALostNumber(session, nextSequence, from.recovery())) {
+            lookForALoss(sequencer);
+        }
+    }
+
+    /** P8: members need not refuse a slice that follows a lost one. They may hold another for its number, and say nothing. */
+    private void lookBehindSilence() {
+        int recovery =
+                route.readableLinks().stream().mapToInt(Link::recovery).max().orElse(0);
+        for (Transmission sent : List.copyOf(unanswered.values())) {
+            Sequencer<PendingMessage> sequencer = sequencer(sent.slice.header.partition());
+            // The log forgets an expired ID, which would look like a loss.
+            if (scheduler.now() - sent.cutAtMicros >= SLOW_RETRY_MICROS
+                    && sequencer.provenNextSequence() > 0
+                    && !ids.mayHaveExpired(sequencer.publisher(), sequencer.partition)
+                    && sequencer.mayFollowALoss(sent.slice, recovery)) {
+                lookForALoss(sequencer);
+            }
+        }
+        if (!unanswered.isEmpty() && !route.isOffline()) {
+            lookBehindSilence.setIn(SLOW_RETRY_MICROS);
+        }
+    }
+
+    private void lookForALoss(Sequencer<PendingMessage> sequencer) {
+        if (lookingForALoss.add(sequencer)) {
             askForLastSlice(
                     sequencer,
                     any -> scheduler

@@ -567,7 +567,10 @@ public final class Sequencer<M extends OutgoingRecord> {
      */
     public void onLatest(ProvenLastSlice latest, int recovery) {
         if (latest.isOf(publisher, partition)) {
-            if (recovery > provenInRecovery && latest.nextSequence() < provenNextSequence) {
+            boolean isRefilled = provenNextSequence > 0
+                    && latest.nextSequence() == provenNextSequence
+                    && latest.session() != sessionBeforeNext;
+            if (recovery > provenInRecovery && (latest.nextSequence() < provenNextSequence || isRefilled)) {
                 startAgainAfterALoss();
             }
             learn(latest.session(), latest.nextSequence(), latest.recovery());
