@@ -281,6 +281,10 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-client-40](bug-new-client-40.md) | NEW-CLIENT-40: a message that was sent after its topic's creation failed with `NO_SUCH_TOPIC` |
 | [bug-new-client-41](bug-new-client-41.md) | NEW-CLIENT-41: a governance command that was logged failed with `CLOSED` |
 | [bug-new-client-42](bug-new-client-42.md) | NEW-CLIENT-42: a denied message can be logged once a recovery has lost its rival |
+| [bug-new-client-43](bug-new-client-43.md) | NEW-CLIENT-43: after a loss and a resent run, a new message was lost with `RECEIPT_EXPIRED` |
+| [bug-new-client-44](bug-new-client-44.md) | NEW-CLIENT-44: two false alarms that came with other fixes |
+| [bug-new-client-45](bug-new-client-45.md) | NEW-CLIENT-45: after a loss, `replace` overwrote a write that its caller had never seen |
+| [bug-new-client-46](bug-new-client-46.md) | NEW-CLIENT-46: after a loss, a publisher waited for a refusal that never came |
 | [bug-new-commands-1](bug-new-commands-1.md) | NEW-COMMANDS-1: a node started with a heap that two liars could fill |
 | [bug-new-commands-2](bug-new-commands-2.md) | NEW-COMMANDS-2: small faults of the commands and the node's process |
 | [bug-new-core-1](bug-new-core-1.md) | NEW-CORE-1: in a following group, a restored backup made another member vote twice |
