@@ -172,8 +172,15 @@ public final class Store implements Journal, History, AutoCloseable {
     /**
      * Call it at least about once a second: it is all the clock that the store has. It also has the executor free space, which
      * nothing else would on an idle node.
+     *
+     * @throws StorageException also if a reader has met rot in the index. No peer can repair that, and a restart does (O5)
      */
     public DiskSpace diskSpace(long sinceLastCallMillis) {
+        try {
+            index.requireUndamaged();
+        } catch (IOException e) {
+            throw writeFailure.record(e);
+        }
         long free = freeBytes() - passBytesBeyondReserve();
         boolean hasRoom = free >= 2 * options.reserveBytes();
         backgroundWork.onTime(sinceLastCallMillis, hasRoom);

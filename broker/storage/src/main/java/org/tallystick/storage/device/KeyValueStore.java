@@ -31,6 +31,9 @@ public interface KeyValueStore extends Closeable {
     /** Makes every earlier write durable. */
     void flush() throws IOException;
 
+    /** Throws if any call has met damage that only the next start mends, also if its caller went on. It never blocks. */
+    default void requireUndamaged() throws IOException {}
+
     /** Durably removes everything, damage included. Never called at the same time as another method. */
     void clear() throws IOException;
 }

@@ -65,6 +65,8 @@ public final class RocksStore implements KeyValueStore {
 
     private @Nullable RocksDB database;
 
+    private volatile @Nullable DamagedIndexException damage;
+
     private interface Action<T> {
         T apply(RocksDB database) throws RocksDBException;
     }
@@ -151,8 +153,17 @@ public final class RocksStore implements KeyValueStore {
     }
 
     @Override
+    public void requireUndamaged() throws IOException {
+        DamagedIndexException found = damage;
+        if (found != null) {
+            throw found;
+        }
+    }
+
+    @Override
     public void clear() throws IOException {
         closeDatabase();
+        damage = null;
         // Without this file the rest means nothing, so a crash part of the way leaves no half of an index.
         deleteFiles(folder, "CURRENT");
         deleteFiles(folder, "");
@@ -192,7 +203,9 @@ public final class RocksStore implements KeyValueStore {
         } catch (RocksDBException e) {
             if (isDamage(e.getStatus())) {
                 Files.write(folder.resolve(DAMAGED_MARKER), new byte[0]);
-                throw new DamagedIndexException("the index in " + folder + ": " + e.getMessage(), e);
+                var found = new DamagedIndexException("the index in " + folder + ": " + e.getMessage(), e);
+                damage = found;
+                throw found;
             }
             throw new IOException("the index in " + folder + ": " + e.getMessage(), e);
         } finally {
