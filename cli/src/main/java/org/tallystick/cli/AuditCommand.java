@@ -83,6 +83,11 @@ final class AuditCommand implements Callable<Integer> {
     }
 
     private int auditMembers() throws IOException, InterruptedException {
+        if (profile.onlyMember().isPresent()) {
+            throw new CommandException(
+                    "Nothing was audited, because this audit compares all members. Leave out --only-member."
+                            + " To read one member's copy, use `tally export --only-member`.");
+        }
         ClientProfile auditor = profile.read();
         try (TallyClient client = profile.connect(auditor)) {
             // The certified governance log says what may be read. A member's refusal of anything else is a problem.

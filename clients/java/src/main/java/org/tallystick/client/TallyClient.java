@@ -203,7 +203,10 @@ public final class TallyClient implements AutoCloseable {
     /** Exports logs with their proofs, and compares the members' copies. */
     public Auditor auditor() {
         return new Auditor(
-                this::roster, (group, member, question) -> call(() -> driver.engine.ask(group, member, question)));
+                this::roster,
+                (group, member, question) -> call(() -> driver.engine.ask(group, member, question)),
+                System::nanoTime,
+                driver.engine.onlyMember());
     }
 
     /** Hands evidence to every member of its group, and says how many have taken it. */

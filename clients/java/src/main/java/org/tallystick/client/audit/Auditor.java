@@ -48,6 +48,7 @@ public final class Auditor {
     private final Supplier<Roster> rosters;
     private final MemberQueries memberQueries;
     private final LongSupplier nanoClock;
+    private final @Nullable Integer onlyMember;
     private final SignatureCache signatures = new SignatureCache(REMEMBERED_SIGNATURES);
     private final ProofCache proofs = new ProofCache(signatures);
 
@@ -67,6 +68,16 @@ public final class Auditor {
 
     /** @param nanoClock tells how long a member takes to serve a log */
     public Auditor(Supplier<Roster> rosters, MemberQueries memberQueries, LongSupplier nanoClock) {
+        this(rosters, memberQueries, nanoClock, null);
+    }
+
+    /** @param onlyMember if not null, no other is asked. No quorum then confirms anything, and the report says so */
+    public Auditor(
+            Supplier<Roster> rosters,
+            MemberQueries memberQueries,
+            LongSupplier nanoClock,
+            @Nullable Integer onlyMember) {
+        this.onlyMember = onlyMember;
         this.nanoClock = nanoClock;
         this.rosters = rosters;
         this.memberQueries = memberQueries;
@@ -255,6 +266,7 @@ public final class Auditor {
 
     List<Integer> membersFor(AuditedLog log) {
         return IntStream.range(0, roster().members().size())
+                .filter(member -> onlyMember == null || member == onlyMember)
                 .filter(member -> !silent.containsKey(new Node(log.group(), member)))
                 .boxed()
                 .toList();

@@ -85,12 +85,13 @@ final class Exporter {
         long startNanos = auditor.nanoTime();
         ChainAudit.Extent soFar = written.extent();
         // One batch early. That batch, or the proof that it has expired, shows that nothing wanted was skipped.
+        long located = soFar == null ? locate(member, fromOffset) : 0;
         long start = soFar == null
-                ? Math.max(0, heightBefore(member, fromOffset, endHeight) - 1)
+                ? Math.max(0, heightBefore(located, endHeight) - 1)
                 : soFar.last().height();
         var copy = new MemberCopy(auditor, log, member, start, soFar == null ? null : soFar.last());
         // Only a guess, so that the last range need not go far past the end.
-        long lastWanted = heightBefore(member, Math.max(0, endOffset - 1), endHeight) + 1;
+        long lastWanted = heightBefore(locate(member, Math.max(0, endOffset - 1)), endHeight) + 1;
         if (soFar == null) {
             report.expect(lastWanted - start);
         }
@@ -108,7 +109,10 @@ final class Exporter {
             } else {
                 if (writer == null && before == start && range.first().header().firstOffset() > fromOffset) {
                     throw new MemberCopy.Flaw(
-                            "skips offset " + fromOffset + " without proof that it has expired", false);
+                            located == 0
+                                    ? "could not find offset " + fromOffset
+                                    : "skips offset " + fromOffset + " without proof that it has expired",
+                            false);
                 }
                 auditor.requireNotLost(log, range.certificate());
                 write(range, out);
@@ -119,13 +123,16 @@ final class Exporter {
         return true;
     }
 
-    /** It is only the member's word. */
-    private long heightBefore(int member, long offset, long endHeight) throws MemberCopy.Flaw {
-        long height = offset < Retention.UNLIMITED
+    /** The height that holds the offset, or 0 if the member does not say. It is only the member's word. */
+    private long locate(int member, long offset) throws MemberCopy.Flaw {
+        return offset < Retention.UNLIMITED
                         && auditor.await(log, member, id -> new ToNode.Locate(id, log.partition(), offset))
                                 instanceof ToClient.Located located
                 ? located.height()
                 : 0;
+    }
+
+    private static long heightBefore(long height, long endHeight) {
         return height == 0 || height > endHeight ? Math.max(0, endHeight - 1) : height - 1;
     }
 

@@ -9,6 +9,7 @@ import java.util.function.IntConsumer;
 import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.metadata.TopicDirectory;
 import org.tallystick.client.engine.publish.PendingMessage;
 import org.tallystick.client.engine.publish.PublisherEngine;
@@ -56,6 +57,7 @@ public final class ClientEngine {
     private final Scheduler scheduler;
     private final TrustedRoster trusted;
     private final Routes routes;
+    private final @Nullable Integer onlyMember;
     private final TopicDirectory topics;
     private final SliceSigner signer;
     private final ForkReporter forks;
@@ -73,6 +75,7 @@ public final class ClientEngine {
         PublisherOptions forCommands = PublisherOptions.DEFAULT.withDeliveryTimeout(options.requestTimeout());
         this.scheduler = new Scheduler(random);
         MemberSet members = MemberSet.of(identity, options);
+        this.onlyMember = members.isHomeOnly() ? members.home() : null;
         this.trusted = new TrustedRoster(
                 identity.roster(), members, options.proofsOrNew(), network::latest, network::rosterGrew);
         this.routes = new Routes(scheduler, trusted, network, options);
@@ -196,6 +199,11 @@ public final class ClientEngine {
         var result = new CompletableFuture<Integer>();
         forks.report(routes.main(found.evidence().group()), found, result::complete);
         return result;
+    }
+
+    /** Null unless the client is confined to one member. Any thread may ask. */
+    public @Nullable Integer onlyMember() {
+        return onlyMember;
     }
 
     public AdminEngine admin() {

@@ -157,6 +157,19 @@ class AuditorTest {
     }
 
     @Test
+    void aMemberThatCannotFindTheStartIsNotAccusedOfSkippingIt() throws Exception {
+        lies.put(
+                0,
+                answer -> answer instanceof ToClient.Located
+                        ? new ToClient.Failed(0, ProofFactory.PARTITION, QueryError.DAMAGED)
+                        : answer);
+
+        export(0, 5);
+
+        assertThat(report.summary().problems()).containsExactly("In releases/0, customs could not find offset 0.");
+    }
+
+    @Test
     void anExportBeginsLaterOnlyOnProofOfExpiry() throws Exception {
         lies.put(0, atHeight(1, new ToClient.Trimmed(0, checkpointTrimming(3))));
 

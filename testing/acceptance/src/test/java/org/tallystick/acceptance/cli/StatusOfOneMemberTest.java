@@ -40,6 +40,18 @@ class StatusOfOneMemberTest {
     }
 
     @Test
+    void anExportOrAnAuditThatMayAskOneMemberClaimsNoQuorum() {
+        rig.tally("topic create copies --partitions 1").succeeded();
+        rig.shell("echo one | tally publish copies").succeeded();
+        rig.tally("subscribe copies --from-beginning --max 1 --only-member customs")
+                .succeeded();
+
+        rig.tally("export copies --out customs.export --only-member customs").failedSaying("No quorum confirmed");
+        assertThat(folder.resolve("customs.export")).isNotEmptyFile();
+        rig.tally("audit --only-member customs").failedSaying("Leave out --only-member");
+    }
+
+    @Test
     void aReportThatCouldNotBeWrittenIsAFailure() {
         rig.shell("tally status --json >report.json").succeeded();
 
