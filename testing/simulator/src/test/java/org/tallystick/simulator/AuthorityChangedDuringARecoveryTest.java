@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.recovery.RecoveryPlanner;
 import org.tallystick.consensus.recovery.RecoveryRefusedException;
 import org.tallystick.ledger.governance.ApprovedRecovery;
+import org.tallystick.ledger.governance.RecoveryPlan;
+import org.tallystick.ledger.roster.Member;
+import org.tallystick.ledger.roster.SeatChange;
 import org.tallystick.simulator.machine.SimulatedMachine;
 import org.tallystick.simulator.world.Keyring;
 
@@ -39,6 +43,22 @@ class AuthorityChangedDuringARecoveryTest extends SevenMemberStory {
         publishAndWait("after");
         exchange.runUntilCaughtUp(exchange.machines());
         assertThat(readAt(INSURER)).containsExactly("before", "after");
+    }
+
+    @Test
+    void theApprovedPlanCanBeSignedAgainButNoOtherOfItsNumber() throws Exception {
+        publishAndWait("before");
+        var recovery = new RecoveryAfterChanges(exchange, 1).report(exchange.machines());
+        RecoveryPlan approved = recovery.finish(early).plan();
+        Keyring keyring = exchange.context().keyring();
+        var holder = new Member(
+                keyring.latest().memberName(CUSTOMS),
+                keyring.newAuthority(exchange.context().world().dice()));
+        changes.enact(new SeatChange(1, CUSTOMS, holder, true, List.of()), _ -> {});
+        exchange.runUntil(changes::isComplete);
+
+        assertThat(recovery.planAgain(Set.of(approved))).isEqualTo(approved);
+        assertThatThrownBy(() -> recovery.planAgain(Set.of())).hasMessageContaining("LOSS in the governance log");
     }
 
     @Test

@@ -298,6 +298,11 @@ public final class RecoveryPlanner {
      *     or if the plan would lose a change of the roster
      */
     public Outcome plan() throws InvalidProofException {
+        return plan(Set.of());
+    }
+
+    /** @param approved the plans that a quorum has signed already. One of them may be signed again after the roster has changed */
+    public Outcome plan(Set<RecoveryPlan> approved) throws InvalidProofException {
         var bases = new ArrayList<RecoveryBases.Base>();
         var losses = new ArrayList<RecoveryPlan.Loss>();
         var unsupplied = new TreeSet<Integer>();
@@ -355,6 +360,10 @@ public final class RecoveryPlanner {
                 kept.digest(),
                 losses.size(),
                 losses.subList(0, Math.min(losses.size(), RecoveryPlan.MAX_LISTED_LOSSES)));
+        if (group == GroupTree.ROOT) {
+            int epoch = approved.contains(plan) ? epochBeforeThisRecovery() : roster.epoch();
+            requireChangeKept(epoch, governance.leaf, governance.epoch);
+        }
         strayed.addAll(strayedFrom(kept));
         return new Outcome(plan, kept, losses, unsupplied, strayed, unprovenBeyond(kept));
     }
@@ -363,11 +372,9 @@ public final class RecoveryPlanner {
      * A quorum votes for a batch only once it has the governance height which that names. So a base that names more than is kept
      * proves a loss, which this adds. Returns that height, or else 0.
      */
-    private long lostGovernance(Candidate governance, long namedHeight, List<RecoveryPlan.Loss> losses)
-            throws InvalidProofException {
+    private long lostGovernance(Candidate governance, long namedHeight, List<RecoveryPlan.Loss> losses) {
         int log = Catalog.GOVERNANCE_PARTITION;
         Leaf base = governance.leaf;
-        requireLastChangeKept(base, governance.epoch);
         if (namedHeight <= base.height()) {
             return 0;
         }
@@ -426,23 +433,38 @@ public final class RecoveryPlanner {
         return (int) Math.max(0, base.height() - 1 - certified);
     }
 
+    /** A change that was certified in this recovery's own views follows its plan, so that plan cannot lose it. */
+    private int epochBeforeThisRecovery() {
+        int epoch = roster.epoch();
+        while (epoch > 0
+                && changeThatBegan(epoch).proof() instanceof EpochProof proof
+                && LeaderSchedule.recoveryOf(proof.certificate().leaf().view()) == number) {
+            epoch--;
+        }
+        return epoch;
+    }
+
+    private Amendment changeThatBegan(int epoch) {
+        return roster.seatHistory().amendments().get(epoch - 1);
+    }
+
     /** The roster would give the lost enactment's height one epoch and the log another, so no batch there could be valid (P8). */
-    private void requireLastChangeKept(Leaf base, int epochOfBase) throws InvalidProofException {
-        if (roster.epoch() == 0) {
+    private void requireChangeKept(int epoch, Leaf base, int epochOfBase) throws InvalidProofException {
+        if (epoch == 0) {
             return;
         }
-        Amendment last = roster.seatHistory().amendments().getLast();
+        Amendment last = changeThatBegan(epoch);
         boolean isRival = last.proof() instanceof EpochProof proof
                 && base.height() == last.height()
                 && !base.batchHash().equals(proof.batch().hash());
         // What follows the change is of its epoch. A branch that an earlier recovery lost can be longer without it.
         check(
                 base.height() > last.height()
-                        ? epochOfBase == roster.epoch()
+                        ? epochOfBase >= epoch && epochOfBase <= roster.epoch()
                         : base.height() == last.height() && !isRival,
                 "of a LOSS in the governance log: it would be kept to height " + base.height()
                         + ", without the change at height "
-                        + last.height() + " that began epoch " + roster.epoch()
+                        + last.height() + " that began epoch " + epoch
                         + " of the roster. It could then decide nothing. Have any node that holds that change supply it,"
                         + " or see \"A lost change of the roster\" in docs/guides/recovery.md");
     }

@@ -17,11 +17,14 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -225,6 +228,19 @@ public final class RecoveryFolder {
             }
         }
         return approved().recovery();
+    }
+
+    /** The plans that a quorum of members has signed, each with a key of any epoch. That is not enough to enact one. */
+    Set<RecoveryPlan> plansOfAQuorum() throws IOException {
+        var signers = new HashMap<RecoveryPlan, Set<Integer>>();
+        for (int epoch = 0; epoch <= roster.epoch(); epoch++) {
+            new RecoveryFolder(path, roster.asOf(epoch))
+                    .approvals(_ -> {})
+                    .forEach((plan, all) -> all.forEach(signed -> signers.computeIfAbsent(plan, _ -> new HashSet<>())
+                            .add(signed.approval().member())));
+        }
+        signers.values().removeIf(members -> members.size() < roster.group(0).quorum());
+        return signers.keySet();
     }
 
     private List<SignedPlan> mostApproved(Consumer<String> problems) throws IOException {

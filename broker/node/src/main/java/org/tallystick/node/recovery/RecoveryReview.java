@@ -81,7 +81,7 @@ public final class RecoveryReview {
             }
         });
         try {
-            outcome = planner.plan();
+            outcome = planner.plan(folder.plansOfAQuorum());
         } catch (InvalidProofException e) {
             throw new ConfigException("Nothing was signed, because " + e.getMessage() + ".", e);
         }
