@@ -10,6 +10,7 @@ import org.tallystick.consensus.catchup.AbandonedBatches;
 import org.tallystick.consensus.catchup.CatchUp;
 import org.tallystick.consensus.catchup.GovernanceFetcher;
 import org.tallystick.consensus.catchup.LockExchange;
+import org.tallystick.consensus.catchup.LostGovernance;
 import org.tallystick.consensus.catchup.RecoveryBaseFetcher;
 import org.tallystick.consensus.catchup.SummaryFetcher;
 import org.tallystick.consensus.catchup.UncertifiedBytes;
@@ -141,6 +142,8 @@ public final class Replica {
     private final SummaryFetcher summaries;
     /** Null in group 0. */
     private final @Nullable GovernanceFetcher governanceFetcher;
+
+    private final LostGovernance lostGovernance = new LostGovernance();
 
     private long tickedAt = Clock.NEVER;
     private long nextHeartbeatAt = Clock.NEVER;
@@ -333,6 +336,7 @@ public final class Replica {
     public void onGovernance(InspectedMessage inspected) {
         core.learn(inspected.roster());
         if (inspected.message() instanceof HistoryReply reply) {
+            lostGovernance.onParentsReply(inspected.sender(), reply, partitions.catalog());
             follow(inspected.sender(), true, reply);
         }
     }
@@ -538,11 +542,12 @@ public final class Replica {
         return lag.partitionsFarBehind();
     }
 
-    /** In how many partitions it holds batches that a recovery gave up. It votes there again only from an empty folder. */
+    /** In how many partitions it holds batches that a recovery gave up, its copy of the governance log included. Only an empty folder mends that. */
     public long partitionsOnALostBranch() {
         return partitions.all().stream()
-                .filter(partition -> !partition.maySpeak() && partition.holdsLostBatches())
-                .count();
+                        .filter(partition -> !partition.maySpeak() && partition.holdsLostBatches())
+                        .count()
+                + (lostGovernance.isShownByMoreThan(env.seat().maxFaulty()) ? 1 : 0);
     }
 
     /** The size of the ranges that it has taken from peers in catching up, since this start. */

@@ -127,10 +127,13 @@ public final class ProvenCheckpoint implements Inquiry {
         return proof.batch().header().height();
     }
 
+    /** Also if its topic is gone, and the name is now another's. */
     private boolean isLost(Position position) {
         KeptHead kept = witnesses.agreed();
         ChainHead batch = position.batch();
-        return kept != null && kept.givesUp(LeaderSchedule.recoveryOf(position.view()), batch.height(), batch.hash());
+        return batch.partition() != partition
+                || (kept != null
+                        && kept.givesUp(LeaderSchedule.recoveryOf(position.view()), batch.height(), batch.hash()));
     }
 
     /** Completes with the proof, or fails with the reason why the members' answers hold none. */

@@ -19,6 +19,7 @@ import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.Position;
 import org.tallystick.client.model.Start;
+import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.RowRemoval;
 import org.tallystick.ledger.proof.CertifiedRange;
 
@@ -65,6 +66,16 @@ class TrimmedPositionAfterALossTest {
         }
 
         assertThat(exchange.failureOf(app.engine.proveExtension(saved)).failure())
+                .isEqualTo(Failure.DIVERGED);
+    }
+
+    @Test
+    void norIsOneForAnEarlierTopicOfTheSameName() {
+        Position here = readToTheEnd();
+        var earlier = new ChainHead(FIRST_ID + 100, 50, 50, 0, 0, here.batch().hash());
+
+        assertThat(exchange.failureOf(app.engine.proveExtension(Position.after(here.topicPartition(), earlier, 0)))
+                        .failure())
                 .isEqualTo(Failure.DIVERGED);
     }
 
