@@ -419,6 +419,7 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-progress-13](bug-new-progress-13.md) | NEW-PROGRESS-13: a liar could have a leader accused over a slice that it had inherited |
 | [bug-new-progress-14](bug-new-progress-14.md) | NEW-PROGRESS-14: liars could have a leader accused by keeping a new topic from it |
 | [bug-new-progress-15](bug-new-progress-15.md) | NEW-PROGRESS-15: where rounds are slow, a flood of two liars gets an honest leader accused |
+| [bug-new-progress-16](bug-new-progress-16.md) | NEW-PROGRESS-16: a censor of a new topic's first slices was never measured by them |
 | [bug-new-progress-20](bug-new-progress-20.md) | NEW-PROGRESS-20: a large survey was sent again and again, and pushed out the votes behind it |
 | [bug-new-publishing-1](bug-new-publishing-1.md) | NEW-PUBLISHING-1: two governance commands of one client could share a slice |
 | [bug-new-sim-1](bug-new-sim-1.md) | NEW-SIM-1: a recovery did not excuse a node whose clock had been ahead |

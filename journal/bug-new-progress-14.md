@@ -6,7 +6,7 @@
 A client published to a partition that this member was to lead. The member did not know the partition, so it could neither propose the slice nor own up to it, and the slice's home counted the wait against it.
 
 **Fix.** A late slice does not count against its leader if it could not be logged at the governance height that the leader has announced (`Requests.isAheadOfItsLeader`). That covers a new topic, right, budget of publisher IDs or authority key.
-The slice is left to its partition's timer. The excuse ends 10 s after this node learned of the decision, when a leader must have it anyway. So a lying leader gains nothing for other slices, whatever height it announces.
+It counts again once the leader has announced that ([NEW-PROGRESS-16](bug-new-progress-16.md)). The excuse also ends 10 s after this node learned of the decision, when a leader must have it anyway. So a lying leader gains nothing for other slices, whatever height it announces.
 
 **Test.** `UninformedLeaderTest`, for one and for ten partitions of a new topic and for a new right. Those three fail without the fix. Its last test has the leader lie. Both seeds pass on 3e3eefa7 with this change.
 

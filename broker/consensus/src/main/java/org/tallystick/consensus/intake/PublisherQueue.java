@@ -50,6 +50,9 @@ final class PublisherQueue {
     /** Slices below this sequence number may have come before the session that they follow was known. */
     long outOfLineUpTo;
 
+    /** Whether the first slice, when it was last found late, rested on a decision that its leader had not announced. */
+    boolean wasAheadOfItsLeader;
+
     boolean isLeaderReminded;
     /** When it was last sent to the leader again for being late. */
     long resentAt = Clock.NEVER;
@@ -77,6 +80,7 @@ final class PublisherQueue {
         relayedAt = now;
         wasHeldBack = false;
         wasStuck = false;
+        wasAheadOfItsLeader = false;
         isLeaderReminded = false;
         resentAt = Clock.NEVER;
         shownAt = Clock.NEVER;

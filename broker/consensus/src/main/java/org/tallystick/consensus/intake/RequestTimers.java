@@ -115,7 +115,9 @@ public final class RequestTimers {
     /** Call it before {@link Peers#update}. */
     public void measureLeaders() {
         for (Peer leader : peers.others()) {
-            lateness.setOldestSlice(leader.member, oldestSliceMicros(leader.member));
+            var toCountAnew = new ArrayList<PublisherQueue>(0);
+            lateness.setOldestSlice(leader.member, oldestSliceMicros(leader.member, toCountAnew));
+            toCountAnew.forEach(requests::countAnew);
         }
     }
 
@@ -136,7 +138,7 @@ public final class RequestTimers {
      * A slice that is beyond its leader's allowance is shown to all, who then measure it too. So a leader that singles out one home has
      * f + 1 accusers all the same. It counts only if its signature is good: an honest leader may have had to drop it otherwise.
      */
-    private long oldestSliceMicros(int leader) {
+    private long oldestSliceMicros(int leader, List<PublisherQueue> toCountAnew) {
         long oldest = 0;
         var doubtful = new HashSet<Partition>();
         Iterator<PublisherQueue> queues = requests.waitingFor(leader).iterator();
@@ -155,9 +157,12 @@ public final class RequestTimers {
                 return Math.max(oldest, isSound ? waited : 0);
             } else if (lag.isBehind(queue.partition)
                     || waitsForClocks(queue.partition)
-                    || requests.isAheadOfItsLeader(queue)
                     || (oldest == 0 && !queue.first().slice().provesSigned())) {
                 queues.remove();
+            } else if (queue.wasAheadOfItsLeader || requests.isAheadOfItsLeader(queue)) {
+                // The slice counts again, from a time at which the leader had announced the decision.
+                queue.wasAheadOfItsLeader = requests.isAheadOfItsLeader(queue);
+                toCountAnew.add(queue);
             } else {
                 queue.wasStuck = queue.wasStuck || isStuck(queue);
                 boolean isDoubtful =

@@ -533,6 +533,10 @@ public final class Requests {
                 && isValidAt(partition, publisher, env.wallMillis() + marginMillis);
     }
 
+    void countAnew(PublisherQueue queue) {
+        waiting.onRenewed(queue, env.now());
+    }
+
     /**
      * True if the first slice rests on a decision that its leader may not have yet, such as a new topic or right. Liars can keep one
      * from an honest leader for a second or two. A leader's word on that counts only until it must have the decision anyway.
