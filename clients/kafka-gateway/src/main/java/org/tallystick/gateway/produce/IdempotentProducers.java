@@ -242,8 +242,8 @@ final class IdempotentProducers implements ProducerState.Runs, MovedRetries.Stor
     public CompletableFuture<Void> setMark(long key, byte[] value) {
         if (!marks.hasRoomFor(key)) {
             throw new NotEnoughReplicasException("Within " + idle.toSeconds() + " s, " + Marks.MAX_MARKS
-                    + " answers for records without a key may have been lost, as the last on each connection may."
-                    + " Give the records keys, or keep producers connected.");
+                    + " answers for records without a key may have been lost, as any may that a long pause"
+                    + " or the end of its connection follows. Give the records keys, or use fewer producers.");
         }
         return marks.set(key, value, System.currentTimeMillis() + idle.toMillis());
     }

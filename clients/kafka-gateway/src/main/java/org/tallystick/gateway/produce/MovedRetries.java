@@ -30,7 +30,7 @@ import org.tallystick.ledger.log.Records;
  * {@link Marks} says where they go. While it is there, the same records are taken only in the same places, and their sequence
  * numbers then tell a retry from a new request. Elsewhere they must be sent again, until the client's turns have come round.
  *
- * <p>An app may well send the same records twice, so the mark goes once the connection's next request shows that the answer has arrived.
+ * <p>An app may well send the same records twice, so the mark goes once a later request on the connection shows that the answer has arrived.
  *
  * <p>This is one connection's part. Its thread begins and fills a {@link Request}, and the claim's does all else.
  */
@@ -53,6 +53,9 @@ public final class MovedRetries {
             return new ByteWriter().i64(layout).i64(refusedSinceMillis).toArray();
         }
     }
+
+    /** The part of a request that still has its mark. */
+    private record MarkedBatch(long key, int firstSequence) {}
 
     /** The app's marks. */
     interface Store {
@@ -121,11 +124,11 @@ public final class MovedRetries {
             isSettled = !asksForARetry;
         }
 
-        /** kafkajs takes back the numbers of a request that has failed. Kafka's numbers have 31 bits and wrap round. */
+        /** kafkajs takes back the numbers of a request that has failed. */
         private boolean numbersOnFrom(Request earlier) {
             return firstSequences.entrySet().stream().anyMatch(entry -> {
                 Integer was = earlier.firstSequences.get(entry.getKey());
-                return was != null && (entry.getValue() - was) << 1 > 0;
+                return was != null && isBeyond(entry.getValue(), was);
             });
         }
     }
@@ -135,6 +138,9 @@ public final class MovedRetries {
     private final long maxRefusedMillis;
     private final LongSupplier clockMillis;
     private final StepQueue order;
+
+    /** For each partition the latest batch, if it is such a one. */
+    private final Map<TopicPartition, MarkedBatch> marked = new HashMap<>();
 
     /** The latest. Only the connection's thread uses it. */
     private @Nullable Request arrived;
@@ -194,6 +200,7 @@ public final class MovedRetries {
         if (last != null) {
             removeMarkIfAnswered(last, request);
         }
+        removeMarksNumberedOnFrom(request);
         if (!canMove(request)) {
             last = request;
             return DONE;
@@ -221,6 +228,10 @@ public final class MovedRetries {
     private CompletableFuture<Void> setMark(Request request, Mark mark) {
         CompletableFuture<Void> stored = store.setMark(request.key, mark.encode());
         request.hasMark = true;
+        // P4: the mark is now this request's, so the answer to an earlier one with the same records must not remove it.
+        forgetBatchesOf(request.key);
+        request.firstSequences.forEach(
+                (partition, sequence) -> marked.put(partition, new MarkedBatch(request.key, sequence)));
         last = request;
         return stored;
     }
@@ -241,8 +252,32 @@ public final class MovedRetries {
         boolean isInTime = earlier.isSettled && !earlier.isOvertaken && (isPrompt || earlier.key == repeated);
         if (earlier.hasMark && (isProven || isInTime)) {
             earlier.hasMark = false;
-            store.removeMark(earlier.key);
+            removeMark(earlier.key);
         }
+    }
+
+    /** P4: only a partition's very next batch is proof. If that has the same number, later ones may number on from it instead. */
+    private void removeMarksNumberedOnFrom(Request next) {
+        next.firstSequences.forEach((partition, sequence) -> {
+            MarkedBatch earlier = marked.remove(partition);
+            if (earlier != null && isBeyond(sequence, earlier.firstSequence)) {
+                removeMark(earlier.key);
+            }
+        });
+    }
+
+    private void removeMark(long key) {
+        forgetBatchesOf(key);
+        store.removeMark(key);
+    }
+
+    private void forgetBatchesOf(long key) {
+        marked.values().removeIf(batch -> batch.key == key);
+    }
+
+    /** Kafka's numbers have 31 bits and wrap round. */
+    private static boolean isBeyond(int sequence, int earlier) {
+        return (sequence - earlier) << 1 > 0;
     }
 
     private static long hashOf(long producerId, String topic, Content content) {

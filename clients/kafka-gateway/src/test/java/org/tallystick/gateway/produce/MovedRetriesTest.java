@@ -189,6 +189,54 @@ class MovedRetriesTest implements MovedRetries.Store {
         assertThat(marks).isEmpty();
     }
 
+    @Test
+    void aClientThatPausesLeavesNoMoreMarksThanThereArePartitions() {
+        sendSlowly(4 * PARTITIONS);
+
+        assertThat(log).hasSize(4 * PARTITIONS);
+        assertThat(marks).hasSize(PARTITIONS);
+    }
+
+    @KnownBug("NEW-KAFKA-47")
+    @Test
+    void aClientThatPausesAndGetsEveryAnswerLeavesOneMark() {
+        sendSlowly(PARTITIONS);
+
+        assertThat(marks).hasSize(1);
+    }
+
+    @Test
+    void numbersThatAnotherRequestHasTakenOverProveNoAnswer() {
+        attempt(Map.of(0, List.of("a"))).request.onAnswered(true);
+        acknowledge(Map.of(1, List.of("b")));
+        acknowledge(Map.of(0, List.of("c")));
+        acknowledge(Map.of(0, List.of("d")));
+
+        assertThat(attempt(Map.of(2, List.of("a"))).verdict).isEqualTo(Verdict.AGAIN);
+    }
+
+    @Test
+    void theAnswerToAnEarlierRequestWithTheSameRecordsProvesNothingOfALaterOne() {
+        acknowledge(Map.of(0, List.of("a")));
+        nowMillis += IDLE.toMillis();
+        marks.clear();
+        attempt(Map.of(1, List.of("a"))).request.onAnswered(true);
+        acknowledge(Map.of(0, List.of("b")));
+
+        assertThat(attempt(Map.of(2, List.of("a"))).verdict).isEqualTo(Verdict.AGAIN);
+    }
+
+    private void acknowledge(Map<Integer, List<String>> layout) {
+        attempt(layout).request.onAnswered(false);
+        layout.forEach((partition, own) -> sequences[partition] += own.size());
+    }
+
+    private void sendSlowly(int count) {
+        for (int n = 0; n < count; n++, nowMillis += TIMEOUT_MILLIS) {
+            send(List.of("record " + n));
+        }
+    }
+
     private void pingSlowly() {
         for (int n = 0; n < 20; n++, nowMillis += TIMEOUT_MILLIS) {
             send(List.of("ping"));

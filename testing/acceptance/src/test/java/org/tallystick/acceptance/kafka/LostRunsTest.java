@@ -89,6 +89,33 @@ class LostRunsTest {
         }
     }
 
+    /** Nothing is lost here, and no batch is under way. A fix may fail as many as could have been, which is five. */
+    @KnownBug("NEW-KAFKA-46")
+    @Test
+    void aJavaProducerGoesOnIfItsGatewayIsReplacedAcrossARecovery() throws Exception {
+        Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
+        try (var gatewayRig = new GatewayRig(folder);
+                var producer = gatewayRig.producer("bootstrap.servers=127.0.0.1:" + port)) {
+            Path app = gatewayRig.newProfile(OWNER, "app");
+            String topic;
+            try (var _ = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
+                topic = gatewayRig.topic(1);
+                producer.send(new ProducerRecord<>(topic, "before")).get();
+            }
+            backUp(gatewayRig);
+            restoreAndRecover(gatewayRig);
+
+            try (var _ = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
+                for (int n = 0; n < 5; n++) {
+                    var _ = producer.send(new ProducerRecord<>(topic, "in doubt " + n));
+                    producer.flush();
+                }
+
+                assertThat(producer.send(new ProducerRecord<>(topic, "after"))).succeedsWithin(GatewayRig.PATIENCE);
+            }
+        }
+    }
+
     private List<String> logAfterARetry(boolean survives) throws Exception {
         Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
         try (var gatewayRig = new GatewayRig(folder)) {
