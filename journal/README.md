@@ -385,6 +385,8 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-kafka-43](bug-new-kafka-43.md) | NEW-KAFKA-43: a receipt that was read without a quorum was not marked |
 | [bug-new-kafka-44](bug-new-kafka-44.md) | NEW-KAFKA-44: a retry is logged twice if a recovery has lost a whole takeover, and the earlier gateway comes back |
 | [bug-new-kafka-45](bug-new-kafka-45.md) | NEW-KAFKA-45: a commit that cleared a group's last offset did not fence a reader |
+| [bug-new-kafka-46](bug-new-kafka-46.md) | NEW-KAFKA-46: a gateway that is restarted across a recovery fails running producers for 15 minutes |
+| [bug-new-kafka-47](bug-new-kafka-47.md) | NEW-KAFKA-47: kafkajs producers that pause use up their app's marks |
 | [bug-new-library-1](bug-new-library-1.md) | NEW-LIBRARY-1: `Register.replace` could overwrite a value that `latest` had not shown |
 | [bug-new-library-2](bug-new-library-2.md) | NEW-LIBRARY-2: `proveExtension` called the start of a log expired |
 | [bug-new-library-3](bug-new-library-3.md) | NEW-LIBRARY-3: one member could make an export or an audit last for weeks |
