@@ -8,6 +8,7 @@
 To take the register in `resume` was the other way. Reading would then have needed a write.
 
 **Second reading.** A tester of the library saw that resuming another topic made it forget that. It is now remembered for each topic, which `alsoIfItResumesAnotherTopicAfterTheCommit` shows.
+A tester of the gateway found that a commit which cleared every partition was taken for an expired row, and fenced nobody. Any change now does (`andIfTheCommitClearsEveryPartition`), so a row that expires just then fails one save.
 
 **Test.** `SavedPositionsTest#aKafkaCommitFencesAReaderThatHasResumedAndHasYetToSave`, which failed before the fix.
 

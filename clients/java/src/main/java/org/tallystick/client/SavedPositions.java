@@ -99,7 +99,7 @@ public final class SavedPositions implements AutoCloseable {
     private synchronized void requireNoCommitSinceResume(Bookmarks committed) {
         boolean isUnchanged = committedAtResume.values().stream().allMatch(committed::equals);
         committedAtResume.clear();
-        if (!isUnchanged && !committed.byPartition().isEmpty()) {
+        if (!isUnchanged) {
             throw new ClientException(
                     Failure.FENCED,
                     "The Kafka consumer group '" + group + "' has committed since this reader resumed, so nothing was"

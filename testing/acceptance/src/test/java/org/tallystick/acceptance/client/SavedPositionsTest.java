@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -22,6 +23,7 @@ import org.tallystick.client.Register;
 import org.tallystick.client.SavedPositions;
 import org.tallystick.client.Subscriber;
 import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.OutgoingMessage;
@@ -212,11 +214,29 @@ class SavedPositionsTest {
         }
     }
 
+    @Test
+    void andIfTheCommitClearsEveryPartition() {
+        var partition = new TopicPartition("cleared", 0);
+        try (TallyClient client = TallyClient.connect(profile, ClientOptions.DEFAULT)) {
+            Topic topic = client.createTopic("cleared", 1).join().topic();
+            commitAsAGateway(client, "cleared", partition, 5);
+            SavedPositions saved = client.savedPositions("cleared");
+            saved.resume(client.newSubscriber(), topic, Start.earliest()).join();
+            commitAsAGateway(client, "cleared", before -> Bookmarks.NONE);
+
+            assertThat(succeeds(save(saved, partition, 6))).isFalse();
+        }
+    }
+
     private static void commitAsAGateway(TallyClient client, String group, TopicPartition partition, long offset) {
+        commitAsAGateway(client, group, before -> before.with(Map.of(partition, new Bookmark(offset, null, ""))));
+    }
+
+    private static void commitAsAGateway(TallyClient client, String group, UnaryOperator<Bookmarks> change) {
         try (Register register = client.register(GroupTable.registerName(GroupTable.indexOf(group)))) {
             Register.Version last = register.latest().join();
             GroupTable table = GroupTable.following(last);
-            table.put(group, table.get(group).with(Map.of(partition, new Bookmark(offset, null, ""))));
+            table.put(group, change.apply(table.get(group)));
             register.replace(last, table.encode()).join();
         }
     }
