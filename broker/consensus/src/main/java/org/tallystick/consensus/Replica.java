@@ -10,6 +10,7 @@ import org.tallystick.consensus.catchup.AbandonedBatches;
 import org.tallystick.consensus.catchup.CatchUp;
 import org.tallystick.consensus.catchup.GovernanceFetcher;
 import org.tallystick.consensus.catchup.LockExchange;
+import org.tallystick.consensus.catchup.LostGovernance;
 import org.tallystick.consensus.catchup.RecoveryBaseFetcher;
 import org.tallystick.consensus.catchup.SummaryFetcher;
 import org.tallystick.consensus.catchup.UncertifiedBytes;
@@ -38,6 +39,7 @@ import org.tallystick.consensus.health.LaneQueues;
 import org.tallystick.consensus.health.Lateness;
 import org.tallystick.consensus.health.LeaderTimeout;
 import org.tallystick.consensus.health.MemberConduct;
+import org.tallystick.consensus.health.OwedDecisions;
 import org.tallystick.consensus.health.Pacemaker;
 import org.tallystick.consensus.health.Peer;
 import org.tallystick.consensus.health.Peers;
@@ -82,6 +84,7 @@ import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.message.ViewQuery;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.governance.ApprovedRecovery;
+import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.proof.QuorumProof;
@@ -141,6 +144,10 @@ public final class Replica {
     private final SummaryFetcher summaries;
     /** Null in group 0. */
     private final @Nullable GovernanceFetcher governanceFetcher;
+    /** Null in every other group. */
+    private final @Nullable OwedDecisions owedDecisions;
+
+    private final LostGovernance lostGovernance = new LostGovernance();
 
     private long tickedAt = Clock.NEVER;
     private long nextHeartbeatAt = Clock.NEVER;
@@ -206,6 +213,8 @@ public final class Replica {
         governanceFetcher = seat.ordersGovernance() ? null : new GovernanceFetcher(env, core, peers, pacemaker, disk);
 
         core.restore(recovered);
+        Partition governance = partitions.get(Catalog.GOVERNANCE_PARTITION);
+        owedDecisions = governance == null ? null : new OwedDecisions(env, governance);
         followCatalog(partitions.all());
         if (awaitedRecovery() > 0) {
             effects.note("This node has reported for recovery " + awaitedRecovery()
@@ -333,6 +342,7 @@ public final class Replica {
     public void onGovernance(InspectedMessage inspected) {
         core.learn(inspected.roster());
         if (inspected.message() instanceof HistoryReply reply) {
+            lostGovernance.onParentsReply(inspected.sender(), reply, partitions.catalog());
             follow(inspected.sender(), true, reply);
         }
     }
@@ -402,17 +412,20 @@ public final class Replica {
         }
         if (isHeartbeatDue) {
             nextHeartbeatAt = clock.now + env.tuning().heartbeatMicros();
+            if (owedDecisions != null) {
+                owedDecisions.step();
+            }
             checkpointSchedule.tick();
             core.onHeartbeatDue(catchUp.isChasing());
             abandoned.tick();
             locks.askForMissedStarts();
             if (governanceFetcher != null) {
                 governanceFetcher.step();
-                if (hasHeldATrim && !mayHaveMissedDecisions()) {
-                    hasHeldATrim = false;
-                    core.retryAll();
-                }
                 followUpGovernance();
+            }
+            if (hasHeldATrim && !mayHaveMissedDecisions()) {
+                hasHeldATrim = false;
+                core.retryAll();
             }
             rejoins.step();
             recoveryBases.step();
@@ -424,7 +437,8 @@ public final class Replica {
     }
 
     private boolean mayHaveMissedDecisions() {
-        return governanceFetcher != null && governanceFetcher.mayHaveMissedDecisions();
+        return (governanceFetcher != null && governanceFetcher.mayHaveMissedDecisions())
+                || (owedDecisions != null && owedDecisions.isInDoubt());
     }
 
     private void followUpChanges() {
@@ -538,11 +552,12 @@ public final class Replica {
         return lag.partitionsFarBehind();
     }
 
-    /** In how many partitions it holds batches that a recovery gave up. It votes there again only from an empty folder. */
+    /** In how many partitions it holds batches that a recovery gave up, its copy of the governance log included. Only an empty folder mends that. */
     public long partitionsOnALostBranch() {
         return partitions.all().stream()
-                .filter(partition -> !partition.maySpeak() && partition.holdsLostBatches())
-                .count();
+                        .filter(partition -> !partition.maySpeak() && partition.holdsLostBatches())
+                        .count()
+                + (lostGovernance.isShownByMoreThan(env.seat().maxFaulty()) ? 1 : 0);
     }
 
     /** The size of the ranges that it has taken from peers in catching up, since this start. */
