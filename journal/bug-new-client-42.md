@@ -12,3 +12,7 @@ Some 19,000 such runs without a recovery, a third of them with trimming, found n
 Every publisher would then have to learn of a recovery from f + 1 members, and sign all that it has out again. Inherited batches would need an exception. That changes the slice's format and the rules of ordering, and was not built.
 
 **Test.** `DenialBeforeALossTest#andIfItLosesThat`, which is marked as a known bug. The other method is its control.
+
+**In the simulator.** Seed 12200412 with `--groups 2 --losses --expiring-ids --registers` broke `P6_NO_FALSE_FAILURE` on 08957ef8, and is very likely this bug. The trace shows a batch with the message, locked before a recovery that gave it up.
+The new log grew to height 21. A later recovery lost that log and went back to the first branch, and the batch was then certified. The trace does not show the denial. By elimination it was a conflict or a fencing in the log that was lost.
+No slice was sent again there, so naming the recovery in a slice would not cure that form: a plan that brings a branch back undoes every answer that was given on the other.
