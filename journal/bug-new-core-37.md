@@ -8,7 +8,7 @@ even with group 0 in reach.
 **Fix.** After a start with a governance log, or a pause of over 2 s, a node asks the parent group for its own last batch again (`ParentCheck`). An answer that ends there shows that the member has no more. Until 3 s after q members have answered so,
 the node proposes no checkpoint, times no leader for one, and prepares none that trims. No message has changed.
 
-**What remains.** The wait ends after ten minutes, because checkpoints also free disks and publisher IDs: see [NEW-CORE-38](bug-new-core-38.md). By reading, a group that runs on without hearing its parent does not wait, nor does one whose parent is a following group that is itself behind.
+**What remained.** The wait ended after ten minutes, and a group that ran on without hearing its parent did not wait at all. [NEW-CORE-39](bug-new-core-39.md) has replaced this fix, and its cost.
 
 **Test.** `MissedDecisionsTest#itTrimsNothingUnderARetentionThatHasBeenLengthened`, after a pause and after a restart, and its control. The voters' part has no test of its own.
 

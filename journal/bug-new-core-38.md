@@ -1,10 +1,12 @@
-# NEW-CORE-38: a following group that comes back logs a message of an app that was revoked meanwhile (open)
+# NEW-CORE-38: a following group that came back logged a message of an app that had been revoked meanwhile
 
-**How it showed.** The tester who found [NEW-CORE-37](bug-new-core-37.md) saw it in the same runs. A message was logged about 25 s after its app had been revoked, by a group that had been paused or down since before that.
+**How it showed.** The tester who found [NEW-CORE-37](bug-new-core-37.md) saw it in the same runs. A message was logged about 25 s after its app had been revoked, by a group that had been paused or down since before that. Group 0 was in reach.
 
-**Cause.** The same: the group goes on at once under the decisions that it has.
+**Cause.** The same: the group went on at once under the decisions that it had.
 
-**What was weighed.** Homes and leaders could hold slices back until the parent group has answered, for a second or two at most, since topics must work while group 0 is down. That would mend a pause, and not a parent that is down. It was not built.
-The wait for trims has such a limit too, of ten minutes. After that a lengthened retention can still be missed.
+**Fix.** After a start, or a pause of over 2 s, a node of a following group refuses its clients' slices as `UNAVAILABLE` until [the parent group has shown](bug-new-core-39.md) that it lacks no decision, or for 3 s. Clients send them again.
+Holding them at the home starts no leader's timer. If the parent does not answer in that time, [NEW-CORE-40](bug-new-core-40.md) remains.
 
-**Test.** `MissedDecisionsTest#itLogsNothingOfAnAppThatHasBeenRevoked`, marked as expected to fail.
+**Test.** `MissedDecisionsTest#itLogsNothingOfAnAppThatHasBeenRevoked`, after a pause and after a restart. Both fail without the fix.
+
+**Cost.** A round trip to the parent group after each start or pause, and 3 s while that is down.

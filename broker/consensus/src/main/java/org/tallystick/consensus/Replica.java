@@ -82,6 +82,7 @@ import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.message.ViewQuery;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.governance.ApprovedRecovery;
+import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.proof.QuorumProof;
@@ -184,8 +185,8 @@ public final class Replica {
                 env, partitions, core.epochs(), backlogs, peers, timeout, disk, diskShares, quotas, relays);
 
         pacemaker = new Pacemaker(env, core, peers, timeout, requests::oldestLoggableSince, evidence::onBlamingLeader);
-        checkpointSchedule = new CheckpointSchedule(
-                env, partitions, core.checkpoints(), pacemaker, timeout, this::mayHaveMissedDecisions);
+        checkpointSchedule =
+                new CheckpointSchedule(env, partitions, core.checkpoints(), pacemaker, timeout, this::mayProposeTrims);
         preferredLeaders = new PreferredLeaders(env, partitions, peers, timeout, pacemaker);
         shutdown = new ControlledShutdown(env, partitions, peers, pacemaker);
         rejoins = new Rejoins(env, core, peers, pacemaker);
@@ -239,9 +240,11 @@ public final class Replica {
         return shutdown.proceed();
     }
 
-    /** A slice from a client of this node. Without a quorum in reach it is refused (P5). */
+    /** A slice from a client of this node. Without a quorum in reach it is refused (P5), and so it is while its app may have been revoked unseen. */
     public void onSubmission(AuthenticSlice slice) {
-        if (peers.standing() == Standing.CURRENT) {
+        boolean isJustBack =
+                governanceFetcher != null && governanceFetcher.parentCheck().isJustBack();
+        if (peers.standing() == Standing.CURRENT && !isJustBack) {
             requests.add(slice, env.self());
         } else {
             env.effects().refused(slice.submission().header(), Refusal.UNAVAILABLE);
@@ -408,7 +411,7 @@ public final class Replica {
             locks.askForMissedStarts();
             if (governanceFetcher != null) {
                 governanceFetcher.step();
-                if (hasHeldATrim && !mayHaveMissedDecisions()) {
+                if (hasHeldATrim && mayPrepareTrims()) {
                     hasHeldATrim = false;
                     core.retryAll();
                 }
@@ -423,8 +426,27 @@ public final class Replica {
         }
     }
 
-    private boolean mayHaveMissedDecisions() {
-        return governanceFetcher != null && governanceFetcher.mayHaveMissedDecisions();
+    private boolean mayProposeTrims() {
+        return governanceFetcher == null || governanceFetcher.parentCheck().mayProposeTrims();
+    }
+
+    /** Group 0 need not ask: a quorum that prepares a trim includes an honest member of each that has made a decision. */
+    private boolean mayPrepareTrims() {
+        return governanceFetcher == null
+                || governanceFetcher
+                        .parentCheck()
+                        .mayPrepareTrims(partitions.rights().settledHeight());
+    }
+
+    /** The height that a child must have, for this node to tell it that it lacks nothing. It holds until {@link #vouchesUntil}. */
+    public long governanceHeightOwed() {
+        return governanceFetcher == null ? heightOwed(Catalog.GOVERNANCE_PARTITION) : partitions.governanceHeight();
+    }
+
+    public long vouchesUntil() {
+        return governanceFetcher == null
+                ? Long.MAX_VALUE
+                : governanceFetcher.parentCheck().freshUntil();
     }
 
     private void followUpChanges() {
@@ -589,8 +611,9 @@ public final class Replica {
         public boolean hasRoomFor(Partition partition, int leader, Batch batch) {
             Checkpoint checkpoint = batch.checkpoint();
             if (checkpoint != null
-                    && checkpoint.start().height() > partition.chain.marksKnownFrom()
-                    && mayHaveMissedDecisions()) {
+                    && partition.chain.dropsRecords(checkpoint)
+                    && !partition.isDeletedAt(batch.header().governanceHeight())
+                    && !mayPrepareTrims()) {
                 hasHeldATrim = true;
                 return false;
             }

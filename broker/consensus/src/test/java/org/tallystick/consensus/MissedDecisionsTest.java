@@ -60,11 +60,21 @@ class MissedDecisionsTest {
     }
 
     @Test
-    @KnownBug("NEW-CORE-38")
-    void itLogsNothingOfAnAppThatHasBeenRevoked() {
+    void itTrimsNothingHoweverLongItsParentStaysDown() {
+        decide(new SetRetention("topic", Retention.DEFAULT));
+        IntStream.range(0, MEMBERS).forEach(member -> exchange.node(0, member).isUp = false);
+
+        comeBack(true);
+
+        assertThat(exchange.happensWithin(630 * SECOND, this::isTrimmed)).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itLogsNothingOfAnAppThatHasBeenRevoked(boolean restarts) {
         decide(new Revoke("member-0", "desk", null));
 
-        comeBack(false);
+        comeBack(restarts);
         exchange.runFor(SECOND / 2);
         node(0).submit(message(1));
         exchange.runFor(SECOND / 2);
@@ -74,7 +84,24 @@ class MissedDecisionsTest {
         assertThat(node(0).timesLogged(message(1))).isZero();
     }
 
+    @Test
+    @KnownBug("NEW-CORE-40")
+    void itLogsNothingOfARevokedAppWhileItsParentIsOutOfReach() {
+        decide(new Revoke("member-0", "desk", null));
+
+        comeBack(false);
+        exchange.runFor(5 * SECOND);
+        node(0).submit(message(1));
+        exchange.runFor(5 * SECOND);
+
+        assertThat(node(0).timesLogged(message(1))).isZero();
+    }
+
     private void decide(Change change) {
+        decide(exchange, change);
+    }
+
+    static void decide(MemoryExchange exchange, Change change) {
         var motion = new Motion(0, 0, Retention.UNLIMITED, "", List.of(change));
         exchange.govern(OpenMotion.sign(exchange.roster.exchange(), exchange.authorityOf(0), motion));
         for (int voter = 1; change instanceof SetRetention && voter < 5; voter++) {

@@ -49,7 +49,7 @@ abstract class TestHost implements Effects {
     }
 
     @Override
-    public void askParent(int member, long afterHeight) {
+    public void askParent(int member, long afterHeight, long stamp) {
         throw new AssertionError("group 0 has no parent");
     }
 

@@ -163,8 +163,8 @@ final class RealPlatform implements Platform {
     }
 
     @Override
-    public void askParent(int member, long afterHeight, ParentAnswers answers) {
-        parents.ask(member, afterHeight, answers);
+    public void askParent(int member, long afterHeight, long stamp, ParentAnswers answers) {
+        parents.ask(member, afterHeight, stamp, answers);
     }
 
     @Override

@@ -70,9 +70,8 @@ public final class GovernanceFetcher {
         parentCheck = new ParentCheck(env);
     }
 
-    /** True after a start or a pause, until it has all that the parent group decided meanwhile. */
-    public boolean mayHaveMissedDecisions() {
-        return parentCheck.isInDoubt();
+    public ParentCheck parentCheck() {
+        return parentCheck;
     }
 
     /** Once for each heartbeat. */
@@ -83,10 +82,12 @@ public final class GovernanceFetcher {
         takeOffers();
         long height = core.partitions().governanceHeight();
         List<Peer> others = peers.others();
-        parentCheck.step(height);
-        env.effects().askParent(env.self(), height);
-        if (steps % STEPS_PER_SECOND_OPINION == 0) {
-            env.effects().askParent(inTurn(others, steps / STEPS_PER_SECOND_OPINION).member, height);
+        parentCheck.onHeight(height);
+        if (!parentCheck.step(height)) {
+            askParent(env.self(), height);
+            if (steps % STEPS_PER_SECOND_OPINION == 0) {
+                askParent(inTurn(others, steps / STEPS_PER_SECOND_OPINION).member, height);
+            }
         }
         List<Peer> ahead =
                 others.stream().filter(peer -> peer.governanceHeight() > height).toList();
@@ -94,6 +95,10 @@ public final class GovernanceFetcher {
             askPeer(inTurn(ahead, steps), height);
         }
         askOthersAboutOffers();
+    }
+
+    private void askParent(int member, long height) {
+        env.effects().askParent(member, height, ParentCheck.NO_STAMP);
     }
 
     private void askPeer(Peer peer, long height) {
@@ -116,7 +121,7 @@ public final class GovernanceFetcher {
         int count = Math.min(silent.size(), 2 * env.seat().maxFaulty());
         for (int i = 0; i < count; i++) {
             Peer peer = inTurn(silent, steps * count + i);
-            env.effects().askParent(peer.member, height);
+            askParent(peer.member, height);
             askPeer(peer, height);
         }
     }
@@ -136,9 +141,6 @@ public final class GovernanceFetcher {
         for (CertifiedRange range : reply.ranges()) {
             if (range.partition() == Catalog.GOVERNANCE_PARTITION) {
                 noteIfRival(range);
-                if (isFromParent && range.last().height() <= core.partitions().governanceHeight()) {
-                    parentCheck.onNothingNew(member);
-                }
                 offers.add(
                         new GovernanceOffers.Source(member, isFromParent),
                         range,
@@ -146,6 +148,14 @@ public final class GovernanceFetcher {
                 takeOffers();
                 askOthersAboutOffers();
             }
+        }
+        if (isFromParent) {
+            List<CertifiedRange> more = reply.ranges();
+            parentCheck.onAnswer(
+                    member,
+                    reply.id(),
+                    more.isEmpty() ? 0 : more.getLast().last().height());
+            parentCheck.onHeight(core.partitions().governanceHeight());
         }
     }
 

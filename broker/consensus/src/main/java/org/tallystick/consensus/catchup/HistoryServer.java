@@ -63,9 +63,23 @@ public final class HistoryServer {
     }
 
     /** For a node of a child group, which gets nothing but the governance log. */
-    public Optional<HistoryReply> governanceAfter(long height) {
-        return read(Catalog.GOVERNANCE_PARTITION, height, RANGE_BYTES)
-                .map(part -> new HistoryReply(Purpose.CATCH_UP, 0, List.of(part.range())));
+    public List<CertifiedRange> governanceAfter(long height) {
+        return read(Catalog.GOVERNANCE_PARTITION, height, RANGE_BYTES).map(Part::range).stream()
+                .toList();
+    }
+
+    /**
+     * The answer bears the question's stamp only if the child then has all that was decided. With no stamp and no batch there is none.
+     *
+     * @param heightOwed no decision that this node must know of lies above it
+     */
+    public static Optional<HistoryReply> answerChild(
+            long afterHeight, long stamp, List<CertifiedRange> more, long heightOwed) {
+        long reached = more.isEmpty() ? afterHeight : more.getLast().last().height();
+        long id = reached >= heightOwed ? stamp : ParentCheck.NO_STAMP;
+        return more.isEmpty() && id == ParentCheck.NO_STAMP
+                ? Optional.empty()
+                : Optional.of(new HistoryReply(Purpose.CATCH_UP, id, more));
     }
 
     private Optional<Part> read(int partition, long afterHeight, int softLimitBytes) {

@@ -3,6 +3,7 @@ package org.tallystick.consensus.core;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.LogSummary;
+import org.tallystick.consensus.rules.Chain;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Placements;
 import org.tallystick.ledger.log.Batch;
@@ -11,7 +12,7 @@ import org.tallystick.ledger.log.Retention;
 
 /**
  * Which checkpoint is due in a partition. That follows from the chain and the governance log, so a leader has no say in what is
- * trimmed. A partition with nothing to cover, trim or remove has none, but for one after each change of the group's keys, and those that
+ * trimmed, except that in a following group it may leave a trim for later. A partition with nothing to cover, trim or remove has none, but for one after each change of the group's keys, and those that
  * publishers ask for.
  */
 public final class Checkpoints {
@@ -47,8 +48,10 @@ public final class Checkpoints {
     }
 
     /** Tells cheaply whether {@link #next} may find one. */
-    public boolean mayBeDue(Partition partition, long clockMillis, long governanceHeight) {
-        return timeFor(partition, clockMillis) >= partition.chain.checkpointDueAtMillis()
+    public boolean mayBeDue(Partition partition, long clockMillis, long governanceHeight, boolean mayTrim) {
+        Chain chain = partition.chain;
+        return timeFor(partition, clockMillis)
+                        >= (mayTrim ? chain.checkpointDueAtMillis() : chain.dueButForTrimsAtMillis())
                 || isCalledFor(partition, clockMillis, governanceHeight)
                 || partition.chain.sequences().hasEndedRows(governanceHeight);
     }
@@ -79,8 +82,11 @@ public final class Checkpoints {
      * The one checkpoint that may follow the tip with this time and governance height, or null if none is due. The first of an
      * epoch is due at once, and so is the first after a placement or a recovery.
      */
-    public @Nullable Checkpoint next(Partition partition, long timeMillis, long clockMillis, long governanceHeight) {
-        return next(partition, partition.chain.summariesAtTip().getFirst(), timeMillis, clockMillis, governanceHeight);
+    public @Nullable Checkpoint next(
+            Partition partition, long timeMillis, long clockMillis, long governanceHeight, boolean mayTrim) {
+        LogSummary atTip = partition.chain.summariesAtTip().getFirst();
+        Checkpoint due = next(partition, atTip, timeMillis, clockMillis, governanceHeight);
+        return due == null || mayTrim ? due : due.keepingRecordsAfter(atTip.start());
     }
 
     private @Nullable Checkpoint next(
@@ -108,11 +114,17 @@ public final class Checkpoints {
         long height = batch.header().governanceHeight();
         Retention retention = partition.retentionAt(height);
         long time = batch.header().timeMillis();
+        Checkpoint proposed = Objects.requireNonNull(batch.checkpoint());
+        Checkpoint due = next(partition, atTip, time, clockMillis, height);
+        // A leader that may lack a decision must not trim, and its other checkpoints cannot wait for the parent group
+        // (P8).
+        boolean mayKeep = partitions.get(Catalog.GOVERNANCE_PARTITION) == null && !partition.isDeletedAt(height);
         return (isHarmless(partition, atTip, time, clockMillis, height) || time == timeFor(partition, clockMillis))
                 // Or a leader could go on trimming by a retention that has been lengthened.
                 && retention.equals(partition.retentionAt(
                         Math.max(height, partitions.rights().settledHeight())))
-                && Objects.requireNonNull(batch.checkpoint()).equals(next(partition, atTip, time, clockMillis, height));
+                && due != null
+                && (proposed.equals(due) || (mayKeep && proposed.equals(due.keepingRecordsAfter(atTip.start()))));
     }
 
     /** Any time that an honest clock may show is allowed (P8), unless it would cut a retention short. A deleted topic has none to cut. */

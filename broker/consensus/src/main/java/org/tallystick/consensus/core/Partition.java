@@ -683,11 +683,11 @@ public final class Partition {
     }
 
     /** The governance log is kept for ever. */
-    Retention retentionAt(long governanceHeight) {
+    public Retention retentionAt(long governanceHeight) {
         return topic == null ? Retention.FOREVER : topic.at(governanceHeight).retention();
     }
 
-    boolean isDeletedAt(long governanceHeight) {
+    public boolean isDeletedAt(long governanceHeight) {
         return topic != null && topic.deletedAtHeight() <= governanceHeight;
     }
 

@@ -33,6 +33,9 @@ public final class LogSummary implements Encodable {
     /** Records that have waited so much longer than an interval for their checkpoint make it a late one. */
     private static final long LATE_MILLIS = 20_000;
 
+    /** More than all the slacks and doubts by which a mark may outlive the retention. */
+    private static final long SURELY_EXPIRED_MILLIS = 4 * Retention.MAX_CLOCK_SLACK_MILLIS;
+
     private static final long NO_MARK = -1;
 
     private final Accumulator history;
@@ -247,18 +250,24 @@ public final class LogSummary implements Encodable {
         long nowBytes = trimPoints.totalBytes(trimPoints.count() - 1);
         for (int mark = trimPoints.count() - 2; mark >= 0; mark--) {
             int next = mark + 1;
-            if (shareAStep(
-                            trimPoints.timeMillis(mark),
-                            trimPoints.timeMillis(next),
-                            nowMillis,
-                            LEAST_STEP_MILLIS,
-                            retention.millis())
-                    && shareAStep(
-                            trimPoints.totalBytes(mark),
-                            trimPoints.totalBytes(next),
-                            nowBytes,
-                            LEAST_STEP_BYTES,
-                            retention.bytes())) {
+            // While trims are put off, expired marks would pile up without end. Otherwise this checkpoint trims them
+            // anyway.
+            boolean isNextExpired =
+                    nowMillis - trimPoints.timeMillis(next) >= retention.millis() + SURELY_EXPIRED_MILLIS
+                            || nowBytes - trimPoints.totalBytes(next) >= retention.bytes();
+            if (isNextExpired
+                    || (shareAStep(
+                                    trimPoints.timeMillis(mark),
+                                    trimPoints.timeMillis(next),
+                                    nowMillis,
+                                    LEAST_STEP_MILLIS,
+                                    retention.millis())
+                            && shareAStep(
+                                    trimPoints.totalBytes(mark),
+                                    trimPoints.totalBytes(next),
+                                    nowBytes,
+                                    LEAST_STEP_BYTES,
+                                    retention.bytes()))) {
                 retained.merge(trimPoints.height(mark), trimPoints.height(next));
                 trimPoints.remove(mark);
             }
@@ -273,22 +282,25 @@ public final class LogSummary implements Encodable {
 
     /** The earliest time that the next checkpoint may bear. It is never, if there is nothing to cover or to trim. */
     public long checkpointDueAtMillis(Retention retention) {
-        long dueAt = Long.MAX_VALUE;
-        if (uncoveredBytes > 0) {
-            dueAt = uncoveredSinceMillis
-                    + (uncoveredBytes >= retention.checkpointIntervalBytes()
-                            ? 0
-                            : retention.checkpointIntervalMillis());
+        return Math.min(
+                markDueAtMillis(retention),
+                Math.max(firstExpiryMillis(retention), lastCheckpointMillis + retention.checkpointIntervalMillis()));
+    }
+
+    /** The same, if nothing is to be trimmed. */
+    public long markDueAtMillis(Retention retention) {
+        long waitMillis =
+                uncoveredBytes >= retention.checkpointIntervalBytes() ? 0 : retention.checkpointIntervalMillis();
+        return uncoveredBytes > 0 ? uncoveredSinceMillis + waitMillis : Long.MAX_VALUE;
+    }
+
+    /** From when there is a mark to trim to. */
+    public long firstExpiryMillis(Retention retention) {
+        if (oldestMarkMillis == NO_MARK) {
+            return Long.MAX_VALUE;
         }
-        if (oldestMarkMillis != NO_MARK) {
-            dueAt = Math.min(
-                    dueAt,
-                    Math.max(
-                            // Only a limit that has been lowered leaves a mark so far behind.
-                            markedBytes >= retention.bytes() ? 0 : expiresAt(oldestMarkMillis, retention),
-                            lastCheckpointMillis + retention.checkpointIntervalMillis()));
-        }
-        return dueAt;
+        // Only a limit that has been lowered, or a trim that was put off, leaves a mark so far behind.
+        return markedBytes >= retention.bytes() ? 0 : expiresAt(oldestMarkMillis, retention);
     }
 
     /** The one checkpoint that may follow {@code head} with this time. */

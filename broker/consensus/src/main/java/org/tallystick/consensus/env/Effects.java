@@ -34,8 +34,10 @@ public interface Effects {
 
     /**
      * Asks this member's node in the parent group for more of the governance log. The answer goes to {@code Replica.onGovernance}. Either may be dropped. Never called in group 0.
+     *
+     * @param stamp unless it is 0, it comes back as the ID of an answer that leaves out no decision
      */
-    void askParent(int member, long afterHeight);
+    void askParent(int member, long afterHeight, long stamp);
 
     /** Has the {@link EnvelopeSigner} sync and sign this, then calls {@code Replica.onFlushed}. Only one flush is under way at a time. */
     void flush(Flush flush);

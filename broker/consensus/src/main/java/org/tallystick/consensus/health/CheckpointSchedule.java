@@ -26,12 +26,15 @@ public final class CheckpointSchedule {
      */
     private static final long INHERITED_MICROS = 2 * Timings.CHECKPOINT_MICROS;
 
+    /** An honest leader that hears the parent group trims within an interval, a late checkpoint's doubt and the clocks' tolerance. */
+    private static final long TRIM_MICROS = 180_000_000;
+
     private final Environment env;
     private final Partitions partitions;
     private final Checkpoints checkpoints;
     private final Pacemaker pacemaker;
     private final LeaderTimeout timeout;
-    private final BooleanSupplier mustWait;
+    private final BooleanSupplier lacksNoDecision;
     private int cursor;
 
     public CheckpointSchedule(
@@ -40,8 +43,8 @@ public final class CheckpointSchedule {
             Checkpoints checkpoints,
             Pacemaker pacemaker,
             LeaderTimeout timeout,
-            BooleanSupplier mustWait) {
-        this.mustWait = mustWait;
+            BooleanSupplier lacksNoDecision) {
+        this.lacksNoDecision = lacksNoDecision;
         this.env = env;
         this.partitions = partitions;
         this.checkpoints = checkpoints;
@@ -110,8 +113,33 @@ public final class CheckpointSchedule {
     }
 
     private boolean mayBeDue(Partition partition, long governanceHeight) {
-        return (checkpoints.mayBeDue(partition, env.wallMillis(), governanceHeight) || isWanted(partition))
-                && !mustWait.getAsBoolean();
+        return checkpoints.mayBeDue(partition, env.wallMillis(), governanceHeight, mayTrim(partition, governanceHeight))
+                || isWanted(partition);
+    }
+
+    /** A following group trims only under a retention that it knows to be the latest (P1). Nothing brings a deleted topic back. */
+    public boolean mayTrim(Partition partition, long governanceHeight) {
+        return env.seat().ordersGovernance()
+                || (lacksNoDecision.getAsBoolean()
+                        && (governanceHeight >= partitions.governanceHeight()
+                                || partition.chain.retention().equals(partition.retentionAt(governanceHeight))))
+                || partition.isDeletedAt(governanceHeight);
+    }
+
+    /** Voters in a following group take a checkpoint that puts a trim off, so a leader could make such ones for ever (P9). */
+    private boolean withholdsATrim(Partition partition, PartitionTimes times) {
+        if (env.seat().ordersGovernance()
+                || !partition.chain.hasExpiredMarkAt(env.wallMillis())
+                || !mayTrim(partition, partitions.governanceHeightToPropose())) {
+            times.trimDueSince = Clock.NEVER;
+            return false;
+        }
+        long trimPoint = partition.chain.marksKnownFrom();
+        if (times.trimDueSince == Clock.NEVER || times.trimDueFrom != trimPoint) {
+            times.trimDueSince = env.now();
+            times.trimDueFrom = trimPoint;
+        }
+        return timeout.waited(partition, times.trimDueSince) > TRIM_MICROS;
     }
 
     public void tick() {
@@ -122,9 +150,12 @@ public final class CheckpointSchedule {
             Partition partition = all.get(cursor);
             PartitionTimes times = timeout.timesOf(partition);
             wantForItself(partition, times);
-            boolean isDue = mayBeDue(partition, partitions.governanceHeightToPropose());
+            boolean isWithheld = withholdsATrim(partition, times);
+            boolean isDue = isWithheld || mayBeDue(partition, partitions.governanceHeightToPropose());
             boolean wasDue = times.checkpointDueSince != Clock.NEVER;
-            if (isDue != wasDue) {
+            if (isWithheld) {
+                times.checkpointDueSince = times.trimDueSince;
+            } else if (isDue != wasDue) {
                 times.checkpointDueSince = isDue ? env.now() : Clock.NEVER;
             }
             times.checkpointMarginMicros = isDue ? marginMicros(partition) : 0;

@@ -29,6 +29,11 @@ public final class PartitionTimes {
     /** How long it may be due before it is owed. */
     long checkpointMarginMicros;
 
+    /** In a following group: since when a trim has been due and allowed, or NEVER, and the height of the trim point then. */
+    long trimDueSince = Clock.NEVER;
+
+    long trimDueFrom;
+
     /** The expiry for which a publisher has asked for a checkpoint. It is not journalled, since the publisher keeps asking. */
     long wantedMillis;
 

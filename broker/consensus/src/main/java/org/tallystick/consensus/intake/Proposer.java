@@ -185,7 +185,13 @@ public final class Proposer {
         int epoch = core.epochs().at(governanceHeight);
         long checkpointMillis = core.checkpoints().timeFor(partition, env.wallMillis());
         Checkpoint checkpoint = checkpointSchedule.mayPropose(partition, governanceHeight)
-                ? core.checkpoints().next(partition, checkpointMillis, env.wallMillis(), governanceHeight)
+                ? core.checkpoints()
+                        .next(
+                                partition,
+                                checkpointMillis,
+                                env.wallMillis(),
+                                governanceHeight,
+                                checkpointSchedule.mayTrim(partition, governanceHeight))
                 : null;
         if (checkpoint != null) {
             return new Proposal.Entry(

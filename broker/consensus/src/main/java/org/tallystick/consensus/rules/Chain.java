@@ -43,6 +43,7 @@ public final class Chain {
     // Copies of what is asked for at every step. With thousands of partitions each further object is a cache miss.
     private long certifiedHeight;
     private long checkpointDueAtMillis;
+    private long dueButForTrimsAtMillis;
 
     public Chain(Holdings holdings, Retention retention, ChainHead certified, LogSummary summary, Sequences sequences) {
         this.holdings = holdings;
@@ -61,9 +62,9 @@ public final class Chain {
     }
 
     private void updateCheckpointDue() {
-        checkpointDueAtMillis = Math.min(
-                fullest().checkpointDueAtMillis(retention),
-                summary.lastRemoval().dueAtMillis(sequences.firstExpiryMillis()));
+        dueButForTrimsAtMillis = Math.min(
+                fullest().markDueAtMillis(retention), summary.lastRemoval().dueAtMillis(sequences.firstExpiryMillis()));
+        checkpointDueAtMillis = Math.min(dueButForTrimsAtMillis, fullest().checkpointDueAtMillis(retention));
     }
 
     private LogSummary fullest() {
@@ -160,6 +161,18 @@ public final class Chain {
 
     public long checkpointDueAtMillis() {
         return checkpointDueAtMillis;
+    }
+
+    public long dueButForTrimsAtMillis() {
+        return dueButForTrimsAtMillis;
+    }
+
+    public boolean hasExpiredMarkAt(long timeMillis) {
+        return timeMillis >= fullest().firstExpiryMillis(retention);
+    }
+
+    public boolean dropsRecords(Checkpoint checkpoint) {
+        return checkpoint.start().head().nextOffset() > summary.start().head().nextOffset();
     }
 
     /**

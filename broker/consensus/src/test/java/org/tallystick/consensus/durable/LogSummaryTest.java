@@ -46,6 +46,7 @@ class LogSummaryTest {
     private Retention retention = new Retention(100 * SECOND, Retention.UNLIMITED);
     private ChainHead head = GENESIS;
     private long now = 1_800_000_000_000L;
+    private boolean putsOffTrims;
 
     @Test
     void aPartitionThatWasNeverWrittenNeedsNoCheckpoint() {
@@ -61,6 +62,20 @@ class LogSummaryTest {
             }
         }
         assertThat(summary.start().height()).isPositive();
+    }
+
+    @Test
+    void marksDoNotPileUpWhileTrimsArePutOff() {
+        putsOffTrims = true;
+        IntStream.range(0, 500).forEach(_ -> passSecond(true));
+        int size = summary.encode().length;
+        IntStream.range(0, 1000).forEach(_ -> passSecond(true));
+        assertThat(summary.encode().length).isLessThan(size * 3 / 2);
+        assertThat(summary.start().height()).isZero();
+
+        putsOffTrims = false;
+        addCheckpoint();
+        assertThat(now - summary.start().head().timeMillis()).isBetween(104 * SECOND, 125 * SECOND);
     }
 
     @Test
@@ -298,13 +313,8 @@ class LogSummaryTest {
     }
 
     private void addCheckpoint() {
-        add(Batch.checkpointAfter(
-                head,
-                0,
-                0,
-                now,
-                1,
-                summary.checkpointAt(now, head, new SequenceTable(List.of()), retention, RowRemoval.NONE)));
+        var due = summary.checkpointAt(now, head, new SequenceTable(List.of()), retention, RowRemoval.NONE);
+        add(Batch.checkpointAfter(head, 0, 0, now, 1, putsOffTrims ? due.keepingRecordsAfter(summary.start()) : due));
     }
 
     private void add(Batch batch) {

@@ -89,6 +89,11 @@ public final class NodeAssembly {
     private final Serving serving;
     private final Replica replica;
 
+    // What the replica last said, for the thread that answers children. They are written in this order, and read in the
+    // other.
+    private volatile long governanceHeightOwed = Long.MAX_VALUE;
+    private volatile long vouchesUntil = Long.MIN_VALUE;
+
     /** Recovers from the platform's store. Nothing runs before {@link #start}, or the first {@link #turn}. */
     public NodeAssembly(Settings settings, Platform platform, NodeObserver observer, MeterRegistry meters) {
         this.settings = settings;
@@ -147,6 +152,8 @@ public final class NodeAssembly {
         replica.setStoreFull(store.isFull());
         inputs.accept(replica);
         long dueMicros = replica.finishTurn();
+        governanceHeightOwed = replica.governanceHeightOwed();
+        vouchesUntil = replica.vouchesUntil();
         serving.finishTurn();
         return dueMicros;
     }
@@ -171,9 +178,10 @@ public final class NodeAssembly {
         });
     }
 
-    /** What a node of a child group gets when it asks for the governance log, if there is more. It reads the disk. */
-    public Optional<HistoryReply> answerChild(long afterHeight) {
-        return history.governanceAfter(afterHeight);
+    /** What a node of a child group gets when it asks for the governance log. It reads the disk. */
+    public Optional<HistoryReply> answerChild(long afterHeight, long stamp) {
+        long owed = platform.nowMicros() < vouchesUntil ? governanceHeightOwed : Long.MAX_VALUE;
+        return HistoryServer.answerChild(afterHeight, stamp, history.governanceAfter(afterHeight), owed);
     }
 
     /** Hands its partitions over, and sends its clients away. Then it runs {@code whenOver}, on the replica's thread. */
@@ -239,8 +247,8 @@ public final class NodeAssembly {
         }
 
         @Override
-        public void askParent(int member, long afterHeight) {
-            platform.askParent(member, afterHeight, (parent, answer) -> {
+        public void askParent(int member, long afterHeight, long stamp) {
+            platform.askParent(member, afterHeight, stamp, (parent, answer) -> {
                 InspectedMessage inspected = inspector.inspectFromParent(parent, answer);
                 fromParent.add(replica -> replica.onGovernance(inspected));
             });

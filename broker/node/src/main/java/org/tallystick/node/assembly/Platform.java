@@ -83,7 +83,7 @@ public interface Platform {
     void setAbsent(long members);
 
     /** Asks this member's node in the parent group for the governance log. The question or its answer may be lost. */
-    void askParent(int member, long afterHeight, ParentAnswers answers);
+    void askParent(int member, long afterHeight, long stamp, ParentAnswers answers);
 
     /** From now on connections are judged by this roster's groups and keys too. */
     void learn(Roster roster);

@@ -20,6 +20,8 @@ public final class ChildLinks implements AutoCloseable {
     /** A child is not read for this long after each question, so it cannot flood the node. An honest one asks once a heartbeat. */
     private static final long REST_MICROS = Tuning.DEFAULT.heartbeatMicros() / 2;
 
+    private record Question(long afterHeight, long stamp) {}
+
     private final NodeAssembly node;
     private final TaskScheduler reads = TaskScheduler.forReads("child-reads", 1, "another group");
     private final Map<RemoteIdentity, Connection> connections = new ConcurrentHashMap<>();
@@ -40,7 +42,7 @@ public final class ChildLinks implements AutoCloseable {
         return new ConnectionHandler() {
             @Override
             public void onFrame(Connection from, ByteBuffer payload) {
-                onQuestion(from, ByteReader.decode(payload, ByteReader::u64));
+                onQuestion(from, ByteReader.decode(payload, in -> new Question(in.u64(), in.u64())));
             }
 
             @Override
@@ -50,17 +52,17 @@ public final class ChildLinks implements AutoCloseable {
         };
     }
 
-    private void onQuestion(Connection from, long afterHeight) {
+    private void onQuestion(Connection from, Question question) {
         from.setReading(false);
         from.loop().schedule(() -> from.setReading(true), REST_MICROS);
         if (from.queuedBytes() == 0 && busy.add(from.peer())) {
-            reads.execute(() -> answer(from, afterHeight));
+            reads.execute(() -> answer(from, question));
         }
     }
 
-    private void answer(Connection to, long afterHeight) {
+    private void answer(Connection to, Question question) {
         try {
-            node.answerChild(afterHeight).ifPresent(to::send);
+            node.answerChild(question.afterHeight(), question.stamp()).ifPresent(to::send);
         } finally {
             busy.remove(to.peer());
         }

@@ -11,6 +11,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.tallystick.consensus.catchup.ParentCheck;
+import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.Lane;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.ledger.codec.ByteReader;
@@ -34,8 +36,8 @@ import org.tallystick.transport.TransportException;
 import org.tallystick.transport.TransportException.Reason;
 
 /**
- * Asks the nodes of the parent group for the governance log. A question is a height, and is answered on the same
- * connection if that node has more. A connection is made when it is first needed.
+ * Asks the nodes of the parent group for the governance log. A question is a height and a stamp, and is answered on the same
+ * connection if that node has more, or returns the stamp. A connection is made when it is first needed.
  */
 public final class ParentLinks {
     private static final Logger LOG = LoggerFactory.getLogger(ParentLinks.class);
@@ -44,6 +46,9 @@ public final class ParentLinks {
             Limits.MAX_FRAME_BYTES, 0, 0, Duration.of(NodeDurations.HANDSHAKE_MICROS, ChronoUnit.MICROS));
     /** A node whose answer was invalid is not asked for this long, so a liar wastes few checks. */
     private static final long PENALTY_NANOS = TimeUnit.MICROSECONDS.toNanos(NodeDurations.GIVE_UP_MICROS);
+
+    /** After so many stamps that have not come back it starts afresh, so that a liar cannot save up answers. */
+    private static final int MAX_STAMPS_OUT = 1000;
 
     private final Seat seat;
     private final LocalIdentity self;
@@ -68,8 +73,8 @@ public final class ParentLinks {
     }
 
     /** Any thread may call this. */
-    public void ask(int member, long afterHeight, Platform.ParentAnswers answers) {
-        loop.execute(() -> sources.get(member).ask(afterHeight, answers));
+    public void ask(int member, long afterHeight, long stamp, Platform.ParentAnswers answers) {
+        loop.execute(() -> sources.get(member).ask(afterHeight, stamp, answers));
     }
 
     /** Its state belongs to the loop. */
@@ -78,16 +83,20 @@ public final class ParentLinks {
         private Platform.ParentAnswers answers = (_, _) -> {};
         private @Nullable Connection connection;
         private long redialAtNanos = System.nanoTime();
+        private int stampsOut;
 
         Source(int member) {
             this.member = member;
         }
 
-        void ask(long afterHeight, Platform.ParentAnswers taker) {
+        void ask(long afterHeight, long stamp, Platform.ParentAnswers taker) {
             answers = taker;
-            if (connection != null) {
+            if (connection != null && stampsOut >= MAX_STAMPS_OUT) {
+                connection.close();
+            } else if (connection != null) {
+                stampsOut += stamp == ParentCheck.NO_STAMP ? 0 : 1;
                 connection.setReading(true);
-                connection.send(out -> out.i64(afterHeight));
+                connection.send(out -> out.i64(afterHeight).i64(stamp));
             } else if (System.nanoTime() - redialAtNanos >= 0) {
                 redialAtNanos = System.nanoTime() + TimeUnit.MICROSECONDS.toNanos(NodeDurations.PROBE_MICROS);
                 var node = new RemoteIdentity.Node(GroupTree.parentOf(seat.groupId()), member);
@@ -99,10 +108,19 @@ public final class ParentLinks {
         @Override
         public void onFrame(Connection from, ByteBuffer payload) {
             // One answer is read for each question, so the replica sets the pace and a liar cannot flood it.
-            from.setReading(false);
-            bytes.increment(payload.remaining());
+            int size = payload.remaining();
             try {
-                answers.accept(member, ByteReader.decode(payload, PeerMessage::read));
+                PeerMessage answer = ByteReader.decode(payload, PeerMessage::read);
+                boolean isBareStamp =
+                        answer instanceof HistoryReply reply && reply.ranges().isEmpty() && stampsOut > 0;
+                if (isBareStamp) {
+                    // These cost nothing. If each waited for another question, a backlog of them would never shrink.
+                    stampsOut--;
+                } else {
+                    from.setReading(false);
+                    bytes.increment(size);
+                }
+                answers.accept(member, answer);
             } catch (MalformedException | InvalidProofException e) {
                 if (e instanceof InvalidProofException invalid && invalid.isOutdated()) {
                     return;
@@ -120,6 +138,7 @@ public final class ParentLinks {
         @Override
         public void onClose(Connection closed, TransportException cause) {
             connection = null;
+            stampsOut = 0;
             if (cause.reason() != Reason.UNREACHABLE && cause.reason() != Reason.CLOSED) {
                 LOG.warn(
                         LogLimiter.onceAPeriod(name()),

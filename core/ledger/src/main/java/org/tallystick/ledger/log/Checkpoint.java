@@ -52,6 +52,13 @@ public record Checkpoint(
         return new Checkpoint(here, start, retention, placements, placementsRoot, number, removal);
     }
 
+    /** The same, but dropping no record that follows that trim point. */
+    public Checkpoint keepingRecordsAfter(Snapshot former) {
+        return start.head().nextOffset() <= former.head().nextOffset()
+                ? this
+                : new Checkpoint(here, former, retention, placements, placementsRoot, recovery, removal);
+    }
+
     /** Stands in the batch's header where the root of its slices would. */
     public Digest hash() {
         return Sha256.hash(Sha256.Domain.CHECKPOINT, this);

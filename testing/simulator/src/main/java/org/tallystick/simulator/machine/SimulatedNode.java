@@ -257,22 +257,22 @@ final class SimulatedNode implements Platform, PeerSender {
     }
 
     @Override
-    public void askParent(int member, long afterHeight, ParentAnswers answers) {
+    public void askParent(int member, long afterHeight, long stamp, ParentAnswers answers) {
         SimulatedMachine parent = context.group(GroupTree.parentOf(machine.group()))
                 .network()
                 .machines()
                 .get(member);
-        var question =
-                new HistoryQuery(Purpose.CATCH_UP, 0, List.of(new Height(Catalog.GOVERNANCE_PARTITION, afterHeight)));
+        var question = new HistoryQuery(
+                Purpose.CATCH_UP, stamp, List.of(new Height(Catalog.GOVERNANCE_PARTITION, afterHeight)));
         context.network().sendAcrossGroups(machine, parent, question, () -> {
             SimulatedNode asked = parent.process();
             if (asked != null) {
-                asked.answerChild(this, afterHeight, answers);
+                asked.answerChild(this, afterHeight, stamp, answers);
             }
         });
     }
 
-    private void answerChild(SimulatedNode child, long afterHeight, ParentAnswers answers) {
+    private void answerChild(SimulatedNode child, long afterHeight, long stamp, ParentAnswers answers) {
         if (child.machine.group() >= groupsKnown) {
             return;
         }
@@ -282,7 +282,7 @@ final class SimulatedNode implements Platform, PeerSender {
         machine.costs().onAskedBy(child.machine);
         after(
                 machine.storage().drawSyncMicros(),
-                () -> assembly.answerChild(afterHeight).ifPresent(reply -> {
+                () -> assembly.answerChild(afterHeight, stamp).ifPresent(reply -> {
                     for (PeerMessage said : machine.behaviour().say(child.machine.member(), reply)) {
                         child.context
                                 .network()

@@ -336,7 +336,7 @@ final class TimedNode implements Platform, NodeObserver {
     }
 
     @Override
-    public void askParent(int member, long afterHeight, ParentAnswers answers) {
+    public void askParent(int member, long afterHeight, long stamp, ParentAnswers answers) {
         throw new IllegalStateException("A story has one group, which has no parent");
     }
 
