@@ -7,6 +7,7 @@ import static org.tallystick.consensus.MemoryExchange.SECOND;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.MemoryExchange.Node;
 import org.tallystick.consensus.message.Proposal;
@@ -23,7 +24,9 @@ import org.tallystick.ledger.roster.LeaderSchedule;
 class UnheardDecisionsTest {
     private static final Retention BRIEF = new Retention(10_000, Retention.UNLIMITED);
 
+    @SuppressWarnings("NullAway.Init")
     private MemoryExchange exchange;
+
     private int group;
     private int partition;
     private long sequence;
@@ -187,7 +190,7 @@ class UnheardDecisionsTest {
         return checkpoints().stream().anyMatch(UnheardDecisionsTest::trims);
     }
 
-    private static boolean trims(Checkpoint checkpoint) {
+    private static boolean trims(@Nullable Checkpoint checkpoint) {
         return checkpoint != null && checkpoint.start().height() > 0;
     }
 

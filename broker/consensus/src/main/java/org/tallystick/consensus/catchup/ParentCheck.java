@@ -14,23 +14,24 @@ public final class ParentCheck {
     /** For a question whose answer need not be complete. */
     public static final long NO_STAMP = 0;
 
-    private static final int STEPS_PER_QUESTION = 10;
-
     /** For so long after a question its answers let a node propose trims, and vouch to its children. Data outlives its retention by more. */
-    private static final long FRESH_MICROS = 3 * Timings.SILENCE_MICROS;
+    private static final int FRESH_PERIODS = 3;
 
     /** Voters go on for longer, and leaders begin later. So no honest leader's trim is held up when the parent group goes or comes. */
-    private static final long VOTING_MICROS = 2 * FRESH_MICROS;
+    private static final int VOTING_PERIODS = 6;
 
-    private static final long LEADERS_DELAY_MICROS = 4 * Timings.SILENCE_MICROS;
+    private static final int LEADERS_DELAY_PERIODS = 4;
 
     /** A shorter pause is within the time that a decision may take to apply. */
-    private static final long PAUSE_MICROS = 2 * Timings.SILENCE_MICROS;
+    private static final int PAUSE_PERIODS = 2;
 
     /** Clients wait no longer for the parent group, because topics must work while that is down (P8). */
-    private static final long PATIENCE_MICROS = 3 * Timings.SILENCE_MICROS;
+    private static final int PATIENCE_PERIODS = 3;
 
     private final Environment env;
+
+    /** Between two questions. It is a second, unless heartbeats have been set far apart. */
+    private final long periodMicros;
 
     // By member: the time of the last question that it has answered in full, and the same for an answer that is yet to
     // be taken.
@@ -42,7 +43,7 @@ public final class ParentCheck {
     private long origin = Clock.NEVER;
 
     private long steppedAt = Clock.NEVER;
-    private long steps;
+    private long askedAt = Clock.NEVER;
     private long backAt = Clock.NEVER;
 
     /** It has every decision that was made before this time. */
@@ -54,6 +55,7 @@ public final class ParentCheck {
 
     ParentCheck(Environment env) {
         this.env = env;
+        periodMicros = Math.max(Timings.SILENCE_MICROS, 2 * env.tuning().heartbeatMicros());
         confirmedAt = new long[env.seat().size()];
         Arrays.fill(confirmedAt, Clock.NEVER);
         offeredAt = confirmedAt.clone();
@@ -62,29 +64,31 @@ public final class ParentCheck {
 
     /** Until this time it counts as lacking no decision. */
     public long freshUntil() {
-        return completeAt + FRESH_MICROS;
+        return completeAt + FRESH_PERIODS * periodMicros;
     }
 
     public boolean mayProposeTrims() {
-        return env.now() < freshUntil() && env.since(freshSince) >= LEADERS_DELAY_MICROS;
+        return env.now() < freshUntil() && env.since(freshSince) >= LEADERS_DELAY_PERIODS * periodMicros;
     }
 
     /** @param settledHeight up to which a voter insists on decisions. That must include those which it had missed */
     public boolean mayPrepareTrims(long settledHeight) {
-        return env.since(completeAt) < VOTING_MICROS && settledHeight >= caughtUpHeight;
+        return env.since(completeAt) < VOTING_PERIODS * periodMicros && settledHeight >= caughtUpHeight;
     }
 
     /** True from a start or a pause until it has what it missed, or has waited in vain. Messages are handled before the next step. */
     public boolean isJustBack() {
-        return env.since(steppedAt) > PAUSE_MICROS || (completeAt < backAt && env.since(backAt) < PATIENCE_MICROS);
+        return env.since(steppedAt) > PAUSE_PERIODS * periodMicros
+                || (completeAt < backAt && env.since(backAt) < PATIENCE_PERIODS * periodMicros);
     }
 
     /** Once for each heartbeat. Returns true if it has asked every node of the parent group. */
     boolean step(long height) {
         origin = origin == Clock.NEVER ? env.now() - 1 : origin;
-        backAt = env.since(steppedAt) > PAUSE_MICROS ? env.now() : backAt;
+        backAt = env.since(steppedAt) > PAUSE_PERIODS * periodMicros ? env.now() : backAt;
         steppedAt = env.now();
-        boolean isDue = ++steps % STEPS_PER_QUESTION == 0 || isJustBack();
+        boolean isDue = env.since(askedAt) >= periodMicros || isJustBack();
+        askedAt = isDue ? env.now() : askedAt;
         for (int member = 0; isDue && member < confirmedAt.length; member++) {
             env.effects().askParent(member, height, env.now() - origin);
         }
@@ -93,7 +97,8 @@ public final class ParentCheck {
 
     /** The member's node knew of no decision above that height. An earlier offer stays, or a growing log could keep all from counting. */
     void onAnswer(int member, long stamp, long itsHeight) {
-        boolean isAwaited = offeredAt[member] > confirmedAt[member] && env.since(offeredAt[member]) < FRESH_MICROS;
+        boolean isAwaited =
+                offeredAt[member] > confirmedAt[member] && env.since(offeredAt[member]) < FRESH_PERIODS * periodMicros;
         if (stamp > NO_STAMP && origin != Clock.NEVER && stamp <= env.since(origin)) {
             if (!isAwaited || itsHeight <= offeredHeight[member]) {
                 offeredAt[member] = origin + stamp;
@@ -109,7 +114,7 @@ public final class ParentCheck {
                 confirmedAt[member] = Math.max(confirmedAt[member], offeredAt[member]);
             }
         }
-        caughtUpHeight = env.since(completeAt) < VOTING_MICROS ? caughtUpHeight : height;
+        caughtUpHeight = env.since(completeAt) < VOTING_PERIODS * periodMicros ? caughtUpHeight : height;
         freshSince = env.now() < freshUntil() ? freshSince : env.now();
         long[] sorted = confirmedAt.clone();
         Arrays.sort(sorted);
