@@ -4,7 +4,7 @@
 
 **Cause.** The same: the group went on at once under the decisions that it had.
 
-**Fix.** After a start, or a pause of over 2 s, a node of a following group refuses its clients' slices as `UNAVAILABLE` until [the parent group has shown](bug-new-core-39.md) that it lacks no decision, or for 3 s. Clients send them again.
+**Fix.** After a start, a cut-off from its group, or a pause of over 2 s, a node of a following group refuses its clients' slices as `UNAVAILABLE` until [the parent group has shown](bug-new-core-39.md) that it lacks no decision, or for 3 s. Clients send them again.
 Holding them at the home starts no leader's timer. If the parent does not answer in that time, [NEW-CORE-40](bug-new-core-40.md) remains.
 
 **Test.** `MissedDecisionsTest#itLogsNothingOfAnAppThatHasBeenRevoked`, after a pause and after a restart. Both fail without the fix.

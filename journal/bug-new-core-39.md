@@ -1,7 +1,7 @@
 # NEW-CORE-39: a following group that could not hear of a longer retention still trimmed under the old one
 
 **How it showed.** The author of the fix for [NEW-CORE-37](bug-new-core-37.md) suspected it, and its reviewer showed it in memory, with no liar. Confirmed messages were trimmed for good if the parent group stayed down for ten minutes,
-if the group ran on without hearing its parent, or if the parent was a following group that was itself behind. Group 0's own nodes are not affected, since a trim's quorum overlaps the decision's.
+if the group ran on without hearing its parent, or if the parent was a following group that was itself behind. Nodes of group 0 that were paused during the decision cannot trim, since a trim's quorum overlaps the decision's; but see [NEW-CORE-50](bug-new-core-50.md).
 
 **Cause.** A node doubted its governance log only after its own absence, and only for a time, because the doubt stopped all checkpoints. And a parent's "no more" said nothing of how recent that was, at either end.
 

@@ -38,6 +38,7 @@ import org.tallystick.consensus.health.LaneQueues;
 import org.tallystick.consensus.health.Lateness;
 import org.tallystick.consensus.health.LeaderTimeout;
 import org.tallystick.consensus.health.MemberConduct;
+import org.tallystick.consensus.health.OwedDecisions;
 import org.tallystick.consensus.health.Pacemaker;
 import org.tallystick.consensus.health.Peer;
 import org.tallystick.consensus.health.Peers;
@@ -142,6 +143,8 @@ public final class Replica {
     private final SummaryFetcher summaries;
     /** Null in group 0. */
     private final @Nullable GovernanceFetcher governanceFetcher;
+    /** Null in every other group. */
+    private final @Nullable OwedDecisions owedDecisions;
 
     private long tickedAt = Clock.NEVER;
     private long nextHeartbeatAt = Clock.NEVER;
@@ -207,6 +210,8 @@ public final class Replica {
         governanceFetcher = seat.ordersGovernance() ? null : new GovernanceFetcher(env, core, peers, pacemaker, disk);
 
         core.restore(recovered);
+        Partition governance = partitions.get(Catalog.GOVERNANCE_PARTITION);
+        owedDecisions = governance == null ? null : new OwedDecisions(env, governance);
         followCatalog(partitions.all());
         if (awaitedRecovery() > 0) {
             effects.note("This node has reported for recovery " + awaitedRecovery()
@@ -405,17 +410,20 @@ public final class Replica {
         }
         if (isHeartbeatDue) {
             nextHeartbeatAt = clock.now + env.tuning().heartbeatMicros();
+            if (owedDecisions != null) {
+                owedDecisions.step();
+            }
             checkpointSchedule.tick();
             core.onHeartbeatDue(catchUp.isChasing());
             abandoned.tick();
             locks.askForMissedStarts();
             if (governanceFetcher != null) {
                 governanceFetcher.step();
-                if (hasHeldATrim && mayPrepareTrims()) {
-                    hasHeldATrim = false;
-                    core.retryAll();
-                }
                 followUpGovernance();
+            }
+            if (hasHeldATrim && mayPrepareTrims()) {
+                hasHeldATrim = false;
+                core.retryAll();
             }
             rejoins.step();
             recoveryBases.step();
@@ -427,13 +435,19 @@ public final class Replica {
     }
 
     private boolean mayProposeTrims() {
-        return governanceFetcher == null || governanceFetcher.parentCheck().mayProposeTrims();
+        return governanceFetcher == null
+                ? !owesADecision()
+                : governanceFetcher.parentCheck().mayProposeTrims();
     }
 
-    /** Group 0 need not ask: a quorum that prepares a trim includes an honest member of each that has made a decision. */
+    private boolean owesADecision() {
+        return owedDecisions != null && owedDecisions.isInDoubt();
+    }
+
     private boolean mayPrepareTrims() {
         return governanceFetcher == null
-                || governanceFetcher
+                ? !owesADecision()
+                : governanceFetcher
                         .parentCheck()
                         .mayPrepareTrims(partitions.rights().settledHeight());
     }

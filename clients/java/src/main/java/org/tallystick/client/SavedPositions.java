@@ -44,8 +44,8 @@ public final class SavedPositions implements AutoCloseable {
     /** Null before the first save, and after one that failed. The next save then takes the register over. */
     private @Nullable Held held;
 
-    /** What the Kafka consumer group had committed when reading resumed, until the next save takes the register over. */
-    private @Nullable Bookmarks committedAtResume;
+    /** By topic, what the Kafka consumer group had committed when reading resumed, until the next save takes the register over. */
+    private final Map<String, Bookmarks> committedAtResume = new HashMap<>();
 
     private boolean isSaving;
 
@@ -82,24 +82,24 @@ public final class SavedPositions implements AutoCloseable {
 
     private CompletableFuture<Held> takeOver() {
         Publisher publisher = register.publisher();
-        return committed().thenCombine(register.takeOver(publisher), (committed, own) -> {
-            requireNoCommitSinceResume(committed);
-            return new Held(publisher, committed.unlessFollowedBy(bookmarksIn(own)));
+        return groupTable().thenCombine(register.takeOver(publisher), (commits, own) -> {
+            requireNoCommitSinceResume(commits);
+            return new Held(publisher, commits.get(group).unlessFollowedBy(bookmarksIn(own)));
         });
     }
 
-    private synchronized Bookmarks noteCommitted(Bookmarks committed) {
+    private synchronized Bookmarks noteCommitted(Topic topic, Bookmarks committed) {
         if (held == null && !isSaving) {
-            committedAtResume = committed;
+            committedAtResume.put(topic.name(), committed);
         }
         return committed;
     }
 
     /** A gateway fences only a reader that has saved. One that has merely resumed would undo the commit with its first save. */
-    private synchronized void requireNoCommitSinceResume(Bookmarks committed) {
-        Bookmarks seen = committedAtResume;
-        committedAtResume = null;
-        if (seen != null && !committed.equals(seen) && !committed.byPartition().isEmpty()) {
+    private synchronized void requireNoCommitSinceResume(GroupTable commits) {
+        boolean isUnchanged = committedAtResume.values().stream().allMatch(commits.get(group)::equals);
+        committedAtResume.clear();
+        if (!isUnchanged && commits.groups().contains(group)) {
             throw new ClientException(
                     Failure.FENCED,
                     "The Kafka consumer group '" + group + "' has committed since this reader resumed, so nothing was"
@@ -108,8 +108,11 @@ public final class SavedPositions implements AutoCloseable {
     }
 
     private CompletableFuture<Bookmarks> committed() {
-        return table.read()
-                .thenApply(value -> GroupTable.decode(value.orElse(null)).get(group));
+        return groupTable().thenApply(commits -> commits.get(group));
+    }
+
+    private CompletableFuture<GroupTable> groupTable() {
+        return table.read().thenApply(value -> GroupTable.decode(value.orElse(null)));
     }
 
     private static Bookmarks bookmarksIn(Optional<byte[]> saved) {
@@ -124,7 +127,7 @@ public final class SavedPositions implements AutoCloseable {
         List<TopicPartition> partitions = IntStream.range(0, topic.partitionCount())
                 .mapToObj(index -> new TopicPartition(topic.name(), index))
                 .toList();
-        return load(committed().thenApply(this::noteCommitted))
+        return load(committed().thenApply(committed -> noteCommitted(topic, committed)))
                 .thenCompose(saved -> forAll(partitions, partition -> {
                             Bookmark bookmark = saved.byPartition().get(partition);
                             return subscriber.seek(

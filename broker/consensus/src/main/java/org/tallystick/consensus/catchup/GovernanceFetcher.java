@@ -17,6 +17,7 @@ import org.tallystick.consensus.rules.Chain;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.wire.Standing;
 
 /**
  * Fetches the governance log in a group that does not order it. It asks the parent group and its own peers, and takes a batch that
@@ -83,7 +84,7 @@ public final class GovernanceFetcher {
         long height = core.partitions().governanceHeight();
         List<Peer> others = peers.others();
         parentCheck.onHeight(height);
-        if (!parentCheck.step(height)) {
+        if (!parentCheck.step(height, peers.standing() == Standing.CUT_OFF)) {
             askParent(env.self(), height);
             if (steps % STEPS_PER_SECOND_OPINION == 0) {
                 askParent(inTurn(others, steps / STEPS_PER_SECOND_OPINION).member, height);

@@ -43,8 +43,12 @@ public final class ParentCheck {
     private long origin = Clock.NEVER;
 
     private long steppedAt = Clock.NEVER;
+    private long steppedAtMillis;
+    private boolean wasCutOff;
     private long askedAt = Clock.NEVER;
     private long backAt = Clock.NEVER;
+    /** Stamps from before a suspension look newer than they are. */
+    private long resumedAt = Clock.NEVER;
 
     /** It has every decision that was made before this time. */
     private long completeAt = Clock.NEVER;
@@ -64,7 +68,7 @@ public final class ParentCheck {
 
     /** Until this time it counts as lacking no decision. */
     public long freshUntil() {
-        return completeAt + FRESH_PERIODS * periodMicros;
+        return wasSuspended() ? Clock.NEVER : completeAt + FRESH_PERIODS * periodMicros;
     }
 
     public boolean mayProposeTrims() {
@@ -73,21 +77,39 @@ public final class ParentCheck {
 
     /** @param settledHeight up to which a voter insists on decisions. That must include those which it had missed */
     public boolean mayPrepareTrims(long settledHeight) {
-        return env.since(completeAt) < VOTING_PERIODS * periodMicros && settledHeight >= caughtUpHeight;
+        return !wasSuspended()
+                && env.since(completeAt) < VOTING_PERIODS * periodMicros
+                && settledHeight >= caughtUpHeight;
     }
 
-    /** True from a start or a pause until it has what it missed, or has waited in vain. Messages are handled before the next step. */
+    /** True from a start, a pause or a cut-off until it has what it missed, or has waited in vain. Messages are handled before the next step. */
     public boolean isJustBack() {
-        return env.since(steppedAt) > PAUSE_PERIODS * periodMicros
-                || (completeAt < backAt && env.since(backAt) < PATIENCE_PERIODS * periodMicros);
+        return wasAway() || (completeAt < backAt && env.since(backAt) < PATIENCE_PERIODS * periodMicros);
+    }
+
+    private boolean wasAway() {
+        return wasCutOff || wasSuspended() || env.since(steppedAt) > PAUSE_PERIODS * periodMicros;
+    }
+
+    /** Only the wall clock shows that a machine was suspended. */
+    private boolean wasSuspended() {
+        return env.wallMillis() - steppedAtMillis > (env.since(steppedAt) + PAUSE_PERIODS * periodMicros) / 1000;
     }
 
     /** Once for each heartbeat. Returns true if it has asked every node of the parent group. */
-    boolean step(long height) {
+    boolean step(long height, boolean isCutOff) {
         origin = origin == Clock.NEVER ? env.now() - 1 : origin;
-        backAt = env.since(steppedAt) > PAUSE_PERIODS * periodMicros ? env.now() : backAt;
+        if (wasSuspended()) {
+            Arrays.fill(confirmedAt, Clock.NEVER);
+            Arrays.fill(offeredAt, Clock.NEVER);
+            completeAt = Clock.NEVER;
+            resumedAt = env.now();
+        }
+        backAt = wasAway() ? env.now() : backAt;
+        wasCutOff = isCutOff;
+        steppedAtMillis = env.wallMillis();
         steppedAt = env.now();
-        boolean isDue = env.since(askedAt) >= periodMicros || isJustBack();
+        boolean isDue = env.since(askedAt) >= periodMicros || (!isCutOff && isJustBack());
         askedAt = isDue ? env.now() : askedAt;
         for (int member = 0; isDue && member < confirmedAt.length; member++) {
             env.effects().askParent(member, height, env.now() - origin);
@@ -99,7 +121,7 @@ public final class ParentCheck {
     void onAnswer(int member, long stamp, long itsHeight) {
         boolean isAwaited =
                 offeredAt[member] > confirmedAt[member] && env.since(offeredAt[member]) < FRESH_PERIODS * periodMicros;
-        if (stamp > NO_STAMP && origin != Clock.NEVER && stamp <= env.since(origin)) {
+        if (stamp > NO_STAMP && origin != Clock.NEVER && stamp <= env.since(origin) && origin + stamp >= resumedAt) {
             if (!isAwaited || itsHeight <= offeredHeight[member]) {
                 offeredAt[member] = origin + stamp;
                 offeredHeight[member] = itsHeight;

@@ -11,6 +11,7 @@ import org.tallystick.consensus.env.Environment;
 import org.tallystick.consensus.env.Timings;
 import org.tallystick.consensus.message.CheckpointsWanted;
 import org.tallystick.consensus.rules.Chain;
+import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.RowRemoval;
 
 /** Finds the partitions whose checkpoint is due, so that their leader proposes it and their timer runs for it. */
@@ -113,6 +114,12 @@ public final class CheckpointSchedule {
     }
 
     private boolean mayBeDue(Partition partition, long governanceHeight) {
+        // Voters in group 0 take no checkpoint that puts a trim off. A doubt there ends with the next certificate.
+        if (env.seat().ordersGovernance()
+                && partition.id != Catalog.GOVERNANCE_PARTITION
+                && !lacksNoDecision.getAsBoolean()) {
+            return false;
+        }
         return checkpoints.mayBeDue(partition, env.wallMillis(), governanceHeight, mayTrim(partition, governanceHeight))
                 || isWanted(partition);
     }
