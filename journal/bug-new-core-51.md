@@ -9,4 +9,4 @@ The same happened when only their wall clocks went on, as on a suspended machine
 
 **Tests.** `MissedDecisionsTest#norAfterAnOutageOfItsNetwork` and `#norAfterItsMachinesWereSuspended`. Both failed before.
 
-**Cost.** That of NEW-CORE-37, on these occasions too.
+**Cost.** That of [NEW-CORE-39](bug-new-core-39.md), whose stamps now do this work. A jump of the wall clock voids them.
