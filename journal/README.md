@@ -408,6 +408,7 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-operator-15](bug-new-operator-15.md) | NEW-OPERATOR-15: `export` and `audit` ignored `--only-member` |
 | [bug-new-operator-16](bug-new-operator-16.md) | NEW-OPERATOR-16: a following group on a lost branch of the governance log looked healthy |
 | [bug-new-operator-17](bug-new-operator-17.md) | NEW-OPERATOR-17: a following group on a lost branch of the governance log goes on under its old rules |
+| [bug-new-operator-18](bug-new-operator-18.md) | NEW-OPERATOR-18: one liar could have `tally status` advise a recovery |
 | [bug-new-progress-1](bug-new-progress-1.md) | NEW-PROGRESS-1: a leader with a slow line kept its partitions for good |
 | [bug-new-progress-2](bug-new-progress-2.md) | NEW-PROGRESS-2: one liar could push records out of a topic with a size limit, with no right to publish there |
 | [bug-new-progress-3](bug-new-progress-3.md) | NEW-PROGRESS-3: one app could stretch honest nodes' timeouts to seconds |

@@ -1,6 +1,7 @@
 package org.tallystick.cli;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import org.tallystick.ledger.wire.NodeStatus;
@@ -30,16 +31,32 @@ final class MaintenanceText {
                 + (partitions <= 0 ? 0 : 100 * count(status, "scrub.partitions-done") / partitions) + "%";
     }
 
-    /** What an operator should know, each as the rest of a sentence about the node. */
-    static List<String> remarks(NodeStatus status) {
+    /** The last recovery that more than f of one group's nodes say they have enacted, or 0. */
+    static long vouchedRecovery(List<NodeStatus> group, int maxFaulty) {
+        return group.stream()
+                .map(status -> count(status, "recovery.enacted"))
+                .sorted(Comparator.reverseOrder())
+                .skip(maxFaulty)
+                .findFirst()
+                .orElse(0L);
+    }
+
+    /**
+     * What an operator should know, each as the rest of a sentence about the node. Liars must not have operators sent to a recovery, so
+     * a node's word on one counts only if that has taken place.
+     *
+     * @param recovery the {@link #vouchedRecovery} of its group
+     * @param governanceRecovery that of group 0, whose lost decisions any node may hold
+     */
+    static List<String> remarks(NodeStatus status, long recovery, long governanceRecovery) {
         var remarks = new ArrayList<String>();
         long lost = count(status, "partitions.on-lost-branch");
         long awaited = count(status, "recovery.awaited");
-        if (awaited > 0) {
+        if (awaited > 0 && awaited <= recovery) {
             remarks.add(
                     "has reported for recovery " + awaited
                             + ", and takes no part until its operator runs `tally recover enact`. See docs/guides/recovery.md.");
-        } else if (lost > 0) {
+        } else if (lost > 0 && Math.max(recovery, governanceRecovery) > 0) {
             remarks.add(String.format(
                     Locale.ROOT,
                     "holds batches that a recovery gave up, in %,d of its partitions, and will never vote there. Its operator"

@@ -172,12 +172,23 @@ final class StatusCommand implements Callable<Integer> {
         table.print();
         for (MemberStatus node : nodes) {
             String name = node.memberName() + (roster.groups().size() > 1 ? " in group " + node.group() : "");
+            long recovery = vouchedRecovery(roster, node.group(), nodes);
+            long governanceRecovery = vouchedRecovery(roster, GroupTree.ROOT, nodes);
             Stream.concat(
                             opinionsOf(roster, node, nodes).remarks(node.status() != null).stream(),
                             Stream.ofNullable(node.status())
-                                    .flatMap(status -> MaintenanceText.remarks(status).stream()))
+                                    .flatMap(status ->
+                                            MaintenanceText.remarks(status, recovery, governanceRecovery).stream()))
                     .forEach(remark -> System.out.println(name + " " + remark));
         }
+    }
+
+    private static long vouchedRecovery(Roster roster, int group, List<MemberStatus> nodes) {
+        List<NodeStatus> answers = nodes.stream()
+                .filter(node -> node.group() == group)
+                .flatMap(node -> Stream.ofNullable(node.status()))
+                .toList();
+        return MaintenanceText.vouchedRecovery(answers, roster.group(group).maxFaulty());
     }
 
     private static PeerOpinions opinionsOf(Roster roster, MemberStatus node, List<MemberStatus> nodes) {

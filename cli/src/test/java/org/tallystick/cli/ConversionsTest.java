@@ -55,8 +55,9 @@ class ConversionsTest {
     void statusRemarksOnlyOnWhatNeedsAttention() {
         var troubles = Map.of("rebuild.batches-behind", 12_000L, "disk.refusing", 1L, "scrub.repaired", 2L);
 
-        assertThat(MaintenanceText.remarks(status(Standing.CURRENT, Map.of()))).isEmpty();
-        assertThat(String.join(" ", MaintenanceText.remarks(status(Standing.CATCHING_UP, troubles))))
+        assertThat(MaintenanceText.remarks(status(Standing.CURRENT, Map.of()), 0, 0))
+                .isEmpty();
+        assertThat(String.join(" ", MaintenanceText.remarks(status(Standing.CATCHING_UP, troubles), 0, 0)))
                 .contains("left to fetch: 12,000", "nearly full disk", "2 ranges repaired");
     }
 

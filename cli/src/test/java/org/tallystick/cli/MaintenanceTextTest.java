@@ -14,7 +14,7 @@ class MaintenanceTextTest {
         NodeStatus behind = status(Standing.CURRENT, 3);
 
         assertThat(MaintenanceText.standing(behind)).isEqualTo("catching up");
-        assertThat(MaintenanceText.remarks(behind))
+        assertThat(MaintenanceText.remarks(behind, 0, 0))
                 .singleElement()
                 .asString()
                 .contains("seconds behind the others in 3");
@@ -23,7 +23,7 @@ class MaintenanceTextTest {
     @Test
     void anyOtherIsShownAsItSays() {
         assertThat(MaintenanceText.standing(status(Standing.CURRENT, 0))).isEqualTo("current");
-        assertThat(MaintenanceText.remarks(status(Standing.CURRENT, 0))).isEmpty();
+        assertThat(MaintenanceText.remarks(status(Standing.CURRENT, 0), 0, 0)).isEmpty();
         assertThat(MaintenanceText.standing(status(Standing.CUT_OFF, 3))).isEqualTo("cut off");
     }
 
@@ -31,7 +31,7 @@ class MaintenanceTextTest {
     void oneOnALostBranchIsNotSaidToBeRebuilding() {
         NodeStatus lost = status(Standing.CURRENT, 2, Map.of("partitions.on-lost-branch", 2L));
 
-        assertThat(MaintenanceText.remarks(lost))
+        assertThat(MaintenanceText.remarks(lost, 0, 1))
                 .singleElement()
                 .asString()
                 .contains("a recovery gave up", "empty one")
@@ -40,10 +40,25 @@ class MaintenanceTextTest {
 
     @Test
     void oneThatHasYetToEnactARecoveryIsToldTo() {
-        assertThat(MaintenanceText.remarks(status(Standing.CUT_OFF, 0, Map.of("recovery.awaited", 3L))))
+        assertThat(MaintenanceText.remarks(status(Standing.CUT_OFF, 0, Map.of("recovery.awaited", 3L)), 3, 3))
                 .singleElement()
                 .asString()
                 .contains("recovery 3", "tally recover enact");
+    }
+
+    @Test
+    void aRecoveryThatOnlyLiarsNameIsNotMentioned() {
+        NodeStatus honest = status(Standing.CURRENT, 0);
+        NodeStatus liar = status(
+                Standing.CURRENT,
+                0,
+                Map.of("recovery.enacted", 3L, "recovery.awaited", 3L, "partitions.on-lost-branch", 1L));
+
+        assertThat(MaintenanceText.vouchedRecovery(List.of(honest, liar, liar, honest), 2))
+                .isZero();
+        assertThat(MaintenanceText.vouchedRecovery(List.of(honest, liar, liar, liar), 2))
+                .isEqualTo(3);
+        assertThat(MaintenanceText.remarks(liar, 0, 0)).isEmpty();
     }
 
     private static NodeStatus status(Standing standing, long farBehind) {

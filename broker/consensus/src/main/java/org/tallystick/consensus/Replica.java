@@ -500,6 +500,11 @@ public final class Replica {
         return core.recovery().isHalted() ? core.recovery().reportedFor() : 0;
     }
 
+    /** The number of its last recovery, or 0. */
+    public int enactedRecovery() {
+        return core.recovery().enacted().number();
+    }
+
     /** The number of its last recovery if the governance log does not list that, or 0. */
     public int unloggedRecovery() {
         int number = core.recovery().enacted().number();

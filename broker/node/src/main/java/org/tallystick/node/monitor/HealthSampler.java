@@ -49,6 +49,7 @@ public final class HealthSampler {
     private final MeterRegistry meters;
     private volatile Sample last;
     private volatile long partitionsOnALostBranch;
+    private volatile int enactedRecovery;
 
     public HealthSampler(
             Seat seat,
@@ -92,6 +93,7 @@ public final class HealthSampler {
         Gauge.builder("partitions.on-lost-branch", () -> partitionsOnALostBranch)
                 .register(meters);
         Gauge.builder("recovery.awaited", () -> last.awaitedRecovery).register(meters);
+        Gauge.builder("recovery.enacted", () -> enactedRecovery).register(meters);
         Gauge.builder("recovery.unlogged", () -> last.unloggedRecovery).register(meters);
         TimeGauge.builder("clock", System::currentTimeMillis, TimeUnit.MILLISECONDS)
                 .register(meters);
@@ -214,6 +216,7 @@ public final class HealthSampler {
     private void look(Replica replica) {
         List<MemberConduct> conduct =
                 IntStream.range(0, members).mapToObj(replica::conduct).toList();
+        enactedRecovery = replica.enactedRecovery();
         partitionsOnALostBranch = replica.partitionsOnALostBranch();
         keep(new Sample(
                 System.nanoTime(),
