@@ -205,6 +205,16 @@ class MovedRetriesTest implements MovedRetries.Store {
         assertThat(marks).hasSize(1);
     }
 
+    @KnownBug("NEW-KAFKA-48")
+    @Test
+    void anAppMaySendTheSameRecordToAnotherPartitionOfItsChoiceAfterAPause() {
+        acknowledge(Map.of(0, List.of("gate open")));
+        nowMillis += 10L * TIMEOUT_MILLIS;
+
+        assertThat(IntStream.range(0, 6).mapToObj(_ -> attempt(Map.of(1, List.of("gate open"))).verdict))
+                .contains(Verdict.SENT);
+    }
+
     @Test
     void numbersThatAnotherRequestHasTakenOverProveNoAnswer() {
         attempt(Map.of(0, List.of("a"))).request.onAnswered(true);

@@ -116,6 +116,35 @@ class LostRunsTest {
         }
     }
 
+    @KnownBug("NEW-KAFKA-49")
+    @Test
+    void aProducerThatBeganAfterARecoveryGoesOnThroughARestartOfItsGateway() throws Exception {
+        Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
+        try (var gatewayRig = new GatewayRig(folder)) {
+            Path app = gatewayRig.newProfile(OWNER, "app");
+            String topic;
+            try (var _ = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
+                topic = gatewayRig.topic(1);
+            }
+            backUp(gatewayRig);
+            restoreAndRecover(gatewayRig);
+            try (var _ = gatewayRig.startGateway(port, app).awaitOutput("ready:");
+                    var other = gatewayRig.producer("bootstrap.servers=127.0.0.1:" + port)) {
+                other.send(new ProducerRecord<>(topic, "has the doubt stored")).get();
+            }
+
+            try (var producer = gatewayRig.producer("bootstrap.servers=127.0.0.1:" + port)) {
+                try (var _ = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
+                    producer.send(new ProducerRecord<>(topic, "before")).get();
+                }
+                try (var _ = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
+                    assertThat(producer.send(new ProducerRecord<>(topic, "after")))
+                            .succeedsWithin(GatewayRig.PATIENCE);
+                }
+            }
+        }
+    }
+
     private List<String> logAfterARetry(boolean survives) throws Exception {
         Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
         try (var gatewayRig = new GatewayRig(folder)) {
