@@ -389,6 +389,8 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-kafka-45](bug-new-kafka-45.md) | NEW-KAFKA-45: a commit that cleared a group's last offset did not fence a reader |
 | [bug-new-kafka-46](bug-new-kafka-46.md) | NEW-KAFKA-46: a gateway that is restarted across a recovery fails running producers for 15 minutes |
 | [bug-new-kafka-47](bug-new-kafka-47.md) | NEW-KAFKA-47: kafkajs producers that pause use up their app's marks |
+| [bug-new-kafka-48](bug-new-kafka-48.md) | NEW-KAFKA-48: a kafkajs app that names its partitions cannot send a value to a second one after a pause |
+| [bug-new-kafka-49](bug-new-kafka-49.md) | NEW-KAFKA-49: the doubt after a recovery also fails producers that began later |
 | [bug-new-library-1](bug-new-library-1.md) | NEW-LIBRARY-1: `Register.replace` could overwrite a value that `latest` had not shown |
 | [bug-new-library-2](bug-new-library-2.md) | NEW-LIBRARY-2: `proveExtension` called the start of a log expired |
 | [bug-new-library-3](bug-new-library-3.md) | NEW-LIBRARY-3: one member could make an export or an audit last for weeks |
