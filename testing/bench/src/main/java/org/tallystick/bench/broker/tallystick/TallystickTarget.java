@@ -64,10 +64,10 @@ public final class TallystickTarget implements BenchTarget {
         return new TallystickClients(ExchangeFolder.open(folder), options);
     }
 
-    /** A subscriber also watches f other members, and any client may be moving from one member to another. */
+    /** A client that looks a topic up connects to all seven members for some seconds, and may be moving from one to another. */
     @Override
     public int filesPerClient() {
-        return 3;
+        return 8;
     }
 
     @Override
