@@ -411,6 +411,7 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-operator-16](bug-new-operator-16.md) | NEW-OPERATOR-16: a following group on a lost branch of the governance log looked healthy |
 | [bug-new-operator-17](bug-new-operator-17.md) | NEW-OPERATOR-17: a following group on a lost branch of the governance log goes on under its old rules |
 | [bug-new-operator-18](bug-new-operator-18.md) | NEW-OPERATOR-18: one liar could have `tally status` advise a recovery |
+| [bug-new-operator-19](bug-new-operator-19.md) | NEW-OPERATOR-19: an approved plan cannot be signed again once a reporter's node key has changed |
 | [bug-new-progress-1](bug-new-progress-1.md) | NEW-PROGRESS-1: a leader with a slow line kept its partitions for good |
 | [bug-new-progress-2](bug-new-progress-2.md) | NEW-PROGRESS-2: one liar could push records out of a topic with a size limit, with no right to publish there |
 | [bug-new-progress-3](bug-new-progress-3.md) | NEW-PROGRESS-3: one app could stretch honest nodes' timeouts to seconds |
@@ -427,6 +428,7 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-progress-14](bug-new-progress-14.md) | NEW-PROGRESS-14: liars could have a leader accused by keeping a new topic from it |
 | [bug-new-progress-15](bug-new-progress-15.md) | NEW-PROGRESS-15: where rounds are slow, a flood of two liars gets an honest leader accused |
 | [bug-new-progress-16](bug-new-progress-16.md) | NEW-PROGRESS-16: a censor of a new topic's first slices was never measured by them |
+| [bug-new-progress-17](bug-new-progress-17.md) | NEW-PROGRESS-17: after an outage that outlasted its ID, a message in an idle partition waited 100 s |
 | [bug-new-progress-20](bug-new-progress-20.md) | NEW-PROGRESS-20: a large survey was sent again and again, and pushed out the votes behind it |
 | [bug-new-publishing-1](bug-new-publishing-1.md) | NEW-PUBLISHING-1: two governance commands of one client could share a slice |
 | [bug-new-sim-1](bug-new-sim-1.md) | NEW-SIM-1: a recovery did not excuse a node whose clock had been ahead |
@@ -443,6 +445,8 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-sim-12](bug-new-sim-12.md) | NEW-SIM-12: a node with an old roster refused a recovery, and did not say why |
 | [bug-new-sim-13](bug-new-sim-13.md) | NEW-SIM-13: after a loss, a dead process's slice could be logged behind its successor's messages |
 | [bug-new-sim-14](bug-new-sim-14.md) | NEW-SIM-14: the simulator overlooked a flush that reached the disk just as the power failed |
+| [bug-new-sim-15](bug-new-sim-15.md) | NEW-SIM-15: while no quorum says that it is fit, a stuck slice gets an honest leader accused |
+| [bug-new-sim-16](bug-new-sim-16.md) | NEW-SIM-16: with three groups of ten, a healthy run can use up the simulator's events |
 | [bug-ops-1](bug-ops-1.md) | OPS-1: one member's apps could run a node out of memory by pinging and not reading |
 | [bug-ops-3](bug-ops-3.md) | OPS-3: `tally subscribe --group` skipped messages, and exited 0 |
 | [bug-ops-7](bug-ops-7.md) | OPS-7: "Too few members answered" just after a topic was created |
