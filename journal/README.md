@@ -248,6 +248,7 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-net-2](bug-net-2.md) | NET-2: a burst of large messages filled narrow links with copies, and all partitions stopped for minutes |
 | [bug-net-3](bug-net-3.md) | NET-3: a subscriber on a slow line never got past a large message |
 | [bug-net-4](bug-net-4.md) | NET-4: two fault workloads ended with messages unacknowledged, on cores that were too slow for them |
+| [bug-new-bench-1](bug-new-bench-1.md) | NEW-BENCH-1: the benchmark's clients ran out of files |
 | [bug-new-client-1](bug-new-client-1.md) | NEW-CLIENT-1: `SavedPositions.resume` undid a save that a handler had made |
 | [bug-new-client-2](bug-new-client-2.md) | NEW-CLIENT-2: a publisher dropped a message if group 0 came back later than the topic's group |
 | [bug-new-client-3](bug-new-client-3.md) | NEW-CLIENT-3: a client took the lost branch of the governance log, and a quorum seemed to confirm it |
@@ -325,6 +326,7 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-core-38](bug-new-core-38.md) | NEW-CORE-38: a following group that came back logged a message of an app that had been revoked meanwhile |
 | [bug-new-core-39](bug-new-core-39.md) | NEW-CORE-39: a following group that could not hear of a longer retention still trimmed under the old one |
 | [bug-new-core-40](bug-new-core-40.md) | NEW-CORE-40: a following group that cannot hear its parent logs the messages of a revoked app (open) |
+| [bug-new-core-41](bug-new-core-41.md) | NEW-CORE-41: questions to the parent group pile up, so a following group trims late |
 | [bug-new-core-50](bug-new-core-50.md) | NEW-CORE-50: after a power cut, group 0 trimmed under a retention that had been lengthened |
 | [bug-new-core-51](bug-new-core-51.md) | NEW-CORE-51: a following group still trimmed under an old retention after an outage of its network |
 | [bug-new-disks-1](bug-new-disks-1.md) | NEW-DISKS-1: two failed reads at a start made a node forget its last votes, and not know it |
@@ -504,3 +506,4 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [what-the-fixes-cost](what-the-fixes-cost.md) | What the fixes cost |
 | [the-sixth-reading-of-the-core](the-sixth-reading-of-the-core.md) | The sixth reading of the safety core |
 | [the-seventh-reading-of-the-core](the-seventh-reading-of-the-core.md) | The seventh reading of the safety core |
+| [the-third-promise-check](the-third-promise-check.md) | The third promise check |

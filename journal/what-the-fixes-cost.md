@@ -15,6 +15,18 @@ That is 20,000 messages a second to 6,000 partitions. Every run acknowledged and
 
 The brokers' median is 3% higher. The p99 scatters too widely for three runs to show a change, but its median is worse, so one is not ruled out. Nothing was measured on separate machines.
 
+The same command, with `--skip-read-back`, later compared e44506e5 with e3d07429, which has all the fixes so far. Again every run acknowledged and delivered everything, with no change of leader.
+
+| | Old | New |
+|---|---|---|
+| Brokers' CPU, s | 1,035, 996, 1,061 | 1,068, 1,014, 1,113 |
+| Clients' CPU, s | 478, 476, 516 | 623, 577, 632 |
+| Delivery p50, ms | 27.6, 24.1, 52.7 | 55.6, 44.8, 42.8 |
+| Delivery p99, ms | 92, 70, 131 | 166, 232, 95 |
+
+The brokers' median is again 3% higher, and the clients' 30%. The new code needs [more load processes](bug-new-bench-1.md), and the generator was short of cores in all of its runs and one of the old code's.
+So the worse delays may be the machine's as much as the product's, and these runs cannot tell which.
+
 Under faults, the story `cut` has a p99 that is [about 15 ms higher](bug-new-progress-11.md). In the [promise check](the-promise-check-after-the-fixes.md), a backlog on starved cores took twice as long to clear as before,
 in one run that shared its cores. With cores of its own the longest wait was 56 s, against 68 before.
 
@@ -25,15 +37,16 @@ in one run that shared its cores. With cores of its own the longest wait was 56 
 - A following group speaks up to 200 ms later in a new topic ([KN-3](bug-kn-3.md)).
 - After a recovery that loses a revocation, the credentials concerned can start no new ID in the partitions that acted on it ([FORK-6](bug-fork-6.md)).
 - `/ready` needs a member to spare ([OPS-10](bug-ops-10.md)), and a node refuses too small a heap ([NEW-COMMANDS-1](bug-new-commands-1.md)).
-- A default publisher asks three members for their clocks before its first message ([NEW-CLIENT-4](bug-new-client-4.md)). A restarted named ID, or a resend by number, needs f + 1 members in reach ([NEW-CLIENT-7](bug-new-client-7.md)).
+- A default publisher asks three members for their clocks before its first message ([NEW-CLIENT-4](bug-new-client-4.md)). A restarted named ID, or a resend by number, needs a quorum in reach ([NEW-CLIENT-28](bug-new-client-28.md)).
 - In a topic that trims quickly, a gateway that has just restarted may refuse up to five new batches of a producer in each partition ([NEW-KAFKA-6](bug-new-kafka-6.md)).
 - A node needs 6.4 GB of heap unless it is told otherwise ([NEW-DISKS-14](bug-new-disks-14.md)), and a report for a recovery needs a mark beside the configuration ([NEW-OPERATOR-4](bug-new-operator-4.md)).
-
-The speed of these last fixes, which came after ce7be557, has not been measured.
+- A look-up of a topic connects to all of group 0 ([NEW-CLIENT-3](bug-new-client-3.md)), and an export without a quorum exits 1 ([NEW-OPERATOR-9](bug-new-operator-9.md)).
+- A following group trims nothing while its parent is out of reach, so its disks fill ([NEW-CORE-39](bug-new-core-39.md)). One that is left with a stranded decision can stand still for up to 160 s ([NEW-CORE-29](bug-new-core-29.md)).
+- kafkajs's records without a key take two round trips, and some such sends fail where they might have been doubled ([NEW-KAFKA-20](bug-new-kafka-20.md)). So do running producers whose gateway is replaced across a recovery ([NEW-KAFKA-46](bug-new-kafka-46.md)).
 
 ## Formats
 
-The data folder, checkpoints and so receipts, heartbeats, recovery reports, three answers to clients, saved positions and the gateway's claim have all changed, and clients have one more question. Nothing that e44506e5 wrote can be read, and old and new nodes cannot run together.
+The data folder, slices, checkpoints and so receipts, the question between groups, heartbeats, recovery reports, three answers to clients, saved positions and the gateway's claim have all changed, and clients have one more question. Nothing that e44506e5 wrote can be read, and old and new nodes cannot run together.
 
 ## Seeds
 
@@ -49,3 +62,16 @@ On 617b77c9, which has the last change to the product, 4,850 fresh seeds ran and
 | 8400000 | 500 | `--losses --registers --expiring-ids` | one, probably NEW-SIM-11 |
 
 On 4b91ed6e, a few fixes earlier, 3,000 plain seeds and 1,110 with such options had all passed.
+
+On 0a2f7f10, after which only the benchmark's code changed, 7,000 fresh seeds ran and three failed. All three had used up the simulator's events.
+
+| First seed | Seeds | Options | Failures |
+|---|---|---|---|
+| 13000000 | 1,000 | `--groups 2 --politics` | none |
+| 13100000 | 1,500 | `--rosters --politics` | none |
+| 13200000 | 400 | `--groups 3 --rosters --amnesia` | three of [NEW-SIM-16](bug-new-sim-16.md) |
+| 13300000 | 500 | `--groups 2 --recoveries --expiring-ids --registers` | none |
+| 13400000 | 3,000 | | none |
+| 13500000 | 600 | `--losses --rosters` | none |
+
+On the commits just before it, other seeds found [NEW-SIM-13](bug-new-sim-13.md), [NEW-SIM-14](bug-new-sim-14.md) and [NEW-CORE-35](bug-new-core-35.md), and two bugs that are still open: [NEW-SIM-15](bug-new-sim-15.md), and very likely [NEW-CLIENT-42](bug-new-client-42.md).
