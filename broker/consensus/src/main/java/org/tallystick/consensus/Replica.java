@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.catchup.AbandonedBatches;
 import org.tallystick.consensus.catchup.CatchUp;
+import org.tallystick.consensus.catchup.GovernanceBranch;
 import org.tallystick.consensus.catchup.GovernanceFetcher;
 import org.tallystick.consensus.catchup.LockExchange;
 import org.tallystick.consensus.catchup.LostGovernance;
@@ -147,7 +148,7 @@ public final class Replica {
     /** Null in every other group. */
     private final @Nullable OwedDecisions owedDecisions;
 
-    private final LostGovernance lostGovernance = new LostGovernance();
+    private final LostGovernance lostGovernance;
 
     private long tickedAt = Clock.NEVER;
     private long nextHeartbeatAt = Clock.NEVER;
@@ -167,6 +168,7 @@ public final class Replica {
                 new HeardStatus(),
                 new CoreEvents());
         partitions = core.partitions();
+        lostGovernance = new LostGovernance(seat, partitions.catalog());
 
         sendInterval = new SendInterval(tuning.paceMicros());
         disk = new DiskState(seat.size(), core.groupCommit());
@@ -188,7 +190,17 @@ public final class Replica {
         quotas = new RateQuotas(env, partitions.catalog());
         relays = new RelaySender(env, sendInterval, lanes);
         requests = new Requests(
-                env, partitions, core.epochs(), backlogs, peers, timeout, disk, diskShares, quotas, relays);
+                env,
+                partitions,
+                core.epochs(),
+                backlogs,
+                peers,
+                timeout,
+                disk,
+                diskShares,
+                quotas,
+                relays,
+                lostGovernance::isShown);
 
         pacemaker = new Pacemaker(env, core, peers, timeout, requests::oldestLoggableSince, evidence::onBlamingLeader);
         checkpointSchedule =
@@ -344,7 +356,16 @@ public final class Replica {
     public void onGovernance(InspectedMessage inspected) {
         core.learn(inspected.roster());
         if (inspected.message() instanceof HistoryReply reply) {
-            lostGovernance.onParentsReply(inspected.sender(), reply, partitions.catalog());
+            boolean wasShown = lostGovernance.isShown();
+            lostGovernance.onParentsReply(inspected.sender(), reply);
+            if (!wasShown && lostGovernance.isShown()) {
+                requests.dropAll();
+                env.effects()
+                        .note(
+                                "This node's copy of the governance log holds decisions that a recovery of group 0 has lost."
+                                        + " It can hear of no revocation, so it votes for no more messages until it is rebuilt."
+                                        + " Keep its data folder, and see docs/guides/recovery.md.");
+            }
             follow(inspected.sender(), true, reply);
         }
     }
@@ -459,6 +480,10 @@ public final class Replica {
     /** The height that a child must have, for this node to tell it that it lacks nothing. It holds until {@link #vouchesUntil}. */
     public long governanceHeightOwed() {
         return governanceFetcher == null ? heightOwed(Catalog.GOVERNANCE_PARTITION) : partitions.governanceHeight();
+    }
+
+    public GovernanceBranch governanceBranch() {
+        return lostGovernance.branch();
     }
 
     public long vouchesUntil() {
@@ -588,7 +613,7 @@ public final class Replica {
         return partitions.all().stream()
                         .filter(partition -> !partition.maySpeak() && partition.holdsLostBatches())
                         .count()
-                + (lostGovernance.isShownByMoreThan(env.seat().maxFaulty()) ? 1 : 0);
+                + (lostGovernance.isShown() ? 1 : 0);
     }
 
     /** The size of the ranges that it has taken from peers in catching up, since this start. */
@@ -642,6 +667,7 @@ public final class Replica {
                 return false;
             }
             return disk.space().mayPrepare(batch)
+                    && (checkpoint != null || !lostGovernance.isShown())
                     && diskShares.mayPrepare(batch)
                     && (leader == env.self() || uncertifiedBytes.admitsBatch(partition, leader, clock.now));
         }

@@ -6,6 +6,7 @@ import java.util.stream.IntStream;
 import org.tallystick.consensus.env.Effects;
 import org.tallystick.consensus.inspect.InspectedMessage;
 import org.tallystick.consensus.inspect.Inspector;
+import org.tallystick.consensus.message.ParentQuestion;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.evidence.ProvenOffence;
@@ -49,7 +50,7 @@ abstract class TestHost implements Effects {
     }
 
     @Override
-    public void askParent(int member, long afterHeight, long stamp) {
+    public void askParent(int member, ParentQuestion question) {
         throw new AssertionError("group 0 has no parent");
     }
 

@@ -10,6 +10,7 @@ import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tallystick.consensus.durable.RecoveredState;
+import org.tallystick.consensus.message.ParentQuestion;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.Seat;
@@ -163,8 +164,8 @@ final class RealPlatform implements Platform {
     }
 
     @Override
-    public void askParent(int member, long afterHeight, long stamp, ParentAnswers answers) {
-        parents.ask(member, afterHeight, stamp, answers);
+    public void askParent(int member, ParentQuestion question, ParentAnswers answers) {
+        parents.ask(member, question, answers);
     }
 
     @Override

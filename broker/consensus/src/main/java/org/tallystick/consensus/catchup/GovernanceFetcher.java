@@ -13,6 +13,7 @@ import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.HistoryQuery.Purpose;
 import org.tallystick.consensus.message.HistoryReply;
+import org.tallystick.consensus.message.ParentQuestion;
 import org.tallystick.consensus.rules.Chain;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.ChainHead;
@@ -84,7 +85,7 @@ public final class GovernanceFetcher {
         long height = core.partitions().governanceHeight();
         List<Peer> others = peers.others();
         parentCheck.onHeight(height);
-        if (!parentCheck.step(height, peers.standing() == Standing.CUT_OFF)) {
+        if (!parentCheck.step(core.partitions().catalog(), peers.standing() == Standing.CUT_OFF)) {
             askParent(env.self(), height);
             if (steps % STEPS_PER_SECOND_OPINION == 0) {
                 askParent(inTurn(others, steps / STEPS_PER_SECOND_OPINION).member, height);
@@ -99,7 +100,8 @@ public final class GovernanceFetcher {
     }
 
     private void askParent(int member, long height) {
-        env.effects().askParent(member, height, ParentCheck.NO_STAMP);
+        int recovery = core.partitions().catalog().recovery();
+        env.effects().askParent(member, new ParentQuestion(height, recovery, ParentCheck.NO_STAMP));
     }
 
     private void askPeer(Peer peer, long height) {

@@ -68,20 +68,6 @@ public final class HistoryServer {
                 .toList();
     }
 
-    /**
-     * The answer bears the question's stamp only if the child then has all that was decided. With no stamp and no batch there is none.
-     *
-     * @param heightOwed no decision that this node must know of lies above it
-     */
-    public static Optional<HistoryReply> answerChild(
-            long afterHeight, long stamp, List<CertifiedRange> more, long heightOwed) {
-        long reached = more.isEmpty() ? afterHeight : more.getLast().last().height();
-        long id = reached >= heightOwed ? stamp : ParentCheck.NO_STAMP;
-        return more.isEmpty() && id == ParentCheck.NO_STAMP
-                ? Optional.empty()
-                : Optional.of(new HistoryReply(Purpose.CATCH_UP, id, more));
-    }
-
     private Optional<Part> read(int partition, long afterHeight, int softLimitBytes) {
         try {
             LogStart start = afterHeight < history.startHeight(partition)

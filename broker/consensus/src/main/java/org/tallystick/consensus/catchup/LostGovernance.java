@@ -1,36 +1,73 @@
 package org.tallystick.consensus.catchup;
 
-import java.util.BitSet;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.rules.Chain;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.roster.LeaderSchedule;
+import org.tallystick.ledger.roster.Seat;
 
-/** Finds out, for the operator alone, that a following group's node holds decisions which a recovery of group 0 has lost. */
+/**
+ * Finds out that a following group's node holds decisions which a recovery of group 0 has lost. It can then hear of no revocation, so
+ * it must take no part in logging records. That takes a rival from f + 1 members, so liars cannot stop a sound node (P8).
+ */
 public final class LostGovernance {
-    /** The members whose nodes in the parent group have contradicted the batch at {@link #height}. */
-    private final BitSet rivals = new BitSet();
+    private final Catalog catalog;
+    private final int maxFaulty;
 
-    private long height;
+    /** By member, the latest recovery from which its node in the parent group has shown a rival of this node's copy. */
+    private final long[] rivalRecoveries;
+
+    /** More than f members have shown a rival from this recovery or a later one. */
+    private long shownRecovery;
+
+    private @Nullable CertifiedRange lastRival;
+
+    public LostGovernance(Seat seat, Catalog catalog) {
+        this.catalog = catalog;
+        maxFaulty = seat.maxFaulty();
+        rivalRecoveries = new long[seat.size()];
+    }
 
     /** A parent may itself be on a lost branch, so only a rival from a recovery that this node's copy does not know counts. */
-    public void onParentsReply(int member, HistoryReply reply, Catalog catalog) {
-        ChainHead head = catalog.head();
-        if (head.height() != height) {
-            height = head.height();
-            rivals.clear();
-        }
+    public void onParentsReply(int member, HistoryReply reply) {
         for (CertifiedRange range : reply.ranges()) {
-            if (LeaderSchedule.recoveryOf(range.certificate().leaf().view()) > catalog.recovery()
-                    && Chain.contradict(range.batches(), head.height(), head.hash())) {
-                rivals.set(member);
+            long recovery = LeaderSchedule.recoveryOf(range.certificate().leaf().view());
+            if (recovery > catalog.recovery() && isRival(range.batches())) {
+                lastRival = range;
+                rivalRecoveries[member] = Math.max(rivalRecoveries[member], recovery);
+                long[] sorted = rivalRecoveries.clone();
+                Arrays.sort(sorted);
+                shownRecovery = sorted[sorted.length - 1 - maxFaulty];
             }
         }
     }
 
-    public boolean isShownByMoreThan(int maxFaulty) {
-        return rivals.cardinality() > maxFaulty;
+    /** The kept log may be the shorter one. It then states its recovery at a height at which this copy does not. */
+    private boolean isRival(List<Batch> batches) {
+        ChainHead head = catalog.head();
+        return Chain.contradict(batches, head.height(), head.hash())
+                || batches.stream().anyMatch(batch -> batch.height() <= head.height() && statesLaterRecovery(batch));
+    }
+
+    private boolean statesLaterRecovery(Batch batch) {
+        Checkpoint checkpoint = batch.checkpoint();
+        return checkpoint != null && checkpoint.recovery() > catalog.recovery();
+    }
+
+    /** It ends if a still later recovery goes back to this node's branch. */
+    public boolean isShown() {
+        return shownRecovery > catalog.recovery();
+    }
+
+    /** What it now has to tell its children. */
+    public GovernanceBranch branch() {
+        return new GovernanceBranch(catalog.recovery(), catalog.recoveryStatedAt(), isShown() ? lastRival : null);
     }
 }

@@ -4,6 +4,8 @@ import java.util.Arrays;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Environment;
 import org.tallystick.consensus.env.Timings;
+import org.tallystick.consensus.message.ParentQuestion;
+import org.tallystick.ledger.governance.Catalog;
 
 /**
  * Knows when a node of a following group last lacked no decision. One that it lacks may have lengthened a retention, and a trim cannot
@@ -97,7 +99,7 @@ public final class ParentCheck {
     }
 
     /** Once for each heartbeat. Returns true if it has asked every node of the parent group. */
-    boolean step(long height, boolean isCutOff) {
+    boolean step(Catalog catalog, boolean isCutOff) {
         origin = origin == Clock.NEVER ? env.now() - 1 : origin;
         if (wasSuspended()) {
             Arrays.fill(confirmedAt, Clock.NEVER);
@@ -112,7 +114,10 @@ public final class ParentCheck {
         boolean isDue = env.since(askedAt) >= periodMicros || (!isCutOff && isJustBack());
         askedAt = isDue ? env.now() : askedAt;
         for (int member = 0; isDue && member < confirmedAt.length; member++) {
-            env.effects().askParent(member, height, env.now() - origin);
+            env.effects()
+                    .askParent(
+                            member,
+                            new ParentQuestion(catalog.head().height(), catalog.recovery(), env.now() - origin));
         }
         return isDue;
     }

@@ -6,6 +6,7 @@ import org.tallystick.consensus.durable.EnvelopeSigner;
 import org.tallystick.consensus.durable.Flush;
 import org.tallystick.consensus.durable.History;
 import org.tallystick.consensus.message.HistoryQuery;
+import org.tallystick.consensus.message.ParentQuestion;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.RecoveryBases;
 import org.tallystick.ledger.evidence.ProvenOffence;
@@ -32,12 +33,8 @@ public interface Effects {
      */
     void absent(long members);
 
-    /**
-     * Asks this member's node in the parent group for more of the governance log. The answer goes to {@code Replica.onGovernance}. Either may be dropped. Never called in group 0.
-     *
-     * @param stamp unless it is 0, it comes back as the ID of an answer that leaves out no decision
-     */
-    void askParent(int member, long afterHeight, long stamp);
+    /** Asks this member's node in the parent group. The answer goes to {@code Replica.onGovernance}. Either may be dropped. Never called in group 0. */
+    void askParent(int member, ParentQuestion question);
 
     /** Has the {@link EnvelopeSigner} sync and sign this, then calls {@code Replica.onFlushed}. Only one flush is under way at a time. */
     void flush(Flush flush);

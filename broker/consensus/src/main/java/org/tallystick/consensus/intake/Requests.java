@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.tallystick.consensus.core.Epochs;
 import org.tallystick.consensus.core.Partition;
@@ -42,6 +43,7 @@ public final class Requests {
     private final DiskShares diskShares;
     private final RateQuotas quotas;
     private final RelaySender relays;
+    private final BooleanSupplier isGovernanceLost;
     private final RequestMemory memory;
     private final RelayWindows windows;
     private final WaitingSlices waiting;
@@ -64,7 +66,8 @@ public final class Requests {
             DiskState disk,
             DiskShares diskShares,
             RateQuotas quotas,
-            RelaySender relays) {
+            RelaySender relays,
+            BooleanSupplier isGovernanceLost) {
         this.env = env;
         this.partitions = partitions;
         this.epochs = epochs;
@@ -75,6 +78,7 @@ public final class Requests {
         this.diskShares = diskShares;
         this.quotas = quotas;
         this.relays = relays;
+        this.isGovernanceLost = isGovernanceLost;
         this.windows = new RelayWindows(env);
         this.waiting = new WaitingSlices(env.seat().size());
         this.memory = new RequestMemory(env.seat());
@@ -109,6 +113,8 @@ public final class Requests {
                                 partition.chain.lastCheckpointMillis());
             }
             refuse(request, Refusal.ID_EXPIRED);
+        } else if (isGovernanceLost.getAsBoolean()) {
+            refuse(request, Refusal.UNAVAILABLE);
         } else if (isLocal(request) && !disk.space().takesSlicesFor(partition.id)) {
             refuse(request, Refusal.DISK_FULL);
         } else if (isLocal(request) ? diskShares.isFullFor(header) : !diskShares.mayPropose(header)) {
@@ -368,6 +374,11 @@ public final class Requests {
         for (Partition partition : partitions.all()) {
             drop(partition, request -> !isAllowed(partition, request), Refusal.FORBIDDEN);
         }
+    }
+
+    /** For a node that has found its governance log to be a lost branch. */
+    public void dropAll() {
+        partitions.all().forEach(partition -> drop(partition, _ -> true, Refusal.UNAVAILABLE));
     }
 
     private boolean isAllowed(Partition partition, PublisherQueue.Request request) {

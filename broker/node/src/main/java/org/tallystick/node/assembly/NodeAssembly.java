@@ -11,6 +11,7 @@ import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import org.tallystick.consensus.Replica;
+import org.tallystick.consensus.catchup.GovernanceBranch;
 import org.tallystick.consensus.catchup.HistoryServer;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.durable.EnvelopeSigner;
@@ -23,6 +24,7 @@ import org.tallystick.consensus.inspect.InspectedMessage;
 import org.tallystick.consensus.inspect.Inspector;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.HistoryReply;
+import org.tallystick.consensus.message.ParentQuestion;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.RecoveryBases;
@@ -91,6 +93,7 @@ public final class NodeAssembly {
 
     // What the replica last said, for the thread that answers children. They are written in this order, and read in the
     // other.
+    private volatile GovernanceBranch governanceBranch = GovernanceBranch.FOUNDING;
     private volatile long governanceHeightOwed = Long.MAX_VALUE;
     private volatile long vouchesUntil = Long.MIN_VALUE;
 
@@ -152,6 +155,7 @@ public final class NodeAssembly {
         replica.setStoreFull(store.isFull());
         inputs.accept(replica);
         long dueMicros = replica.finishTurn();
+        governanceBranch = replica.governanceBranch();
         governanceHeightOwed = replica.governanceHeightOwed();
         vouchesUntil = replica.vouchesUntil();
         serving.finishTurn();
@@ -179,9 +183,9 @@ public final class NodeAssembly {
     }
 
     /** What a node of a child group gets when it asks for the governance log. It reads the disk. */
-    public Optional<HistoryReply> answerChild(long afterHeight, long stamp) {
+    public Optional<HistoryReply> answerChild(ParentQuestion question) {
         long owed = platform.nowMicros() < vouchesUntil ? governanceHeightOwed : Long.MAX_VALUE;
-        return HistoryServer.answerChild(afterHeight, stamp, history.governanceAfter(afterHeight), owed);
+        return governanceBranch.answer(question, owed, history::governanceAfter);
     }
 
     /** Hands its partitions over, and sends its clients away. Then it runs {@code whenOver}, on the replica's thread. */
@@ -247,8 +251,8 @@ public final class NodeAssembly {
         }
 
         @Override
-        public void askParent(int member, long afterHeight, long stamp) {
-            platform.askParent(member, afterHeight, stamp, (parent, answer) -> {
+        public void askParent(int member, ParentQuestion question) {
+            platform.askParent(member, question, (parent, answer) -> {
                 InspectedMessage inspected = inspector.inspectFromParent(parent, answer);
                 fromParent.add(replica -> replica.onGovernance(inspected));
             });

@@ -3,6 +3,7 @@ package org.tallystick.node.assembly;
 import java.util.List;
 import org.tallystick.consensus.durable.Journal;
 import org.tallystick.consensus.durable.RecoveredState;
+import org.tallystick.consensus.message.ParentQuestion;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.proof.InvalidProofException;
@@ -83,7 +84,7 @@ public interface Platform {
     void setAbsent(long members);
 
     /** Asks this member's node in the parent group for the governance log. The question or its answer may be lost. */
-    void askParent(int member, long afterHeight, long stamp, ParentAnswers answers);
+    void askParent(int member, ParentQuestion question, ParentAnswers answers);
 
     /** From now on connections are judged by this roster's groups and keys too. */
     void learn(Roster roster);

@@ -4,11 +4,14 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.ByteBuffer;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import org.tallystick.consensus.env.Tuning;
+import org.tallystick.consensus.message.HistoryReply;
+import org.tallystick.consensus.message.ParentQuestion;
 import org.tallystick.ledger.codec.ByteReader;
-import org.tallystick.node.assembly.NodeAssembly;
 import org.tallystick.node.work.TaskScheduler;
 import org.tallystick.transport.Connection;
 import org.tallystick.transport.ConnectionHandler;
@@ -17,19 +20,18 @@ import org.tallystick.transport.TransportException;
 
 /** Serves the governance log to the nodes of this group's children. It is the other end of {@link ParentLinks}. */
 public final class ChildLinks implements AutoCloseable {
-    /** A child is not read for this long after each question, so it cannot flood the node. An honest one asks once a heartbeat. */
+    /** A child gets one answer in this time, so it cannot flood the node. An honest one asks once a heartbeat. */
     private static final long REST_MICROS = Tuning.DEFAULT.heartbeatMicros() / 2;
 
-    private record Question(long afterHeight, long stamp) {}
-
-    private final NodeAssembly node;
+    private final Function<ParentQuestion, Optional<HistoryReply>> answers;
     private final TaskScheduler reads = TaskScheduler.forReads("child-reads", 1, "another group");
     private final Map<RemoteIdentity, Connection> connections = new ConcurrentHashMap<>();
     /** A child has one question here at a time, however often it connects. */
     private final Set<RemoteIdentity> busy = ConcurrentHashMap.newKeySet();
 
-    public ChildLinks(NodeAssembly node, MeterRegistry meters) {
-        this.node = node;
+    /** @param answers may read the disk */
+    public ChildLinks(Function<ParentQuestion, Optional<HistoryReply>> answers, MeterRegistry meters) {
+        this.answers = answers;
         Gauge.builder("governance.children", connections::size).register(meters);
     }
 
@@ -39,30 +41,49 @@ public final class ChildLinks implements AutoCloseable {
         if (older != null) {
             older.close();
         }
-        return new ConnectionHandler() {
-            @Override
-            public void onFrame(Connection from, ByteBuffer payload) {
-                onQuestion(from, ByteReader.decode(payload, in -> new Question(in.u64(), in.u64())));
-            }
-
-            @Override
-            public void onClose(Connection closed, TransportException cause) {
-                connections.remove(closed.peer(), closed);
-            }
-        };
+        return new Child(connection);
     }
 
-    private void onQuestion(Connection from, Question question) {
-        from.setReading(false);
-        from.loop().schedule(() -> from.setReading(true), REST_MICROS);
-        if (from.queuedBytes() == 0 && busy.add(from.peer())) {
-            reads.execute(() -> answer(from, question));
+    /** Its state belongs to the connection's loop. */
+    private final class Child implements ConnectionHandler {
+        private final Connection connection;
+        private final WaitingQuestions questions = new WaitingQuestions();
+        private boolean isResting;
+
+        Child(Connection connection) {
+            this.connection = connection;
+        }
+
+        @Override
+        public void onFrame(Connection from, ByteBuffer payload) {
+            questions.add(ByteReader.decode(payload, ParentQuestion::read));
+            connection.setReading(questions.hasRoom());
+            if (!isResting) {
+                answerAndRest();
+            }
+        }
+
+        private void answerAndRest() {
+            ParentQuestion question = questions.take();
+            connection.setReading(true);
+            isResting = question != null;
+            if (question != null) {
+                connection.loop().schedule(this::answerAndRest, REST_MICROS);
+                if (connection.isOpen() && connection.queuedBytes() == 0 && busy.add(connection.peer())) {
+                    reads.execute(() -> answer(connection, question));
+                }
+            }
+        }
+
+        @Override
+        public void onClose(Connection closed, TransportException cause) {
+            connections.remove(closed.peer(), closed);
         }
     }
 
-    private void answer(Connection to, Question question) {
+    private void answer(Connection to, ParentQuestion question) {
         try {
-            node.answerChild(question.afterHeight(), question.stamp()).ifPresent(to::send);
+            answers.apply(question).ifPresent(to::send);
         } finally {
             busy.remove(to.peer());
         }

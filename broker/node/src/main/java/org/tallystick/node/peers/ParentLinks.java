@@ -14,6 +14,7 @@ import org.slf4j.LoggerFactory;
 import org.tallystick.consensus.catchup.ParentCheck;
 import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.Lane;
+import org.tallystick.consensus.message.ParentQuestion;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.MalformedException;
@@ -36,7 +37,7 @@ import org.tallystick.transport.TransportException;
 import org.tallystick.transport.TransportException.Reason;
 
 /**
- * Asks the nodes of the parent group for the governance log. A question is a height and a stamp, and is answered on the same
+ * Asks the nodes of the parent group for the governance log. A question is answered on the same
  * connection if that node has more, or returns the stamp. A connection is made when it is first needed.
  */
 public final class ParentLinks {
@@ -73,8 +74,8 @@ public final class ParentLinks {
     }
 
     /** Any thread may call this. */
-    public void ask(int member, long afterHeight, long stamp, Platform.ParentAnswers answers) {
-        loop.execute(() -> sources.get(member).ask(afterHeight, stamp, answers));
+    public void ask(int member, ParentQuestion question, Platform.ParentAnswers answers) {
+        loop.execute(() -> sources.get(member).ask(question, answers));
     }
 
     /** Its state belongs to the loop. */
@@ -89,14 +90,14 @@ public final class ParentLinks {
             this.member = member;
         }
 
-        void ask(long afterHeight, long stamp, Platform.ParentAnswers taker) {
+        void ask(ParentQuestion question, Platform.ParentAnswers taker) {
             answers = taker;
             if (connection != null && stampsOut >= MAX_STAMPS_OUT) {
                 connection.close();
             } else if (connection != null) {
-                stampsOut += stamp == ParentCheck.NO_STAMP ? 0 : 1;
+                stampsOut += question.stamp() == ParentCheck.NO_STAMP ? 0 : 1;
                 connection.setReading(true);
-                connection.send(out -> out.i64(afterHeight).i64(stamp));
+                connection.send(question);
             } else if (System.nanoTime() - redialAtNanos >= 0) {
                 redialAtNanos = System.nanoTime() + TimeUnit.MICROSECONDS.toNanos(NodeDurations.PROBE_MICROS);
                 var node = new RemoteIdentity.Node(GroupTree.parentOf(seat.groupId()), member);

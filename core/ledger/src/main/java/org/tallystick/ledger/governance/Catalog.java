@@ -60,6 +60,7 @@ public final class Catalog implements EndedRows.Decisions {
     private Roster roster;
     private ChainHead head;
     private long revisedAtHeight;
+    private long recoveryStatedAt;
 
     public Catalog(Roster roster) {
         this.roster = roster.asFounded();
@@ -93,6 +94,7 @@ public final class Catalog implements EndedRows.Decisions {
         shares.charge(batch.slices());
         Checkpoint checkpoint = batch.checkpoint();
         if (checkpoint != null) {
+            recoveryStatedAt = checkpoint.recovery() > recovery() ? head.height() : recoveryStatedAt;
             return topicTable.follow(checkpoint, head.height());
         }
         for (Slice slice : batch.slices()) {
@@ -225,6 +227,11 @@ public final class Catalog implements EndedRows.Decisions {
     /** The number of group 0's last recovery that a checkpoint has stated, or 0. */
     public int recovery() {
         return topicTable.recovery();
+    }
+
+    /** The height of the first checkpoint that states {@link #recovery}, or 0. */
+    public long recoveryStatedAt() {
+        return recoveryStatedAt;
     }
 
     /** True for a partition ID that no topic has or will ever have, because a recovery has moved on to later IDs. */

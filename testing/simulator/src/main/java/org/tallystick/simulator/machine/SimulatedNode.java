@@ -15,6 +15,7 @@ import org.tallystick.consensus.message.BadSignature;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.HistoryQuery.Purpose;
+import org.tallystick.consensus.message.ParentQuestion;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.evidence.ProvenOffence;
@@ -257,22 +258,24 @@ final class SimulatedNode implements Platform, PeerSender {
     }
 
     @Override
-    public void askParent(int member, long afterHeight, long stamp, ParentAnswers answers) {
+    public void askParent(int member, ParentQuestion question, ParentAnswers answers) {
         SimulatedMachine parent = context.group(GroupTree.parentOf(machine.group()))
                 .network()
                 .machines()
                 .get(member);
-        var question = new HistoryQuery(
-                Purpose.CATCH_UP, stamp, List.of(new Height(Catalog.GOVERNANCE_PARTITION, afterHeight)));
-        context.network().sendAcrossGroups(machine, parent, question, () -> {
+        var carried = new HistoryQuery(
+                Purpose.CATCH_UP,
+                question.stamp(),
+                List.of(new Height(Catalog.GOVERNANCE_PARTITION, question.afterHeight())));
+        context.network().sendAcrossGroups(machine, parent, carried, () -> {
             SimulatedNode asked = parent.process();
             if (asked != null) {
-                asked.answerChild(this, afterHeight, stamp, answers);
+                asked.answerChild(this, question, answers);
             }
         });
     }
 
-    private void answerChild(SimulatedNode child, long afterHeight, long stamp, ParentAnswers answers) {
+    private void answerChild(SimulatedNode child, ParentQuestion question, ParentAnswers answers) {
         if (child.machine.group() >= groupsKnown) {
             return;
         }
@@ -282,7 +285,7 @@ final class SimulatedNode implements Platform, PeerSender {
         machine.costs().onAskedBy(child.machine);
         after(
                 machine.storage().drawSyncMicros(),
-                () -> assembly.answerChild(afterHeight, stamp).ifPresent(reply -> {
+                () -> assembly.answerChild(question).ifPresent(reply -> {
                     for (PeerMessage said : machine.behaviour().say(child.machine.member(), reply)) {
                         child.context
                                 .network()

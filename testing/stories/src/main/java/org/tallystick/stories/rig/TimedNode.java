@@ -21,6 +21,7 @@ import org.tallystick.consensus.env.Tuning;
 import org.tallystick.consensus.inspect.Inspector;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.Lane;
+import org.tallystick.consensus.message.ParentQuestion;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Limits;
@@ -336,7 +337,7 @@ final class TimedNode implements Platform, NodeObserver {
     }
 
     @Override
-    public void askParent(int member, long afterHeight, long stamp, ParentAnswers answers) {
+    public void askParent(int member, ParentQuestion question, ParentAnswers answers) {
         throw new IllegalStateException("A story has one group, which has no parent");
     }
 
