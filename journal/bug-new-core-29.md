@@ -9,7 +9,7 @@ With two more members down, or lying, that group logged nothing until group 0 wa
 
 No rule about offers alone would do. To a node, two honest holders and two liars that deny the decision look like two liars that hold a lost one and two honest members that lack it. Only in the first case does the group stand still.
 
-**What remains.** If a following group is stuck for another reason, which takes more than f faults there, liars can still give it a decision that a recovery of group 0 has lost.
+**What remains.** If a following group is stuck for another reason, which takes more than f faults there, liars can still give it a decision that a recovery of group 0 has lost. Its nodes then [stop logging](bug-new-operator-17.md) until they are rebuilt.
 
 **Tests.** `StrandedDecisionTest`, whose five cases fail without the fix. `LostRevocationTest#norByTwoLiarsThatKeepOfferingItFromBothGroups` now runs for three minutes, past both limits.
 

@@ -9,8 +9,8 @@ served a lost batch of that height, from before them. The subscriber stopped wit
 
 **Siblings.** A lost checkpoint's trim point did the same. So did a lost batch in a stripe of a backlog: a stripe from an earlier recovery than the cursor's now gives the partition back to its subscription.
 
-**What remains.** A subscriber that gets no quorum still stops at a contradicting batch of a later recovery, though a third may have undone that one and kept its position.
+**What remains.** A subscriber that gets no quorum still stops at a contradicting batch of a later recovery, though a third may have undone that one and kept its position. That is [NEW-CORE-61](bug-new-core-61.md).
 
-**Test.** `KeptPositionAndALostBranchTest`, whose three cases fail without the fix.
+**Test.** `KeptPositionAndALostBranchTest#itIsNotToldThatItHasDiverged` and `#norIfALostBatchIsFetchedOutOfTurn`, which fail without the fix.
 
 **Cost.** If a still later recovery has gone back to the earlier branch, `DIVERGED` waits until a quorum answers. Nothing is delivered meanwhile.

@@ -8,6 +8,6 @@ With `heartbeatMicros` at 40,000, one dead parent stopped its trims until that p
 **Fix.** A parent still gives a child 20 answers a second, but reads up to 128 questions for each. It answers the last, with the last stamp (`WaitingQuestions`).
 To have the child hold back while stamps are out would have slowed decisions, since a parent that is in doubt returns none.
 
-**Test.** `BacklogOfQuestionsTest`, which counts the answers that a stamp waits for on a real connection.
+**Test.** `BacklogOfQuestionsTest`, which counts the answers that a stamp waits for on a real connection, and fails without the fix. With the tester's script, trims were back within 13 s of a pause of 105 s.
 
 **Cost.** A lying child can make a node decode 2,560 questions of 20 bytes a second, where it was 20. The reads of the disk are as few as before.

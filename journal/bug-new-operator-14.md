@@ -6,7 +6,7 @@ Its `recover sign` reported a `LOSS in the governance log` that was none, and po
 **Cause.** The planner demanded that the plan keep the roster's last change, also one that had been made after this very recovery.
 
 **Fix.** It passes over the changes that were certified in this recovery's own views, but only for a plan that a quorum has signed already, with keys of any epoch. Any other plan under that number is still refused, since it would lose them.
-The plan is still worked out afresh under the latest roster, so retired keys cannot put one in. For that reason it cannot be signed again once a reporter's *node* key has changed as well.
+The plan is still worked out afresh under the latest roster, so retired keys cannot put one in. For that reason it could not be signed again once a reporter's *node* key had changed as well: [NEW-OPERATOR-19](bug-new-operator-19.md).
 
 **Test.** `AuthorityChangedDuringARecoveryTest#theApprovedPlanCanBeSignedAgainButNoOtherOfItsNumber`, which fails without the fix.
 

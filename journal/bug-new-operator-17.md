@@ -7,6 +7,7 @@ An app that was revoked after the recovery then had a message logged and acknowl
 
 **Fix.** Once f + 1 members' nodes in the parent group have shown a node a rival of its copy, from a recovery that the copy does not state, it prepares no new records and refuses slices as `UNAVAILABLE` (`LostGovernance`).
 It still changes views and makes checkpoints, so its peers can be rebuilt one at a time. This only withholds votes, and f liars cannot bring it about.
+The tester's script then showed that `tally status` exited 0 for the halted group, so such a node also tells operators and peers that it cannot vote.
 
 **Siblings,** which the developer found by reading, and tests then showed.
 

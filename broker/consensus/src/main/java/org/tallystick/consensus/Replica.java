@@ -182,7 +182,7 @@ public final class Replica {
         peers = new Peers(env, timeout, usual, lateness, shortage);
         var heights = new HeightTable();
         lanes = new LaneQueues(env, usual, peers);
-        heartbeats = new Heartbeats(env, core, heights, peers, strain, lanes, disk);
+        heartbeats = new Heartbeats(env, core, heights, peers, strain, lanes, disk, lostGovernance::isShown);
         lag = new Lag(env, heights, peers, shortage, core.partitions().catalog());
 
         var backlogs = new PerPartition<>(Backlog::new);

@@ -49,6 +49,7 @@ class FollowerOnALostBranchTest {
 
         assertThat(isLogged(GROUP, "desk")).isFalse();
         assertThat(exchange.nodes(GROUP, ALL)).allMatch(node -> node.replica.partitionsOnALostBranch() == 1);
+        assertThat(exchange.node(GROUP, 0).replica.status().voters()).isZero();
     }
 
     /** The leader and one more hear no parent, so they do what two liars would. */
@@ -79,8 +80,7 @@ class FollowerOnALostBranchTest {
 
     @Test
     void theyDoNotTrimByARetentionThatHasBeenLengthenedSince() {
-        lose(6);
-        exchange.runFor(SECOND);
+        lose(12);
         MissedDecisionsTest.decide(exchange, new SetRetention("kept", Retention.DEFAULT));
         exchange.runFor(40 * SECOND);
 

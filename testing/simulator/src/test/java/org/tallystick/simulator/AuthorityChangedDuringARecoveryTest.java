@@ -8,10 +8,8 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.recovery.RecoveryPlanner;
 import org.tallystick.consensus.recovery.RecoveryRefusedException;
-import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.governance.ApprovedRecovery;
 import org.tallystick.ledger.governance.RecoveryPlan;
-import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.SeatChange;
 import org.tallystick.simulator.machine.SimulatedMachine;
@@ -64,14 +62,13 @@ class AuthorityChangedDuringARecoveryTest extends SevenMemberStory {
     }
 
     @Test
-    @KnownBug(value = "NEW-OPERATOR-19", failsWith = InvalidProofException.class)
     void theApprovedPlanCanBeSignedAgainAfterAReportersNodeKeyHasChangedToo() throws Exception {
         publishAndWait("before");
         var recovery = new RecoveryAfterChanges(exchange, 1).report(exchange.machines());
-        RecoveryPlan approved = recovery.finish(early).plan();
+        RecoveryPlanner.Outcome approved = recovery.finish(early);
         changeTheAuthorityOfCustoms();
 
-        assertThat(recovery.planAgain(Set.of(approved))).isEqualTo(approved);
+        assertThat(recovery.planAgain(approved)).isEqualTo(approved.plan());
     }
 
     @Test

@@ -3,6 +3,7 @@ package org.tallystick.consensus.health;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.tallystick.consensus.core.Core;
 import org.tallystick.consensus.core.Partition;
@@ -26,6 +27,7 @@ public final class Heartbeats {
     private final Strain strain;
     private final DiskState disk;
     private final LaneQueues lanes;
+    private final BooleanSupplier isGovernanceLost;
 
     private long number;
     private boolean saidFit;
@@ -38,7 +40,8 @@ public final class Heartbeats {
             Peers peers,
             Strain strain,
             LaneQueues lanes,
-            DiskState disk) {
+            DiskState disk,
+            BooleanSupplier isGovernanceLost) {
         this.env = env;
         this.core = core;
         this.certified = certified;
@@ -46,6 +49,7 @@ public final class Heartbeats {
         this.strain = strain;
         this.disk = disk;
         this.lanes = lanes;
+        this.isGovernanceLost = isGovernanceLost;
     }
 
     public void announce(Partition partition) {
@@ -116,8 +120,9 @@ public final class Heartbeats {
         return peer.largeSurveyNumber > 0 && (heardNumber < peer.largeSurveyNumber || heardNumber > number);
     }
 
+    /** A node whose governance log is a lost branch takes no records either, so operators must not count on its vote. */
     private boolean hasRoom() {
-        return disk.space() == DiskSpace.ENOUGH;
+        return disk.space() == DiskSpace.ENOUGH && !isGovernanceLost.getAsBoolean();
     }
 
     /**

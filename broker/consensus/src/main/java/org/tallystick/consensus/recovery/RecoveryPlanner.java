@@ -160,6 +160,22 @@ public final class RecoveryPlanner {
         verifier = verifierFor(roster, group);
     }
 
+    /** The roster as it was before the group's node keys next changed after these bases were worked out. */
+    public static Roster rosterBehind(RecoveryBases bases, Roster latest, int group) {
+        Roster then = latest;
+        while (then.epoch() > 0 && keyEpochOf(then, group) > bases.keyEpoch()) {
+            then = then.asOf(then.epoch() - 1);
+        }
+        return then;
+    }
+
+    private static int keyEpochOf(Roster roster, int group) {
+        return IntStream.range(0, roster.members().size())
+                .map(member -> roster.keyEpoch(group, member))
+                .max()
+                .orElseThrow();
+    }
+
     static Verifier verifierFor(Roster roster, int group) {
         return new Verifier(roster, new ProofCache(REMEMBERED_SIGNATURES), (host, _) -> host == group);
     }
@@ -348,11 +364,7 @@ public final class RecoveryPlanner {
             }
         }
         long lostHeight = group == GroupTree.ROOT ? lostGovernance(governance, namedHeight, losses) : 0;
-        int keyEpoch = IntStream.range(0, roster.members().size())
-                .map(member -> roster.keyEpoch(group, member))
-                .max()
-                .orElseThrow();
-        var kept = new RecoveryBases(number, bases, earlierThan(bases), lostHeight, keyEpoch);
+        var kept = new RecoveryBases(number, bases, earlierThan(bases), lostHeight, keyEpochOf(roster, group));
         var plan = new RecoveryPlan(
                 group,
                 number,

@@ -186,12 +186,12 @@ public final class HealthSampler {
             return Optional.of(
                     status.standing() == Standing.CUT_OFF ? "It cannot reach a quorum." : "It is catching up.");
         }
+        if (partitionsOnALostBranch > 0) {
+            return Optional.of("It holds batches that a recovery gave up, and must start again from an empty folder.");
+        }
         Optional<String> halt = whyHalted();
         if (halt.isPresent()) {
             return halt.map(why -> "Its group is halted. " + why);
-        }
-        if (partitionsOnALostBranch > 0) {
-            return Optional.of("It holds batches that a recovery gave up, and must start again from an empty folder.");
         }
         if (status.abstaining() > 0) {
             return Optional.of("It does not vote yet in " + status.abstaining() + " of its partitions.");

@@ -243,6 +243,21 @@ public final class RecoveryFolder {
         return signers.keySet();
     }
 
+    /**
+     * A plan of that recovery that a quorum has signed, and more than f members with their present keys. So an honest member has worked
+     * it out and signed it, which thieves of retired keys cannot feign.
+     */
+    Optional<SignedPlan> vouchedPlan(int group, int number) throws IOException {
+        Set<RecoveryPlan> ofAQuorum = plansOfAQuorum();
+        return approvals(_ -> {}).values().stream()
+                .filter(signed -> signed.size() > roster.group(0).maxFaulty())
+                .map(List::getFirst)
+                .filter(signed ->
+                        signed.plan().group() == group && signed.plan().number() == number)
+                .filter(signed -> ofAQuorum.contains(signed.plan()))
+                .findFirst();
+    }
+
     private List<SignedPlan> mostApproved(Consumer<String> problems) throws IOException {
         return approvals(problems).values().stream()
                 .max(Comparator.comparingInt(List::size))

@@ -51,7 +51,10 @@ public final class RecoveryReview {
                     e);
         }
         folder = new RecoveryFolder(path, roster);
-        var planner = new RecoveryPlanner(roster, own.group(), own.number());
+        RecoveryFolder.SignedPlan vouched =
+                folder.vouchedPlan(own.group(), own.number()).orElse(null);
+        Roster then = vouched == null ? roster : RecoveryPlanner.rosterBehind(vouched.bases(), roster, own.group());
+        var planner = new RecoveryPlanner(then, own.group(), own.number());
         Map<Integer, String> invalid = folder.addReportsTo(planner);
         hasOtherGroups = roster.groups().size() > 1 || planner.hasOtherGroups();
         var badSupplies = new TreeMap<Integer, String>();
@@ -84,6 +87,13 @@ public final class RecoveryReview {
             outcome = planner.plan(folder.plansOfAQuorum());
         } catch (InvalidProofException e) {
             throw new ConfigException("Nothing was signed, because " + e.getMessage() + ".", e);
+        }
+        // Keys that are retired count for that one plan alone.
+        if (vouched != null && then.epoch() < roster.epoch() && !plan().equals(vouched.plan())) {
+            throw new ConfigException("Nothing was signed. Node keys have changed since a quorum approved plan "
+                    + vouched.plan().fingerprint()
+                    + ", so only that can be signed, and these files do not lead to it. Use the folder as it was then,"
+                    + " or have all members report again with a higher number.");
         }
         plan().missingIn(roster).forEach(member -> shortcomings.put(member, invalid.getOrDefault(member, "no report")));
         outcome.unsupplied()

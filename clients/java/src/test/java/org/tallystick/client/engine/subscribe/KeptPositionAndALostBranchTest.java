@@ -12,8 +12,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.client.engine.ScriptedExchange;
 import org.tallystick.client.engine.ScriptedNode;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Position;
 import org.tallystick.client.model.Start;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedRange;
@@ -52,6 +55,50 @@ class KeptPositionAndALostBranchTest {
 
         assertThat(app.errors).isEmpty();
         assertThat(app.texts()).containsExactly("next");
+    }
+
+    /** The first recovery loses the position's batch, and the second brings it back. */
+    @Test
+    @KnownBug("NEW-CORE-61")
+    void norByARecoveryThatALaterOneHasUndone() {
+        exchange.write(FIRST_ID, "kept");
+        exchange.write(FIRST_ID, "found again");
+        Position saved = positionAt(2);
+        CertifiedRange found = exchange.log.of(FIRST_ID).get(1);
+        exchange.log.recover(FIRST_ID, 1);
+        exchange.write(FIRST_ID, "undone");
+        CertifiedRange undone = exchange.log.of(FIRST_ID).remove(1);
+        exchange.log.recoverWith(FIRST_ID, List.of(found));
+        exchange.write(FIRST_ID, "next");
+
+        ScriptedExchange.App app = readFromAStaleHome(
+                saved,
+                message -> message instanceof ToClient.Deliver deliver && firstHeightIn(deliver.range()) > 0
+                        ? new ToClient.Deliver(undone)
+                        : message);
+
+        assertThat(app.errors).isEmpty();
+        assertThat(app.texts()).containsExactly("next");
+    }
+
+    /** What that subscriber sees at first, but here the recovery stands, and the others stay away. */
+    @Test
+    void oneHonestMemberIsEnoughToShowThatAPositionIsLost() {
+        exchange.write(FIRST_ID, "kept");
+        exchange.write(FIRST_ID, "lost");
+        Position saved = positionAt(2);
+        exchange.log.recover(FIRST_ID, 1);
+        exchange.write(FIRST_ID, "new");
+        exchange.nodes.subList(1, 7).forEach(ScriptedNode::crashes);
+
+        ScriptedExchange.App app = exchange.app();
+        app.subscriber().seek(FIRST, saved);
+        exchange.runFor(10_000);
+
+        assertThat(app.errors)
+                .singleElement()
+                .extracting(ClientException::failure)
+                .isEqualTo(Failure.DIVERGED);
     }
 
     /** One large batch has it read the backlog in stripes. */
