@@ -12,7 +12,7 @@ It still votes for the checkpoint from its own trim point too. Otherwise a liar 
 
 **What else was weighed.** To refuse such trim points would lose the messages of an honest node that was catching up, and a liar can hand them out before the recovery. To have the plan state one would let a liar have kept messages trimmed.
 
-**What remains.** Nodes that have jumped do not get the older batches back, so only the others serve those. Until the log is trimmed that far their stores also have only the lost checkpoint to show, so readers and anchors rely on the others too. By reading, honest nodes that have all jumped, to different lost points, can still be split by a liar that holds more than any of them, until the log has been trimmed that far.
+**What remains.** Nodes that have jumped do not get the older batches back, so only the others serve those. Until the log is trimmed that far their stores also have only the lost checkpoint to show, so readers and anchors rely on the others too. By reading, honest nodes that have all jumped, to different lost points, can still be split by a liar that holds more than any of them, until the log has been trimmed that far. That would hold up checkpoints. It would lose nothing and give no wrong answer, and has no test.
 
 **Siblings.** [NEW-CORE-26](bug-new-core-26.md) and [NEW-CORE-31](bug-new-core-31.md), the store's, which `LostTrimProofTest` shows too.
 

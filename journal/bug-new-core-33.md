@@ -6,7 +6,7 @@
 
 **Fix.** The forged certificate is the node's lock, which is on its disk. A node whose lock lies below its certified head wants a checkpoint, as it does after it has let go of a batch. The new certificate ends that state.
 
-**What remains.** By reading: nobody can ask for a checkpoint of the governance log. There the node waits for the next decision, and until then readers need another member.
+**What remains.** By reading: nobody can ask for a checkpoint of the governance log. There the node waits for the next decision, and until then readers need another member. They take nothing false meanwhile.
 
 **Tests.** `ServedForgedViewTest#andItHasACheckpointMadeByWhichAReaderCanTakeTheFirstBatchFromIt` and `#evenIfItRestartsFirst`, which fail without the fix.
 

@@ -13,7 +13,7 @@ A flag for "opens a session" would not have been enough: the first slice of a se
 Of two slices for one number, the higher session's may now be the useless one. So a node prefers the one that follows a session which it knows to be the last (`Requests.isInLine`).
 Where it could not tell them apart, the leader may have kept the wrong one, so that slice is left to its partition's timer and accuses nobody.
 
-**What remains,** by reading. A numbered slice that names no session can still be logged after a loss when its number comes. That is the order which the app chose. If its process had the later clock, the successor gets `FENCED` and must start again, which the simulator has always allowed.
+**What remains,** by reading. A numbered slice that names no session can still be logged after a loss when its number comes. That is the order which the app chose. If its process had the later clock, the successor gets `FENCED` and must start again, which the simulator has always allowed. `Register.replace` is not affected, since it learns the log before it signs.
 
 **Tests.** `SliceOfALostSessionTest`, with a slice that continues a lost session and one that opens another. `PreviousSessionTest` has the rule, and both ways to abuse it. The simulator now also holds each logged slice against the session that it names.
 
