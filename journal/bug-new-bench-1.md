@@ -6,6 +6,6 @@
 
 **Fix.** It allows eight, and so starts more load processes.
 
-**Test.** There is none in the check, since it takes 17,200 clients. The same workload then passed three times of three.
+**Test.** `CohortsTest#theClientsOfEachProcessCanAllConnectToSevenMembersAtOnce` checks the plan for that workload, and fails with three files for each client. The same workload then passed three times of three.
 
 **Cost.** More processes take more of the machine's CPU. The connections are the library's own, so real nodes see them too when many apps start together.

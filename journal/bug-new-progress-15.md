@@ -14,6 +14,8 @@ Every slice was logged. Batches that get stuck did no such harm at any of these 
 
 **Cause.** A leader takes 48 MiB from each peer, has 16 MiB under way, and serves partitions in the order in which they became ready. So a flood puts six rounds ahead of everyone else. Slices that are late in eight partitions count against a leader, even if it owns up to the delay.
 
+The simulator has shown the same rule without a flood. In seed 13200065 with `--groups 3 --rosters --amnesia`, three liars of ten withheld votes in over 200 partitions. An honest leader had nine slices late at once, each with an excuse, and was accused.
+
 **What was weighed.** Neither was built.
 
 - The leader could serve members in turn. That would shorten the honest slices' wait. But the liars can show the last of their own slices to an honest member, who cannot see what is ahead of those, and counts them.

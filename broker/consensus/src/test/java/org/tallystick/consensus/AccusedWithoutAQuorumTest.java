@@ -7,7 +7,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Heartbeat;
-import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.wire.Standing;
 
 /** Two liars cast no votes while an honest member's store is full. So a batch that an honest leader has proposed is stuck. */
@@ -42,7 +41,6 @@ class AccusedWithoutAQuorumTest {
     }
 
     @Test
-    @KnownBug("NEW-SIM-15")
     void norWhileTheySayThatTheyAreNot() {
         withholdVotes(false);
 

@@ -87,6 +87,7 @@ public final class Simulation {
                 drawTuning(dice, dice.chance(isStormLong ? 0.8 : 0.2)));
         groups = exchange.groups();
         founders = exchange.context().founders();
+        world.allowEventsFor(founders.size() * groupCount);
         if (recovers()) {
             exchange.awaitPlacements();
         }

@@ -23,6 +23,9 @@ public final class Lateness {
         /** The age of the oldest slice that waits for it. */
         long oldestSliceMicros;
 
+        /** False if that age can only raise the allowance. */
+        boolean isToBlame;
+
         final RecentPeak recent = new RecentPeak();
         long debt;
 
@@ -58,9 +61,14 @@ public final class Lateness {
         Arrays.setAll(accounts, _ -> new Account());
     }
 
-    /** Call it before each update, with the age of the oldest slice that nothing but this leader keeps out of the log, or 0. */
-    public void setOldestSlice(int leader, long micros) {
+    /**
+     * Call it before each update, with the age of the oldest slice that waits for this leader, or 0.
+     *
+     * @param isToBlame false while no quorum votes, since no leader can get a slice logged then. The age still raises the allowance.
+     */
+    public void setOldestSlice(int leader, long micros, boolean isToBlame) {
         accounts[leader].oldestSliceMicros = micros;
+        accounts[leader].isToBlame = isToBlame;
     }
 
     /** What any leader may take before its distance is allowed for. */
@@ -110,8 +118,9 @@ public final class Lateness {
     void update(long elapsedMicros, boolean isJudge) {
         judgingSince = isJudge ? judgingSince : env.now();
         for (Peer peer : usual.others()) {
-            accounts[peer.member].recent.age(elapsedMicros);
-            accounts[peer.member].recent.add(latenessOf(peer));
+            Account account = accounts[peer.member];
+            account.recent.age(elapsedMicros);
+            account.recent.add(latenessOf(peer, account.oldestSliceMicros));
         }
         long reached = usual.ofMoreThanF(peer -> Math.max(peer.took.micros(), accounts[peer.member].recent.micros()));
         long usualMicros = Math.max(2 * reached, usual.expectedMicros() / 2);
@@ -121,7 +130,8 @@ public final class Lateness {
         allowanceMicros = Timings.TICK_MICROS + Math.max(usualMicros, overloadMicros);
         for (Peer peer : usual.others()) {
             Account account = accounts[peer.member];
-            long excess = Math.min(latenessOf(peer), Timings.LONGEST_DELAY_MICROS) - allowanceMicros(peer.member);
+            long lateness = latenessOf(peer, account.isToBlame ? account.oldestSliceMicros : 0);
+            long excess = Math.min(lateness, Timings.LONGEST_DELAY_MICROS) - allowanceMicros(peer.member);
             // It has been that late for no longer than the excess itself.
             long forMicros = excess > 0 ? Math.min(elapsedMicros, excess) : elapsedMicros;
             account.debt = isJudge ? Math.clamp(account.debt + excess * forMicros, 0, MAX_DEBT) : 0;
@@ -130,9 +140,9 @@ public final class Lateness {
         }
     }
 
-    private long latenessOf(Peer peer) {
+    private long latenessOf(Peer peer, long sliceMicros) {
         Account account = accounts[peer.member];
-        long owed = Math.max(env.since(peer.heardAt) - env.tuning().heartbeatMicros(), account.oldestSliceMicros);
+        long owed = Math.max(env.since(peer.heardAt) - env.tuning().heartbeatMicros(), sliceMicros);
         return Math.min(owed, env.since(Math.max(account.wokeAt, judgingSince)));
     }
 

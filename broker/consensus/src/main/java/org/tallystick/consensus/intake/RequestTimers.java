@@ -116,7 +116,8 @@ public final class RequestTimers {
     public void measureLeaders() {
         for (Peer leader : peers.others()) {
             var toCountAnew = new ArrayList<PublisherQueue>(0);
-            lateness.setOldestSlice(leader.member, oldestSliceMicros(leader.member, toCountAnew));
+            lateness.setOldestSlice(
+                    leader.member, oldestSliceMicros(leader.member, toCountAnew), peers.isQuorumVoting());
             toCountAnew.forEach(requests::countAnew);
         }
     }

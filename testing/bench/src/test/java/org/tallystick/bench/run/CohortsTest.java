@@ -40,6 +40,22 @@ class CohortsTest {
                 .containsExactly(new Cohort(0, Cohort.Kind.LIVE, 26), new Cohort(0, Cohort.Kind.RETURNING, 10));
     }
 
+    /** NEW-BENCH-1. A client that looks a topic up connects to every member. */
+    @Test
+    void theClientsOfEachProcessCanAllConnectToSevenMembersAtOnce() throws IOException {
+        var peak = new RunLayout(WorkloadParser.parse(Files.readString(Path.of("../../workloads/peak.yaml"))));
+        long files = 20_000;
+
+        List<Cohort> chosen =
+                new Cohorts(peak, files / Targets.named("tallystick").filesPerClient(), 1).choose(null);
+
+        assertThat(chosen).isNotEmpty().allSatisfy(cohort -> {
+            long clients = peak.publishers().stream().filter(cohort::holds).count()
+                    + peak.subscribers().stream().filter(cohort::holds).count();
+            assertThat(7 * clients / cohort.processes()).isLessThanOrEqualTo(files);
+        });
+    }
+
     @Test
     void everyClientIsInOneCohortHoweverManyProcessesAreAskedFor() {
         for (int processes = 1; processes < 9; processes++) {

@@ -17,8 +17,10 @@ public final class World {
     /** The true date at time zero: the start of 2027. */
     private static final long EPOCH_MILLIS = 1_798_761_600_000L;
 
-    /** Many times what any healthy run needs. */
+    /** More than a healthy run of up to {@link #MOST_NODES} needs. */
     private static final long MAX_EVENTS = 5_000_000;
+
+    private static final int MOST_NODES = 20;
 
     private record Event(long atMicros, long number, Runnable action) implements Comparable<Event> {
         @Override
@@ -42,6 +44,11 @@ public final class World {
     public World(long seed, @Nullable Consumer<String> trace) {
         this.dice = new Dice(seed);
         this.trace = trace;
+    }
+
+    /** A larger exchange gets as many events for each node as one of {@link #MOST_NODES}, since each sends its own heartbeats. */
+    public void allowEventsFor(int nodes) {
+        maxEvents = MAX_EVENTS / MOST_NODES * Math.max(nodes, MOST_NODES);
     }
 
     /** For a run that carries real traffic, and ends at a set time. */
