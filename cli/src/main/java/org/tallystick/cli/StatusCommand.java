@@ -16,7 +16,6 @@ import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.GroupTree;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.NodeStatus;
-import org.tallystick.ledger.wire.Standing;
 import org.tallystick.node.monitor.GroupHealth;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -158,7 +157,7 @@ final class StatusCommand implements Callable<Integer> {
                     address,
                     MaintenanceText.standing(status),
                     conduct,
-                    status.standing() == Standing.CURRENT && status.abstaining() == 0 ? "yes" : "NO",
+                    GroupHealth.votes(status) ? "yes" : "NO",
                     status.longestWaitMillis() / 1000 + " s",
                     status.counters().getOrDefault("rebuild.batches-behind", 0L),
                     peers + "/" + (roster.members().size() - 1),

@@ -200,7 +200,7 @@ public final class Replica {
                 diskShares,
                 quotas,
                 relays,
-                lostGovernance::isShown);
+                partition -> mayJudgeRecords(partition, partitions.governanceHeight()));
 
         pacemaker = new Pacemaker(env, core, peers, timeout, requests::oldestLoggableSince, evidence::onBlamingLeader);
         checkpointSchedule =
@@ -459,6 +459,14 @@ public final class Replica {
         }
     }
 
+    /** False if it knows that the governance log up to this height leaves out decisions, which may have revoked an app. */
+    private boolean mayJudgeRecords(Partition partition, long governanceHeight) {
+        return owedDecisions == null
+                ? !lostGovernance.isShown()
+                : partition.id == Catalog.GOVERNANCE_PARTITION
+                        || governanceHeight >= owedDecisions.heightFromBeforeAbsence();
+    }
+
     private boolean mayProposeTrims() {
         return governanceFetcher == null
                 ? !owesADecision()
@@ -667,7 +675,8 @@ public final class Replica {
                 return false;
             }
             return disk.space().mayPrepare(batch)
-                    && (checkpoint != null || !lostGovernance.isShown())
+                    && (checkpoint != null
+                            || mayJudgeRecords(partition, batch.header().governanceHeight()))
                     && diskShares.mayPrepare(batch)
                     && (leader == env.self() || uncertifiedBytes.admitsBatch(partition, leader, clock.now));
         }

@@ -6,6 +6,7 @@ import static org.tallystick.consensus.MemoryExchange.SECOND;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.MemoryExchange.Node;
@@ -15,19 +16,24 @@ import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Motion;
 import org.tallystick.ledger.governance.MotionVote;
 import org.tallystick.ledger.governance.OpenMotion;
+import org.tallystick.ledger.governance.Revoke;
 import org.tallystick.ledger.governance.SetRetention;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.roster.LeaderSchedule;
 
 /** The power fails everywhere when a decision has been acknowledged, and no disk has its certificate yet. It comes back 40 s later. */
 class UncertifiedDecisionTest {
     private static final int PARTITION = 1;
+    private static final int LASTING = 2;
 
     private final MemoryExchange exchange = new MemoryExchange(1);
 
     UncertifiedDecisionTest() {
         exchange.govern(new CreateTopic("topic", 1, new Retention(25_000, Retention.UNLIMITED), false, 1));
+        exchange.govern(new CreateTopic("lasting", 1));
         node(0).submit(exchange.slice(0, PARTITION, exchange.app(0, "desk"), 0, 0, new byte[1]));
         exchange.runUntil(() -> node(0).height(PARTITION) == 2);
     }
@@ -50,6 +56,58 @@ class UncertifiedDecisionTest {
         assertThat(exchange.happensWithin(10 * SECOND, this::isTrimmed)).isTrue();
     }
 
+    /** The leader of the governance log stays down, so the topic is ready first. */
+    @Test
+    void nothingIsLoggedOfAnAppThatItRevoked() {
+        revokeTheClerk();
+        cutThePower();
+        node(governanceLeader()).isUp = false;
+
+        assertThat(isLoggedWhileOffered("clerk")).isFalse();
+        assertThat(isLoggedWhileOffered("desk")).isTrue();
+    }
+
+    /** The topic's leader was down, and so owes nothing. */
+    @Test
+    void evenUnderALeaderThatKnowsNothingOfIt() {
+        List<JournalRecord> earlier = node(topicLeader()).journal();
+        int leader = topicLeader();
+        node(leader).isUp = false;
+        revokeTheClerk();
+        cutThePower(member -> member != leader);
+        exchange.start(0, leader, earlier);
+        node(governanceLeader()).isUp = false;
+
+        assertThat(isLoggedWhileOffered("clerk")).isFalse();
+        assertThat(isLoggedWhileOffered("desk")).isTrue();
+    }
+
+    private boolean isLoggedWhileOffered(String app) {
+        Submission message = exchange.slice(0, LASTING, exchange.app(0, app), 1, 0, new byte[1]);
+        for (int i = 0; i < 200; i++) {
+            IntStream.range(0, MEMBERS).forEach(member -> node(member).submit(message));
+            exchange.runFor(SECOND / 20);
+        }
+        return IntStream.range(0, MEMBERS).anyMatch(member -> node(member).timesLogged(message) > 0);
+    }
+
+    private int governanceLeader() {
+        return leaderOf(Catalog.GOVERNANCE_PARTITION);
+    }
+
+    private int topicLeader() {
+        return leaderOf(LASTING);
+    }
+
+    private int leaderOf(int partition) {
+        return LeaderSchedule.leader(partition, node(0).replica.viewOf(partition), MEMBERS);
+    }
+
+    private void revokeTheClerk() {
+        var motion = new Motion(0, 0, Retention.UNLIMITED, "", List.of(new Revoke("member-0", "clerk", null)));
+        exchange.govern(OpenMotion.sign(exchange.roster.exchange(), exchange.authorityOf(0), motion));
+    }
+
     private void decide(Retention retention) {
         var motion = new Motion(0, 0, Retention.UNLIMITED, "", List.of(new SetRetention("topic", retention)));
         exchange.govern(OpenMotion.sign(exchange.roster.exchange(), exchange.authorityOf(0), motion));
@@ -60,10 +118,14 @@ class UncertifiedDecisionTest {
     }
 
     private void cutThePower() {
+        cutThePower(_ -> true);
+    }
+
+    private void cutThePower(IntPredicate comesBack) {
         long decidedAt = node(0).height(Catalog.GOVERNANCE_PARTITION);
         IntStream.range(0, MEMBERS).forEach(member -> node(member).isUp = false);
         exchange.runFor(40 * SECOND);
-        for (int member = 0; member < MEMBERS; member++) {
+        for (int member : IntStream.range(0, MEMBERS).filter(comesBack).toArray()) {
             exchange.start(0, member, beforeTheLastCertificate(node(member).journal()));
             assertThat(node(member).height(Catalog.GOVERNANCE_PARTITION)).isEqualTo(decidedAt - 1);
         }

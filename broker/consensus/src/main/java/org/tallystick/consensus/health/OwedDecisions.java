@@ -24,6 +24,11 @@ public final class OwedDecisions {
 
     private long doubtsUntil = Clock.NEVER;
 
+    private long steppedAt = Clock.NEVER;
+
+    /** What it owed when it could first tell, after its start or its last pause. */
+    private long owedWhenBack = Long.MAX_VALUE;
+
     public OwedDecisions(Environment env, Partition governance) {
         this.env = env;
         this.governance = governance;
@@ -35,8 +40,27 @@ public final class OwedDecisions {
         return isLate() || env.now() < doubtsUntil;
     }
 
+    /**
+     * The governance height that new records must be judged under, with no grace: that of all which this node had attested before a
+     * start or a pause. It may have revoked an app long ago. Later debts do not count, or a lying leader of the governance log could
+     * hold up every topic (P8). A node that may have forgotten what it attested counts towards f, and insists on nothing.
+     */
+    public long heightFromBeforeAbsence() {
+        long owed = governance.heightOwed();
+        if (owed == Long.MAX_VALUE) {
+            return 0;
+        }
+        return wasAway() ? owed : Math.min(owed, owedWhenBack);
+    }
+
+    private boolean wasAway() {
+        return env.since(steppedAt) > Math.max(LATE_MICROS, 4 * env.tuning().heartbeatMicros());
+    }
+
     /** Once for each heartbeat. */
     public void step() {
+        owedWhenBack = Math.min(governance.heightOwed(), wasAway() ? Long.MAX_VALUE : owedWhenBack);
+        steppedAt = env.now();
         boolean hasGrown = governance.certifiedHeight() > height;
         height = governance.certifiedHeight();
         if (hasGrown && isLate()) {

@@ -6,7 +6,6 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.tallystick.consensus.core.Epochs;
 import org.tallystick.consensus.core.Partition;
@@ -43,7 +42,9 @@ public final class Requests {
     private final DiskShares diskShares;
     private final RateQuotas quotas;
     private final RelaySender relays;
-    private final BooleanSupplier isGovernanceLost;
+    /** False where this replica knows that it lacks decisions about who may publish. */
+    private final Predicate<Partition> knowsTheRights;
+
     private final RequestMemory memory;
     private final RelayWindows windows;
     private final WaitingSlices waiting;
@@ -67,7 +68,7 @@ public final class Requests {
             DiskShares diskShares,
             RateQuotas quotas,
             RelaySender relays,
-            BooleanSupplier isGovernanceLost) {
+            Predicate<Partition> knowsTheRights) {
         this.env = env;
         this.partitions = partitions;
         this.epochs = epochs;
@@ -78,7 +79,7 @@ public final class Requests {
         this.diskShares = diskShares;
         this.quotas = quotas;
         this.relays = relays;
-        this.isGovernanceLost = isGovernanceLost;
+        this.knowsTheRights = knowsTheRights;
         this.windows = new RelayWindows(env);
         this.waiting = new WaitingSlices(env.seat().size());
         this.memory = new RequestMemory(env.seat());
@@ -113,7 +114,7 @@ public final class Requests {
                                 partition.chain.lastCheckpointMillis());
             }
             refuse(request, Refusal.ID_EXPIRED);
-        } else if (isGovernanceLost.getAsBoolean()) {
+        } else if (!knowsTheRights.test(partition)) {
             refuse(request, Refusal.UNAVAILABLE);
         } else if (isLocal(request) && !disk.space().takesSlicesFor(partition.id)) {
             refuse(request, Refusal.DISK_FULL);

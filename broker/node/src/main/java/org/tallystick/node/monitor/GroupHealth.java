@@ -100,14 +100,19 @@ public record GroupHealth(Group group, List<NodeStatus> answers) {
                 .count();
     }
 
+    /** By its own word. */
+    public static boolean votes(NodeStatus node) {
+        return node.standing() == Standing.CURRENT
+                && node.abstaining() == 0
+                && node.counters().getOrDefault("partitions.on-lost-branch", 0L) == 0;
+    }
+
     public static boolean isDiskFull(NodeStatus node) {
         return node.counters().getOrDefault("disk.refusing", 0L) != 0;
     }
 
     private List<NodeStatus> able() {
-        return answers.stream()
-                .filter(node -> node.standing() == Standing.CURRENT && node.abstaining() == 0 && !isDiskFull(node))
-                .toList();
+        return answers.stream().filter(node -> votes(node) && !isDiskFull(node)).toList();
     }
 
     /** The most nodes that would vote for one leader's batch. Each refuses a batch whose time is far from its own clock. */
