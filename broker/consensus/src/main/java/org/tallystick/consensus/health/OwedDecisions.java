@@ -19,12 +19,17 @@ public final class OwedDecisions {
     private final Partition governance;
     private long height;
 
-    /** When it last owed nothing, or had a new certificate. */
+    /** It holds all that it owed at this time. Mere growth shows nothing, since liars can hand out old decisions one by one. */
     private long settledAt = Clock.NEVER;
+
+    // The next debt to be settled, and when it had no higher one.
+    private long awaitedHeight = Long.MAX_VALUE;
+    private long awaitedAt = Clock.NEVER;
 
     private long doubtsUntil = Clock.NEVER;
 
     private long steppedAt = Clock.NEVER;
+    private long steppedAtMillis;
 
     /** What it owed when it could first tell, after its start or its last pause. */
     private long owedWhenBack = Long.MAX_VALUE;
@@ -37,7 +42,7 @@ public final class OwedDecisions {
 
     /** After a start or a pause it is true at once, since messages are handled before the next step. */
     public boolean isInDoubt() {
-        return isLate() || env.now() < doubtsUntil;
+        return isLate() || wasSuspended() || env.now() < doubtsUntil;
     }
 
     /**
@@ -54,22 +59,33 @@ public final class OwedDecisions {
     }
 
     private boolean wasAway() {
-        return env.since(steppedAt) > Math.max(LATE_MICROS, 4 * env.tuning().heartbeatMicros());
+        return env.since(steppedAt) > Math.max(LATE_MICROS, 4 * env.tuning().heartbeatMicros()) || wasSuspended();
+    }
+
+    /** Only the wall clock shows it, so the grace of a decision from just before has yet to run. */
+    private boolean wasSuspended() {
+        return steppedAt != Clock.NEVER
+                && env.wallMillis() - steppedAtMillis > (env.since(steppedAt) + LATE_MICROS) / 1000;
     }
 
     /** Once for each heartbeat. */
     public void step() {
-        owedWhenBack = Math.min(governance.heightOwed(), wasAway() ? Long.MAX_VALUE : owedWhenBack);
-        steppedAt = env.now();
+        long owed = governance.heightOwed();
         boolean hasGrown = governance.certifiedHeight() > height;
         height = governance.certifiedHeight();
-        if (hasGrown && isLate()) {
+        if (wasSuspended() || (hasGrown && isLate())) {
             // Voters insist on what they have learned only after a grace.
             doubtsUntil = env.now() + PublishRights.GRACE_MICROS;
         }
-        if (hasGrown || governance.heightOwed() <= height) {
-            settledAt = env.now();
+        awaitedHeight = Math.min(awaitedHeight, owed);
+        if (height >= awaitedHeight) {
+            settledAt = height >= owed ? env.now() : awaitedAt;
+            awaitedHeight = owed;
+            awaitedAt = env.now();
         }
+        owedWhenBack = wasAway() ? owed : Math.min(owed, owedWhenBack);
+        steppedAt = env.now();
+        steppedAtMillis = env.wallMillis();
     }
 
     private boolean isLate() {
