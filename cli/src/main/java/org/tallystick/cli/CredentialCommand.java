@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.config.ClientProfile;
+import org.tallystick.config.ConfigException;
 import org.tallystick.config.IssuedCredentials;
 import org.tallystick.config.KeyFile;
 import org.tallystick.config.Passphrase;
@@ -157,10 +158,16 @@ final class CredentialCommand {
                 key == null ? null : new VerifyingKey(HexFormat.of().parseHex(key));
         var issued = new IssuedCredentials(proposal.governance().authorityFile());
         proposal.propose((catalog, member) -> {
-            if (issued.of(catalog.roster().exchange(), member).stream()
-                    .noneMatch(entry -> entry.app().equals(app) && (chosen == null || chosen.equals(entry.key())))) {
-                System.err.println("Warning: " + issued.file()
-                        + " records no such credential. If that is a slip, the one that you meant is still valid.");
+            try {
+                if (issued.of(catalog.roster().exchange(), member).stream()
+                        .noneMatch(
+                                entry -> entry.app().equals(app) && (chosen == null || chosen.equals(entry.key())))) {
+                    System.err.println("Warning: " + issued.file()
+                            + " records no such credential. If that is a slip, the one that you meant is still valid.");
+                }
+            } catch (ConfigException e) {
+                // A revocation is urgent, and does not rest on the record.
+                System.err.println("Warning: " + e.getMessage());
             }
             return List.of(new Revoke(member, app, chosen));
         });

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +11,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Receipt;
+import org.tallystick.config.AtomicFile;
 import org.tallystick.config.CharterFile;
 import org.tallystick.config.ConfigException;
 import org.tallystick.config.RosterFile;
@@ -226,8 +226,7 @@ final class RecoverSignCommand implements Callable<Integer> {
                             + plan.number() + ". To change the plan, all members report again with a higher number.");
         }
         if (!earlier.contains(line)) {
-            Files.writeString(
-                    signed, line + "\n", StandardOpenOption.CREATE, StandardOpenOption.APPEND, StandardOpenOption.SYNC);
+            AtomicFile.appendLine(signed, line);
         }
     }
 }

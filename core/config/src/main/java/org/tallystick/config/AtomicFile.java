@@ -1,11 +1,17 @@
 package org.tallystick.config;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 
 /** Writes a file so that a power cut leaves the old one or the new, and never a part. */
@@ -15,21 +21,69 @@ public final class AtomicFile {
 
     private AtomicFile() {}
 
+    /**
+     * A file that exists is replaced where it really lies, and keeps its owner. Otherwise a key behind a link would stay as it was, and
+     * one that root has rewritten would be closed to its node.
+     */
     public static void write(Path file, byte[] content, String permissions) throws IOException {
-        Path folder = Files.createDirectories(JsonFile.folderOf(file));
+        boolean exists = Files.exists(file);
+        Path target = exists ? file.toRealPath() : file;
+        Path folder = Files.createDirectories(JsonFile.folderOf(target));
         boolean isPosix = folder.getFileSystem().supportedFileAttributeViews().contains("posix");
         // A temporary file starts out readable by its owner alone.
-        Path draft = Files.write(Files.createTempFile(folder, ".draft", null), content);
-        try (var channel = FileChannel.open(draft, StandardOpenOption.WRITE)) {
-            channel.force(true);
+        Path draft = Files.createTempFile(folder, ".draft", null);
+        try {
+            Files.write(draft, content);
+            try (var channel = FileChannel.open(draft, StandardOpenOption.WRITE)) {
+                if (isPosix) {
+                    Files.setPosixFilePermissions(draft, PosixFilePermissions.fromString(permissions));
+                }
+                if (isPosix && exists) {
+                    copyOwner(target, draft);
+                }
+                channel.force(true);
+            }
+            Files.move(draft, target, StandardCopyOption.ATOMIC_MOVE);
+        } finally {
+            Files.deleteIfExists(draft);
         }
-        if (isPosix) {
-            Files.setPosixFilePermissions(draft, PosixFilePermissions.fromString(permissions));
-        }
-        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
         if (isPosix) {
             try (var channel = FileChannel.open(folder, StandardOpenOption.READ)) {
                 channel.force(true);
+            }
+        }
+    }
+
+    private static void copyOwner(Path from, Path to) throws IOException {
+        PosixFileAttributes old = Files.readAttributes(from, PosixFileAttributes.class);
+        var view = Files.getFileAttributeView(to, PosixFileAttributeView.class, LinkOption.NOFOLLOW_LINKS);
+        try {
+            view.setOwner(old.owner());
+            view.setGroup(old.group());
+        } catch (FileSystemException e) {
+            // Only root may give a file away, and only root can have read another's secret. Any other file is open to
+            // all.
+        }
+    }
+
+    /** A write that fails is taken back. Half a line that a power cut has left is ended first, so that it spoils no other. */
+    public static synchronized void appendLine(Path file, String line) throws IOException {
+        try (var channel =
+                FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+            // Closing the channel releases it.
+            channel.lock();
+            long size = channel.size();
+            var last = ByteBuffer.allocate(1);
+            boolean isEnded = size == 0 || (channel.read(last, size - 1) == 1 && last.get(0) == '\n');
+            var bytes = ByteBuffer.wrap(((isEnded ? "" : "\n") + line + "\n").getBytes(StandardCharsets.UTF_8));
+            try {
+                while (bytes.hasRemaining()) {
+                    channel.write(bytes, size + bytes.position());
+                }
+                channel.force(true);
+            } catch (IOException e) {
+                channel.truncate(size);
+                throw e;
             }
         }
     }

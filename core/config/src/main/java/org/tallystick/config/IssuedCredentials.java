@@ -3,7 +3,6 @@ package org.tallystick.config;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.util.HexFormat;
@@ -49,8 +48,7 @@ public final class IssuedCredentials {
                 app.keys().signing().toString(),
                 roster.members().get(app.member()).authority().toString());
         try {
-            Files.writeString(
-                    file, line + "\n", StandardOpenOption.CREATE, StandardOpenOption.APPEND, StandardOpenOption.DSYNC);
+            AtomicFile.appendLine(file, line);
         } catch (IOException e) {
             throw new ConfigException("Nothing was issued, because it cannot be recorded in " + file + ": " + e, e);
         }

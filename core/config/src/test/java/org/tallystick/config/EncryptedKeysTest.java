@@ -2,6 +2,7 @@ package org.tallystick.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -35,6 +36,32 @@ class EncryptedKeysTest {
                 .isInstanceOf(ConfigException.class)
                 .hasMessageContaining("does not open with this passphrase")
                 .hasMessageNotContaining("battery");
+    }
+
+    /** NEW-OPERATOR-21. */
+    @Test
+    void aKeyBehindALinkIsEncryptedWhereItLies(@TempDir Path folder) throws IOException {
+        Path real = folder.resolve("vault/authority.key");
+        KeyFile.writeAuthority(real, keys.signing());
+        Path link = Files.createSymbolicLink(folder.resolve("authority.key"), real);
+
+        KeyFile.protect(link, () -> PASSPHRASE);
+
+        assertThat(link).isSymbolicLink();
+        assertThat(Files.readString(real))
+                .doesNotContain(HexFormat.of().formatHex(keys.signing().seed()));
+    }
+
+    @Test
+    void aKeyThatRootEncryptsKeepsItsOwner(@TempDir Path folder) throws IOException {
+        assumeTrue(Files.getAttribute(folder, "unix:uid").equals(0), "only root can give a file away");
+        Path file = folder.resolve("node.key");
+        KeyFile.write(file, keys);
+        Files.setAttribute(file, "unix:uid", 4321);
+
+        KeyFile.protect(file, () -> PASSPHRASE);
+
+        assertThat(Files.getAttribute(file, "unix:uid")).isEqualTo(4321);
     }
 
     @Test

@@ -70,6 +70,16 @@ class DocumentsTest {
     }
 
     @Test
+    void theGuideGivesTheDataFoldersVersion() throws IOException {
+        String stamp = Files.readString(
+                Path.of("../../broker/storage/src/main/java/org/tallystick/storage/journal/FolderStamp.java"));
+        String version = stamp.replaceFirst("(?s).* VERSION = (\\d+);.*", "$1");
+
+        assertThat(Files.readString(Path.of("../../docs/guides/deploy.md")))
+                .contains("| The data folder | " + version + " |");
+    }
+
+    @Test
     void missingFilesHeadingsAndIndexLinesAreFound(@TempDir Path root) throws IOException {
         Files.createDirectory(root.resolve("notes"));
         Files.writeString(root.resolve("notes/listed.md"), "# 1. The `log`, again\n## Why\n## Why\n```\n# Code\n```\n");

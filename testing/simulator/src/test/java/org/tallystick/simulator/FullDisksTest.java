@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.tallystick.consensus.env.DiskSpace;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.governance.Change;
 import org.tallystick.ledger.governance.DeleteTopic;
 import org.tallystick.ledger.governance.SetRetention;
@@ -42,6 +44,56 @@ class FullDisksTest extends SevenMemberStory {
         exchange.enact(EAST_BANK, List.of(change), () -> enacted.add(change));
 
         runWatchingDisks(() -> !enacted.isEmpty() && waiting.isAcknowledged());
+    }
+
+    /** NEW-DISKS-40. The topic stays in use, so each checkpoint that trims it follows records which the node refuses. */
+    @Test
+    void aNodeThatIsFullAloneFreesWhatHasExpired() {
+        publishUntilItHasRoom(fillOneDisk(), 20);
+    }
+
+    @Test
+    void oneThatIsFarBehindDoesSoOnceAllThatItHoldsHasExpired() {
+        publishUntilItHasRoom(leaveBehind(fillOneDisk()), 45);
+    }
+
+    @Test
+    @KnownBug("NEW-DISKS-41")
+    void orOnceMostOfItHas() {
+        publishUntilItHasRoom(leaveBehind(fillOneDisk()), 20);
+    }
+
+    private Topic leaveBehind(Topic topic) {
+        desk.publish(topic, 0, "missed", 400_000);
+        exchange.runUntilAppsAreDone();
+        return topic;
+    }
+
+    /** Most of what the node holds expires 5 s from the end of this, and the last message after 30 s. */
+    private Topic fillOneDisk() {
+        Topic bulk = topicOf("bulk", 1, new Retention(30_000, Retention.UNLIMITED));
+        for (int i = 0; i < 70; i++) {
+            desk.publish(bulk, 0, "bulk " + i, 8_000);
+            exchange.runFor(SECOND / 50);
+        }
+        exchange.runUntilAppsAreDone();
+        exchange.runFor(25 * SECOND);
+        desk.publish(bulk, 0, "last", 10);
+        exchange.runUntilAppsAreDone();
+        exchange.runUntilCaughtUp(exchange.machines());
+        assertThat(exchange.machines()).allMatch(FullDisksTest::isFull);
+        member(INSURER).setDiskSpace(DiskSpace.EXHAUSTED);
+        return bulk;
+    }
+
+    private void publishUntilItHasRoom(Topic topic, int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            desk.publish(topic, 0, "tick " + second, 10);
+            exchange.runFor(SECOND);
+        }
+        assertThat(isFull(member(INSURER))).as("the node is full").isFalse();
+        member(INSURER).setDiskSpace(DiskSpace.ENOUGH);
+        exchange.runUntilCaughtUp(exchange.machines());
     }
 
     /** Does what a node's own watch on its free space would. */

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.core.Core;
 import org.tallystick.consensus.core.Partition;
 import org.tallystick.consensus.core.Slot;
@@ -24,7 +25,10 @@ import org.tallystick.consensus.message.HistoryQuery.Purpose;
 import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.Proposal;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.wire.Standing;
 
 /** Fetches the certified batches that peers say they have. A false claim wastes only the liar's own turn. */
@@ -136,9 +140,10 @@ public final class CatchUp {
             if (partition != null && range.last().height() > partition.certifiedHeight() && !disk.isBehind()) {
 
                 long heightBefore = partition.certifiedHeight();
-                if (!disk.space().mayStore(range.batches())) {
-                    lacksRoom = true;
-                } else if (core.onRange(partition, range, starts.get(partition.id))) {
+                LogStart start = starts.get(partition.id);
+                boolean hasRoom = disk.space().mayStore(range.batches());
+                lacksRoom |= !hasRoom;
+                if ((hasRoom || makesRoom(partition, range, start)) && core.onRange(partition, range, start)) {
                     helped = true;
                     if (isAwaited) {
                         stripes.onSupplied(peer, partition, range, env.since(source.askedAt));
@@ -168,6 +173,23 @@ public final class CatchUp {
                 fetch();
             }
         }
+    }
+
+    /**
+     * Even a full disk takes a range that frees twice its size, by a checkpoint in it or by a jump to the peer's trim point. It could
+     * never trim otherwise, since the checkpoints follow records that it refuses.
+     */
+    private static boolean makesRoom(Partition partition, CertifiedRange range, @Nullable LogStart start) {
+        long freed = start != null
+                        && start.snapshot().height() > partition.certifiedHeight()
+                        && start.isFollowedBy(range.first())
+                ? partition.chain.bytesFreedBy(start.snapshot())
+                : 0;
+        for (Batch batch : range.batches()) {
+            Checkpoint checkpoint = batch.checkpoint();
+            freed = checkpoint == null ? freed : Math.max(freed, partition.chain.bytesFreedBy(checkpoint.start()));
+        }
+        return freed >= 2L * range.sizeBytes();
     }
 
     /** A reply that comes late shows that the later ones are queued and not lost. Asking again would only put copies in their way (P7). */

@@ -149,6 +149,11 @@ public final class LogSummary implements Encodable {
         retained.addTo(bytesByMember, sign);
     }
 
+    /** The size of the batches of records that a move of the trim point to there would drop. */
+    public long bytesFreedBy(Snapshot trimPoint) {
+        return Math.min(totalBytes, trimPoint.totalBytes()) - start().totalBytes();
+    }
+
     /** The tree over the chain hashes so far. */
     public Accumulator history() {
         return history.copy();

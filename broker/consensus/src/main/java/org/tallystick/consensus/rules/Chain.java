@@ -16,6 +16,7 @@ import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.RowRemoval;
+import org.tallystick.ledger.log.Snapshot;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LogStart;
 
@@ -65,6 +66,10 @@ public final class Chain {
         dueButForTrimsAtMillis = Math.min(
                 fullest().markDueAtMillis(retention), summary.lastRemoval().dueAtMillis(sequences.firstExpiryMillis()));
         checkpointDueAtMillis = Math.min(dueButForTrimsAtMillis, fullest().checkpointDueAtMillis(retention));
+    }
+
+    public long bytesFreedBy(Snapshot trimPoint) {
+        return summary.bytesFreedBy(trimPoint);
     }
 
     private LogSummary fullest() {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -98,6 +99,22 @@ class GovernanceCommandsTest {
         }
         assertThat(tally("credential list" + as("south-port")).succeeded().out())
                 .containsPattern("kiosk +revoked +20");
+    }
+
+    /** NEW-OPERATOR-20. A power cut has left half a line in the office's record. */
+    @Test
+    void aDamagedRecordOfCredentialsHoldsUpNoRevocationAndSpoilsNoLaterLine() throws IOException {
+        Path office = Files.createDirectory(folder.resolve("office"));
+        String key = as("north-port").strip().split(" ", -1)[1];
+        Files.copy(folder.resolve(key), office.resolve("authority.key"), StandardCopyOption.COPY_ATTRIBUTES);
+        Path record = Files.writeString(office.resolve("issued-credentials.txt"), "2027-01-");
+        String authority = " --authority office/authority.key";
+
+        tally("credential issue thief" + authority + ROSTER).succeeded();
+
+        assertThat(tally("credential revoke thief" + authority).succeeded().out())
+                .contains("enacted");
+        assertThat(Files.readAllLines(record)).hasSize(2).startsWith("2027-01-");
     }
 
     @Test
