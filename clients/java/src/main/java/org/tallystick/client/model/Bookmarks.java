@@ -57,7 +57,7 @@ public record Bookmarks(Map<TopicPartition, Bookmark> byPartition, long nativeSa
             return new Bookmark(position.nextOffset(), position.batch(), position.view(), 0, note);
         }
 
-        /** @param offset no message below it is wanted. Kafka's consumers start there */
+        /** @param offset where that time lies now. Kafka's consumers start there */
         public static Bookmark atTime(long timeMillis, long offset) {
             return new Bookmark(offset, null, 0, Math.max(0, timeMillis), "");
         }

@@ -11,7 +11,7 @@ public sealed interface Start permits Start.Offset, Start.Time, Start.Landmark, 
         }
     }
 
-    /** @param fromOffset nothing below it is wanted either, so it is no gap if that has expired */
+    /** @param fromOffset where that time lay earlier. Unless the group has been recovered, it is no gap if what lies below has expired */
     record Time(long timeMillis, long fromOffset) implements Start {
         public Time(long timeMillis) {
             this(timeMillis, 0);

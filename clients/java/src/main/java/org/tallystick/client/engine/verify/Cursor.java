@@ -68,6 +68,9 @@ public final class Cursor {
 
     private long fromTimeMillis;
 
+    /** Where that time lay when it was saved, until a message is delivered. It pins no history, so it only narrows a gap. */
+    private long gapFromOffset;
+
     /** The number of the group's latest recovery, as far as the certificates that it has verified show. */
     private long lastRecovery;
 
@@ -91,7 +94,7 @@ public final class Cursor {
             nextOffset = offset.offset();
         } else if (start instanceof Start.Time time) {
             fromTimeMillis = time.timeMillis();
-            nextOffset = time.fromOffset();
+            gapFromOffset = time.fromOffset();
         }
         if (!needsLandmark() && height < 0 && nextOffset == 0 && fromTimeMillis == 0) {
             pin(trusted.genesis(partition), 0);
@@ -388,6 +391,7 @@ public final class Cursor {
                         nextOffset,
                         marked(source),
                         batchHeight -> earliestViewOf(certifiedInView, batchHeight));
+        gapFromOffset = wanted == null ? gapFromOffset : 0;
         pin(batches.get(batches.size() - 1).head(), certifiedInView);
         return wanted;
     }
@@ -417,8 +421,9 @@ public final class Cursor {
         if (head == null && start instanceof Position position && contradicts(trim, position.batch())) {
             throw contradicted(position, checkpointView);
         }
-        boolean missesSome = !wantsNothingUpTo(trim);
-        long fromOffset = nextOffset;
+        // After a loss, later messages may have taken the offsets below the saved one.
+        long fromOffset = recovery == 0 ? Math.max(nextOffset, gapFromOffset) : nextOffset;
+        boolean missesSome = !wantsNothingUpTo(trim) && trim.nextOffset() > fromOffset;
         Position left = head != null ? positionAfter(head) : origin;
         if (left != null
                 && left.batch().height() > 0
