@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -60,8 +61,11 @@ public final class Register implements AutoCloseable {
     /** The version whose write the publisher will name as the one before its own, if that is known. */
     private volatile @Nullable Version followed;
 
-    /** The publisher's last {@link #replace}. Any other write since would fence it. */
+    /** The publisher's last {@link #replace}, unless it has counted since. Any other write would fence it. */
     private volatile @Nullable Version written;
+
+    /** Counts under way. After a loss, one can make the publisher follow another's write of the same number. */
+    private final AtomicInteger counting = new AtomicInteger();
 
     Register(TallyClient client, String member, String app, String name, boolean isBrief) {
         this.client = client;
@@ -242,12 +246,17 @@ public final class Register implements AutoCloseable {
 
     /** The cheapest way to see whether there is a later version. */
     public CompletableFuture<Long> countWrites() {
-        return partition()
-                .thenCompose(partition -> publisher().nextSequence(partition))
-                .thenApply(writes -> {
-                    followed = null;
-                    return writes;
-                });
+        return partition().thenCompose(this::countWritesIn);
+    }
+
+    private CompletableFuture<Long> countWritesIn(TopicPartition partition) {
+        Publisher counter = publisher();
+        counting.incrementAndGet();
+        return counter.nextSequence(partition).whenComplete((writes, error) -> {
+            followed = null;
+            written = null;
+            counting.decrementAndGet();
+        });
     }
 
     /**
@@ -258,7 +267,7 @@ public final class Register implements AutoCloseable {
         // Without the mark, another writer's message with the same value would pass for this one.
         var marked = new Content(
                 key, value.clone(), List.of(Header.of("write", UUID.randomUUID().toString())), null);
-        boolean isFollowed = expected.equals(followed) || expected.equals(written);
+        boolean isFollowed = counting.get() == 0 && (expected.equals(followed) || expected.equals(written));
         return (isFollowed ? partition() : requireNotLost(expected).thenCompose(any -> partition()))
                 .thenCompose(partition ->
                         publisher().send(new OutgoingMessage(topic, partition.partition(), expected.writes(), marked)))

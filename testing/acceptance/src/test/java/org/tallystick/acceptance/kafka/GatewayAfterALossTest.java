@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.acceptance.cli.TallyProcess;
+import org.tallystick.client.Register;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Message;
@@ -159,6 +160,30 @@ class GatewayAfterALossTest {
                                 .collect(joining(" ")))
                         .containsExactly("kept new newer", "kept next", "kept lost", "kept new");
             }
+        }
+    }
+
+    /** As a gateway does with its claim and its offsets, the writer counts before it replaces. The other has made up for the lost write. */
+    @Test
+    void aRegistersLostVersionReplacesNothingThoughTheCountIsRight() throws Exception {
+        try (var gatewayRig = new GatewayRig(folder);
+                var client = TallyClient.connect(
+                        gatewayRig.newProfile(0, "app"),
+                        ClientOptions.DEFAULT.withRequestTimeout(GatewayRig.PATIENCE));
+                Register older = client.register("balance");
+                Register younger = client.register("balance")) {
+            Register.Version kept =
+                    older.replace(older.latest().join(), new byte[] {100}).join();
+            backUp(gatewayRig);
+            Register.Version lost =
+                    younger.replace(younger.latest().join(), new byte[] {110}).join();
+            restoreAndRecover(gatewayRig);
+            older.replace(kept, new byte[] {50}).join();
+
+            assertThat(younger.countWrites().join()).isEqualTo(lost.writes());
+
+            assertThatThrownBy(younger.replace(lost, new byte[] {120})::join).hasMessageContaining("has lost");
+            assertThat(older.read().join().orElseThrow()).containsExactly(50);
         }
     }
 
