@@ -1,15 +1,26 @@
 # NEW-PROGRESS-17: after an outage that outlasted its ID, a message in an idle partition waited 100 s
 
-It is not settled. It was seen once, and has no test. Nothing was lost or doubled.
+Nothing was lost or doubled.
 
-**How it showed.** The third check of the promises found it, on real processes: scenario `expiry`, seed 35849, on 006dbc91. The seed fixes the faults, and not their timing. Two members lied, and all nodes lost proposals for 12 s while every clock ran 600 s on.
-A publisher whose IDs last five minutes then had slices under an expired ID in five idle partitions. Four were acknowledged under the new ID 33 to 42 s after the outage, and the fifth after 100 s. Busy partitions took 9 s.
-Another 101 of its messages, to other partitions, were all acknowledged 37 s after the outage, as if the stuck slices had filled its window.
+**How it showed.** The third check of the promises found it, on real processes: scenario `expiry`, seed 35849, on 006dbc91. Two members lied, and all nodes lost proposals for 12 s while every clock ran 600 s on.
+A publisher whose IDs last five minutes then had slices under an expired ID in five idle partitions. Four were acknowledged under the new ID 33 to 42 s after the outage, and the fifth after 100 s.
+The check allows 60 s, though promise 8 states no time. The same story in the simulator gave like waits: about 30 s in most partitions, and 112 s where liars led next.
 
-The check allows 60 s, though promise 8 states no time. The longest waits of two earlier checks in this scenario were 37 s and 18 s.
+**Cause.** The publisher sends such a message again only with proof that it is absent, and that takes a checkpoint. A leader had 20 s for one that it inherited, and the back-off of the partition's timer multiplied all of that.
+So each leader that failed during the outage added 20 s to the wait for every later one, where it adds 1 s for a slice. An honest leader whose proposal was lost used that time up, and so did a liar.
 
-**Likely cause, not proven.** The publisher sends such a message again only with proof that it is absent, and that takes a checkpoint. A leader gets 20 s for one that it inherits (`CheckpointSchedule`), and longer after an outage has made the timers back off.
-One liar, at least, was no longer shunned for part of that time, so it may have sat on the partition for 40 to 60 s. The last acknowledgement followed four view changes, which fits.
-`CheckpointSchedule` had just been changed for [NEW-CORE-32](bug-new-core-32.md) and [NEW-CORE-33](bug-new-core-33.md), but nothing points to those changes.
+**Fix.** Of a checkpoint's margin only the 3 s back off in which a new leader puts records first. The rest is for clocks, which an outage sets no further apart. The timeout that follows still backs off, so there is no ceiling.
+And a checkpoint that has been wanted for a minute gets 10 s from every leader. The 20 s are for a chain that was dated ahead, and this one's tip is a minute old.
 
-**What is left to try.** Script it: an idle partition whose next two leaders withhold the checkpoint, after an outage that has backed its timer off. Then see whether the back-off need apply to that wait.
+| Longest wait of seven idle partitions, simulated | Before | After |
+|---|---|---|
+| Outage of 12 s | 33 s | 18 s |
+| The same, with two leaders in a row that withhold the checkpoint | 112 s | 69 s |
+| Outage of 60 s | 143 s | 36 s |
+| Outage of 300 s | 223 s | 55 s |
+
+Each liar still gets its 10 s and the backed-off timers, so two in a row can take over a minute.
+
+**Test.** `OutageLongerThanAnIdTest#timersThatHaveBackedOffDoNotPutTheProofOffForMinutes`, which fails without the fix.
+
+**Cost.** During an outage, a partition that owes a checkpoint changes its leader more often.

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.client.model.ClientException;
@@ -91,6 +93,36 @@ class OutageLongerThanAnIdTest extends SevenMemberStory {
 
         assertThat(exchange.reaches(sender::isDone, MINUTE)).isTrue();
         assertThat(readAt(CUSTOMS)).containsExactly("hold container 4711", "release the others");
+    }
+
+    /** Every clock runs ten minutes on while proposals are lost. The timers back off, and each partition then needs a checkpoint. */
+    @ParameterizedTest
+    @CsvSource({"12, true", "60, false"})
+    void timersThatHaveBackedOffDoNotPutTheProofOffForMinutes(int outageSeconds, boolean isWithheld) {
+        Topic idle = topicOf("idle", 7);
+        if (isWithheld) {
+            liar(SOUTH_PORT, Lie.CHECKPOINT_WITHHELD);
+        }
+        var sender = new TestPublisher(
+                exchange,
+                exchange.newApp(EAST_BANK, "teller"),
+                PublisherOptions.DEFAULT.withIdLife(Duration.ofMinutes(5)));
+        sender.process.clock().setDateError(0);
+        IntStream.range(0, 7).forEach(index -> sender.send(idle, index, "before " + index));
+        exchange.runFor(20 * SECOND);
+        Runnable mend = exchange.network().block((_, _, message) -> message instanceof Proposal);
+        IntStream.range(0, 7).forEach(index -> sender.send(idle, index, "during " + index));
+        for (int step = 1; step <= 120; step++) {
+            long aheadMillis = step * (600 - outageSeconds) * 1000L / 120;
+            exchange.machines().forEach(machine -> machine.clock().setDateError(aheadMillis));
+            sender.process.clock().setDateError(aheadMillis);
+            exchange.runFor(outageSeconds * SECOND / 120);
+        }
+
+        mend.run();
+
+        assertThat(exchange.reaches(sender::isDone, MINUTE)).isTrue();
+        assertThat(sender.receipts).hasSize(14);
     }
 
     /** The proof counts only beside the governance log, which the client reads from group 0. */

@@ -190,7 +190,13 @@ public final class CheckpointSchedule {
         if (times.checkpointDueSince == Clock.NEVER) {
             return -1;
         }
-        return timeout.waited(partition, times.checkpointDueSince) - times.backOff(marginMicros(partition));
+        // Only the leader's quiet time backs off, as the timeout that follows does. The rest is for clocks, which no
+        // outage sets further apart.
+        long marginMicros = marginMicros(partition);
+        long quietMicros = Math.min(marginMicros, QUIET_MICROS);
+        return timeout.waited(partition, times.checkpointDueSince)
+                - times.backOff(quietMicros)
+                - (marginMicros - quietMicros);
     }
 
     private long marginMicros(Partition partition) {
@@ -206,7 +212,9 @@ public final class CheckpointSchedule {
         // No clock says when it is due. Until it is made, retired keys count for something, or a topic or a
         // partition cannot be used.
         PartitionTimes times = timeout.timesOf(partition);
-        long mostMicros = times.checkpointDueSince <= times.leaderSince ? INHERITED_MICROS : Timings.CHECKPOINT_MICROS;
+        // One that is long wanted follows a tip which every honest clock has passed.
+        boolean mayAwaitItsClock = !isLongWanted && times.checkpointDueSince <= times.leaderSince;
+        long mostMicros = mayAwaitItsClock ? INHERITED_MICROS : Timings.CHECKPOINT_MICROS;
         return pacemaker.leavesAtOnce(partition) ? 0 : Math.min(marginMicros, mostMicros);
     }
 }
