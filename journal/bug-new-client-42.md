@@ -1,18 +1,18 @@
 # NEW-CLIENT-42: a denied message can be logged once a recovery has lost its rival
 
-It is open.
+It is open for a message that lost a race, and no fix is possible for that. The form in which the publisher knew its number to be taken is fixed: see [NEW-CLIENT-50](bug-new-client-50.md).
 
-**How it shows.** A developer found it with random runs of several processes of one ID against scripted members. A message fails with `SEQUENCE_CONFLICT` or `FENCED`, on a true proof that another slice has its place.
-A recovery then loses that slice, and a member that has kept the denied one has it logged. An app that has meanwhile sent the message under another ID has it twice.
+**How it shows.** A developer found it with random runs of several processes of one ID against scripted members. A process signs a slice for a number that it takes to be free. The message fails with `SEQUENCE_CONFLICT` or `FENCED`, on a true proof that another slice has its place.
+A recovery then loses that slice, and a member that has kept the denied one, or a lock on it, has it logged. An app that has meanwhile sent the message under another ID has it twice.
 Some 19,000 such runs without a recovery, a third of them with trimming, found no wrong answer.
 
 **Cause.** A signed slice is valid for as long as its ID is, and the recovery takes the log back to a state that it continues. Lost messages [can be logged again](../docs/guides/recovery.md) for the same reason.
 
-**What was weighed.** The library alone cannot help, since it answered before the loss. A slice could name the last recovery that its publisher knows of, and the log could refuse one that names another.
-Every publisher would then have to learn of a recovery from f + 1 members, and sign all that it has out again. Inherited batches would need an exception. That changes the slice's format and the rules of ordering, and was not built.
+**Why no fix is possible.** Let a quorum prepare the slice, and one member keep the lock. Take two histories. In one the batch is certified and acknowledged. In the other the view changes, the rival is certified, and the slice is denied.
+All other members then lose their disks, and that member reports the lock. The reports are the same in both. A plan must keep the batch in the first, since it keeps all that an honest reporter holds. So it keeps it in the second.
+Nobody sends the slice again, so no rule for admitting slices can help. To have each slice name the last recovery would shut out only the member that kept the slice and no lock. It changes the format of every slice and receipt, and was not built.
 
-**Test.** `DenialBeforeALossTest#andIfItLosesThat`, which is marked as a known bug. The other method is its control.
+**Tests.** `DenialBeforeALossTest#andOneThatLostARace` and `LostTopicTest#aReportedLockCannotBringBackASliceThatWasDenied`, which are marked as known bugs. The second is the history above.
 
-**In the simulator.** Seed 12200412 with `--groups 2 --losses --expiring-ids --registers` broke `P6_NO_FALSE_FAILURE` on 08957ef8, and is very likely this bug. The trace shows a batch with the message, locked before a recovery that gave it up.
+**In the simulator.** Seed 12200412 with `--groups 2 --losses --expiring-ids --registers` broke `P6_NO_FALSE_FAILURE` on 08957ef8, and is very likely the form with a lock. The trace shows a batch with the message, locked before a recovery that gave it up.
 The new log grew to height 21. A later recovery lost that log and went back to the first branch, and the batch was then certified. The trace does not show the denial. By elimination it was a conflict or a fencing in the log that was lost.
-No slice was sent again there, so naming the recovery in a slice would not cure that form: a plan that brings a branch back undoes every answer that was given on the other.

@@ -30,6 +30,7 @@ import org.tallystick.consensus.message.RecoveryBases;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.recovery.NodeReport;
 import org.tallystick.consensus.recovery.RecoveryPlanner;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.CreateTopic;
@@ -196,6 +197,23 @@ class LostTopicTest {
             assertThatThrownBy(() -> Receipt.verified(passedOff.encode(), group.roster))
                     .hasMessage("the partition is not in the topic");
         }
+    }
+
+    /** Another slice takes the locked one's number, which proves a conflict to its publisher. Nobody sends it again after the loss. */
+    @Test
+    @KnownBug("NEW-CLIENT-42")
+    void aReportedLockCannotBringBackASliceThatWasDenied() throws InvalidProofException {
+        LockChain lock = abandonedCreation();
+        witness().submit(group.firstSlices(0, LOG, IntStream.of(1), new CreateTopic("rival", 2).encode()));
+        group.runFor(30 * SECOND);
+        if (catalog().topic("rival").isEmpty()) {
+            throw new IllegalStateException("the rival was not logged");
+        }
+
+        recover(planWithOnly(lock), List.of(), lock);
+        group.runFor(30 * SECOND);
+
+        assertThat(catalog().topic("early")).isEmpty();
     }
 
     /** The liar shows the lost topic's slice to every member, from before the kept lock is certified until long after. */

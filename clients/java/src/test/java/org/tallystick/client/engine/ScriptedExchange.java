@@ -227,6 +227,8 @@ public final class ScriptedExchange {
         boolean follows = last == null
                 ? header.firstSequence() == 0
                 : header.firstSequence() == last.nextSequence() && header.session() >= last.session();
+        follows &= header.previousSession() == SliceHeader.ANY_SESSION
+                || (last != null && header.previousSession() == last.session());
         if (follows && isOrdering) {
             int topics = log.catalog.topics().size();
             var slices = new ArrayList<>(cuttingIn);

@@ -24,6 +24,9 @@ public record SliceHeader(
     /** For a first slice, and for one whose number the application has chosen without knowing what comes before it. */
     public static final long ANY_SESSION = 0;
 
+    /** For a slice that must never be logged. Sessions never fall, so none below this one can follow it. */
+    public static final long NO_SESSION = (1L << 62) - 1;
+
     public SliceHeader(
             PublisherId publisher, int partition, long session, long firstSequence, int count, Digest recordsRoot) {
         this(publisher, partition, session, ANY_SESSION, firstSequence, count, recordsRoot);

@@ -2,6 +2,7 @@ package org.tallystick.client.engine.verify;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
@@ -51,6 +52,7 @@ import org.tallystick.ledger.wire.ToClient;
  * onGapAfterRecovery     in a slice -> failed, once a quorum says that the numbers before it are lost
  * giveUp, onForbidden    in a slice -> failed, though it may yet be logged
  * onLatest               learns the log's next number; in a slice -> failed, if that shows the same loss
+ *                        (after either, a resend -> queued, unless a later session has the ID)
  * </pre>
  */
 public final class Sequencer<M extends OutgoingRecord> {
@@ -115,7 +117,7 @@ public final class Sequencer<M extends OutgoingRecord> {
     /** Slices that would extend the log, in order. */
     private final Deque<InFlightSlice<M>> pipeline = new ArrayDeque<>(1);
 
-    /** Slices under numbers that the log has passed. They only fetch the proof of what it holds. */
+    /** Slices under numbers that the log has passed. They only fetch the proof of what it holds, and no log can take them. */
     private final List<InFlightSlice<M>> resends = new ArrayList<>();
 
     private PublisherId publisher;
@@ -138,6 +140,9 @@ public final class Sequencer<M extends OutgoingRecord> {
 
     /** The first queued message, if the members have been asked about its number. */
     private @Nullable M askedAbout;
+
+    /** Whether they have shown that the log holds that number. */
+    private boolean isAskedNumberTaken;
 
     /** The session of the slice that ends at {@link #provenNextSequence}. */
     private long sessionBeforeNext;
@@ -276,6 +281,7 @@ public final class Sequencer<M extends OutgoingRecord> {
             fail(take(0), expected > 0 ? conflict : PublishErrors.notCompared());
         } else {
             askedAbout = message;
+            isAskedNumberTaken = sequence < expected;
         }
     }
 
@@ -305,8 +311,9 @@ public final class Sequencer<M extends OutgoingRecord> {
         }
         List<M> messages = take(Math.min(roomBytes - InFlightSlice.OVERHEAD_BYTES, bodyBytes));
         M first = messages.get(0);
-        askedAbout = null;
         boolean isResend = isResend(first);
+        boolean isTaken = isResend || (first.equals(askedAbout) && isAskedNumberTaken);
+        askedAbout = null;
         if (!ownsNumbers && !isResend) {
             nextSequence = provenNextSequence;
             session = session > provenSession || yieldsToLaterSessions() ? session : ids.sessionAbove(provenSession);
@@ -315,8 +322,10 @@ public final class Sequencer<M extends OutgoingRecord> {
         var bodies = new ArrayList<byte[]>(messages.size());
         messages.forEach(message -> bodies.add(message.bytes));
         Records records = Records.of(bodies);
+        // It may be denied, and must then stay out even if a recovery loses the message that has its number.
+        long previousSession = isTaken ? SliceHeader.NO_SESSION : sessionBefore(sequence);
         var header = new SliceHeader(
-                publisher, partition, session, sessionBefore(sequence), sequence, messages.size(), records.root());
+                publisher, partition, session, previousSession, sequence, messages.size(), records.root());
         var slice = new InFlightSlice<>(header, records, messages, !isResend && sequence > nextSequence);
         (isResend ? resends : pipeline).add(slice);
         if (!isResend && !slice.maySkip) {
@@ -342,7 +351,7 @@ public final class Sequencer<M extends OutgoingRecord> {
         var taken = new ArrayList<M>(1);
         int bytes = 0;
         for (M next, last = null; (next = queue.peek()) != null; last = next) {
-            // P4: a resend can be logged after a loss, so it must hold no number that the pipeline will give out.
+            // P4: a resend only fetches a proof, so it must hold no number that the pipeline will give out.
             if (last != null && isResend(last) && !isResend(next)) {
                 break;
             }
@@ -571,6 +580,9 @@ public final class Sequencer<M extends OutgoingRecord> {
                     && latest.nextSequence() == provenNextSequence
                     && latest.session() != sessionBeforeNext;
             if (recovery > provenInRecovery && (latest.nextSequence() < provenNextSequence || isRefilled)) {
+                if (latest.session() <= session) {
+                    requeueResends();
+                }
                 startAgainAfterALoss();
             }
             learn(latest.session(), latest.nextSequence(), latest.recovery());
@@ -674,8 +686,19 @@ public final class Sequencer<M extends OutgoingRecord> {
         if (slice.countRefusal(member, Refusal.SEQUENCE_GAP) < trusted.members.quorum()) {
             return false;
         }
+        requeueResends();
         startAgainAfterALoss();
         return true;
+    }
+
+    /** No log can take a resend as it was signed. After a loss its number may be free, so it is cut again. */
+    private void requeueResends() {
+        resends.sort(Comparator.comparingLong(resend -> -resend.header.firstSequence()));
+        for (InFlightSlice<M> resend : resends) {
+            requeueFrom(0, resend);
+            listener.onSettled(resend, false);
+        }
+        resends.clear();
     }
 
     private void startAgainAfterALoss() {

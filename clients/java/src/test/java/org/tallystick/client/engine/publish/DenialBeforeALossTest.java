@@ -5,7 +5,10 @@ import static org.tallystick.client.engine.ScriptedExchange.FIRST_ID;
 import static org.tallystick.client.engine.ScriptedExchange.text;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.client.engine.ScriptedExchange;
 import org.tallystick.client.engine.ScriptedExchange.App;
 import org.tallystick.client.model.ClientOptions;
@@ -48,9 +51,52 @@ class DenialBeforeALossTest {
     }
 
     @Test
-    @KnownBug("NEW-CLIENT-42")
     void andIfItLosesThat() {
         denyAndRecover(1);
+
+        assertThat(exchange.loggedTexts(FIRST_ID)).doesNotContain("denied");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1})
+    void soDoesOneFromTheProcessThatHadUsedTheNumber(long sequence) {
+        exchange.await(older.send(text("first")));
+        exchange.await(older.send(text("second")));
+        exchange.home().received.clear();
+        var denied = older.send(text("denied").withSequence(sequence));
+        assertThat(exchange.failureOf(denied).failure()).isEqualTo(Failure.SEQUENCE_CONFLICT);
+
+        exchange.log.recover(FIRST_ID, (int) sequence);
+        membersOfferWhatTheyKept();
+
+        assertThat(exchange.loggedTexts(FIRST_ID)).doesNotContain("denied");
+    }
+
+    @Test
+    void resendsOfLostNumbersAreStillLoggedInOrder() {
+        List<String> texts = List.of("a", "b", "c", "d");
+        texts.forEach(each -> exchange.await(older.send(text(each))));
+        exchange.log.recover(FIRST_ID, 1);
+
+        var again = IntStream.range(0, texts.size())
+                .mapToObj(i -> older.send(text(texts.get(i)).withSequence(i)))
+                .toList();
+
+        assertThat(again).map(receipt -> exchange.await(receipt).offset()).containsExactly(0L, 1L, 2L, 3L);
+        assertThat(exchange.await(older.send(text("e"))).sequence()).isEqualTo(4);
+    }
+
+    /** The process cannot know that its number is taken, so it must sign a slice that the log could take. */
+    @Test
+    @KnownBug("NEW-CLIENT-42")
+    void andOneThatLostARace() {
+        exchange.await(older.send(text("first")));
+        exchange.await(newer.send(text("rival")));
+        exchange.nodes.forEach(node -> node.received.clear());
+        assertThat(exchange.failureOf(older.send(text("denied"))).failure()).isEqualTo(Failure.FENCED);
+
+        exchange.log.recover(FIRST_ID, 1);
+        membersOfferWhatTheyKept();
 
         assertThat(exchange.loggedTexts(FIRST_ID)).doesNotContain("denied");
     }
