@@ -12,6 +12,9 @@ Some 19,000 such runs without a recovery, a third of them with trimming, found n
 All other members then lose their disks, and that member reports the lock. The reports are the same in both. A plan must keep the batch in the first, since it keeps all that an honest reporter holds. So it keeps it in the second.
 Nobody sends the slice again, so no rule for admitting slices can help. To have each slice name the last recovery would shut out only the member that kept the slice and no lock. It changes the format of every slice and receipt, and was not built.
 
+**What was built and taken out.** Every slice that a log could have taken failed with `OUTCOME_UNKNOWN` in place of the denial. The answer was then never wrong, but the message was still logged.
+And with no recovery at all, no process was told `FENCED` any more, and a race was never a conflict. Eight tests of those promises failed, such as `RestartTest#theEarlierProcessIsFenced`. That is a weaker promise, and no fix.
+
 **Tests.** `DenialBeforeALossTest#andOneThatLostARace` and `LostTopicTest#aReportedLockCannotBringBackASliceThatWasDenied`, which are marked as known bugs. The second is the history above.
 
 **In the simulator.** Seed 12200412 with `--groups 2 --losses --expiring-ids --registers` broke `P6_NO_FALSE_FAILURE` on 08957ef8, and is very likely the form with a lock. The trace shows a batch with the message, locked before a recovery that gave it up.

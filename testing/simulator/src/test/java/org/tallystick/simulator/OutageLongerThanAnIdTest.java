@@ -103,26 +103,28 @@ class OutageLongerThanAnIdTest extends SevenMemberStory {
         if (isWithheld) {
             liar(SOUTH_PORT, Lie.CHECKPOINT_WITHHELD);
         }
-        var sender = new TestPublisher(
-                exchange,
-                exchange.newApp(EAST_BANK, "teller"),
-                PublisherOptions.DEFAULT.withIdLife(Duration.ofMinutes(5)));
-        sender.process.clock().setDateError(0);
-        IntStream.range(0, 7).forEach(index -> sender.send(idle, index, "before " + index));
+        List<TestPublisher> senders = IntStream.range(0, 7)
+                .mapToObj(index -> new TestPublisher(
+                        exchange,
+                        exchange.newApp(EAST_BANK, "teller-" + index),
+                        PublisherOptions.DEFAULT.withIdLife(Duration.ofMinutes(5))))
+                .toList();
+        IntStream.range(0, 7).forEach(index -> senders.get(index).send(idle, index, "before " + index));
         exchange.runFor(20 * SECOND);
         Runnable mend = exchange.network().block((_, _, message) -> message instanceof Proposal);
-        IntStream.range(0, 7).forEach(index -> sender.send(idle, index, "during " + index));
+        IntStream.range(0, 7).forEach(index -> senders.get(index).send(idle, index, "during " + index));
         for (int step = 1; step <= 120; step++) {
             long aheadMillis = step * (600 - outageSeconds) * 1000L / 120;
             exchange.machines().forEach(machine -> machine.clock().setDateError(aheadMillis));
-            sender.process.clock().setDateError(aheadMillis);
+            senders.forEach(sender -> sender.process.clock().setDateError(aheadMillis));
             exchange.runFor(outageSeconds * SECOND / 120);
         }
 
         mend.run();
 
-        assertThat(exchange.reaches(sender::isDone, MINUTE)).isTrue();
-        assertThat(sender.receipts).hasSize(14);
+        assertThat(exchange.reaches(() -> senders.stream().allMatch(TestPublisher::isDone), MINUTE))
+                .isTrue();
+        assertThat(senders).allSatisfy(sender -> assertThat(sender.receipts).hasSize(2));
     }
 
     /** The proof counts only beside the governance log, which the client reads from group 0. */
