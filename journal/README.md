@@ -286,6 +286,9 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-client-44](bug-new-client-44.md) | NEW-CLIENT-44: two false alarms that came with other fixes |
 | [bug-new-client-45](bug-new-client-45.md) | NEW-CLIENT-45: after a loss, `replace` overwrote a write that its caller had never seen |
 | [bug-new-client-46](bug-new-client-46.md) | NEW-CLIENT-46: after a loss, a publisher waited for a refusal that never came |
+| [bug-new-client-50](bug-new-client-50.md) | NEW-CLIENT-50: a resend that was denied was logged after a loss, though its publisher had known the number to be taken |
+| [bug-new-client-51](bug-new-client-51.md) | NEW-CLIENT-51: after a loss and a count, `replace` still overwrote a write that its caller had never seen |
+| [bug-new-client-52](bug-new-client-52.md) | NEW-CLIENT-52: after a loss, a reader that had saved a time skipped new messages in silence |
 | [bug-new-commands-1](bug-new-commands-1.md) | NEW-COMMANDS-1: a node started with a heap that two liars could fill |
 | [bug-new-commands-2](bug-new-commands-2.md) | NEW-COMMANDS-2: small faults of the commands and the node's process |
 | [bug-new-core-1](bug-new-core-1.md) | NEW-CORE-1: in a following group, a restored backup made another member vote twice |
