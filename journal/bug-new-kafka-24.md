@@ -10,7 +10,7 @@ for as long as a retry is recognised. The error says that the outcome is unknown
 
 Searching the partition for the batch was weighed. That needs the right to read, and misses a slice that a member still holds.
 
-**What followed.** [NEW-KAFKA-40](bug-new-kafka-40.md) and [NEW-KAFKA-41](bug-new-kafka-41.md) mend this fix. [NEW-KAFKA-44](bug-new-kafka-44.md) is left of the bug, and the cost below is open as [NEW-KAFKA-46](bug-new-kafka-46.md).
+**What followed.** [NEW-KAFKA-40](bug-new-kafka-40.md) and [NEW-KAFKA-41](bug-new-kafka-41.md) mend this fix. [NEW-KAFKA-44](bug-new-kafka-44.md) was left of the bug. [NEW-KAFKA-46](bug-new-kafka-46.md) has lowered the cost below for all clients [but kafkajs](bug-new-kafka-50.md).
 
 **Test.** `LostRunsTest#ifItHasDiedItsSuccessorsFailItsProducersAndServeNewOnes`. Without the fix the log held the record twice.
 

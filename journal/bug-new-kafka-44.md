@@ -1,13 +1,27 @@
-# NEW-KAFKA-44: a retry is logged twice if a recovery has lost a whole takeover, and the earlier gateway comes back
+# NEW-KAFKA-44: a retry was logged twice if a recovery had lost a whole takeover, and the earlier gateway came back
 
-This bug is open. It is what is left of [NEW-KAFKA-24](bug-new-kafka-24.md), and a developer of the gateway found it while attacking that fix, on real processes.
+It was what was left of [NEW-KAFKA-24](bug-new-kafka-24.md). A developer of the gateway found it while attacking that fix, on real processes.
 
-**How it shows.** A gateway is frozen or cut off, and a second takes over. That one logs a batch, whose acknowledgement is lost, and dies. A recovery keeps the batch, and loses the takeover with all that followed it.
-The first gateway comes back, finds its own claim, and logs the producer's retry again.
+**How it showed.** A gateway is frozen or cut off, and a second takes over. That one logs a batch, whose acknowledgement is lost, and dies. A recovery keeps the batch, and loses the takeover with all that followed it.
+The first gateway came back, found its own claim, and logged the producer's retry again.
 
-**Cause.** The first gateway takes itself for one that has lived through the recovery and knows every run. To it, this looks like any other outage.
+**Cause.** The first gateway took itself for one that has lived through the recovery and knows every run. To it, this looks like any other outage.
 
-**What was tried.** The fix of NEW-KAFKA-24 covers every gateway that takes over. It could be applied to those that survive too, which was not built. Every recovery would then hold up all idempotent producers,
-and new ones too unless the gateway wrote its claim after every outage to learn of a recovery.
+**Fix.** A gateway that lives through a recovery now assumes that it may have been replaced meanwhile. For 15 minutes from the end of its last time without a look at its claim, it doubts the producers that have their IDs from before then.
+The doubt is narrower than that of a gateway which takes over, so that most busy producers notice nothing.
 
-**Test.** `LostRunsTest#norDoesAGatewayLogARetryIfItsSuccessorsTakeoverIsLostToo`, which is marked as expected to fail.
+- A lost successor went on under the runs that were open. It could end one only after the ID had expired, or after it had logged a slice there, which fences the first gateway. So only a batch that begins a run under another ID is in doubt.
+  Such a run is stored first, and that write shows the recovery before anything is sent. The claim is not written for any other reason.
+- Once the gateway has logged a new batch of the producer in that partition, nothing of that epoch is in doubt.
+- Otherwise batches fail as in [NEW-KAFKA-46](bug-new-kafka-46.md), and one more, since a frozen gateway first finds an old request in its socket.
+- The claim passes the doubt on. A later gateway is not fenced, so it also doubts an inherited run that is past half its life, or under which nothing is logged.
+- The successor's [marks](bug-new-kafka-20.md) are lost or overwritten too. So kafkajs's records that could have moved are in doubt if the marks' group has had a recovery during such a lapse, or if another process has written them. The marks now name their writer.
+- A producer ID that is given out without the claim could reach another gateway, so it is in doubt too, also at a gateway that then takes over. A request for an ID therefore waits up to 5 s for the claim.
+
+To search the partition for a successor's slices would spare more producers. It needs the right to read, and misses a slice that a liar still holds.
+
+**Tests.** In `LostRunsTest`: `norDoesAGatewayLogARetryIfItsSuccessorsTakeoverIsLostToo`, `norDoesTheGatewayAfterThatOne` and `norIsThatRetryTakenInAnotherPartition`, which fail without the fix, and `aProducerGoesOnUnharmedIfItsGatewayLivesThroughAShortRecovery`.
+Two tests in `GatewayAfterALossTest` made up the ID of a producer that begins after the recovery. They now ask the gateway for it, as clients do.
+
+**Cost.** After any recovery of the claim's group, even one that lost nothing, a running producer that needs a new run first has six epochs' batches fail in that partition, and a kafkajs producer has [all of them fail](bug-new-kafka-50.md).
+It needs one if it is new to the partition, if its ID has passed to another producer, or if the ID is too old, as it is after every outage of 15 minutes. Without a quorum a producer gets its ID 5 s later. The claim has one more note.

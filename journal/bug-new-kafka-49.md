@@ -1,12 +1,14 @@
-# NEW-KAFKA-49: the doubt after a recovery also fails producers that began later
+# NEW-KAFKA-49: the doubt after a recovery also failed producers that began later
 
-This bug is open. A tester of the gateway found it on real processes, in the fix of [NEW-KAFKA-24](bug-new-kafka-24.md). That stays, because it replaced a double.
+A tester of the gateway found it on real processes, in the fix of [NEW-KAFKA-24](bug-new-kafka-24.md).
 
-**How it shows.** A gateway takes over across a recovery, and is restarted. A producer begins, and the gateway is restarted again. Until 15 minutes after the takeover, all that producer's sends fail with `UNKNOWN_SERVER_ERROR`,
-unless it is restarted. Nothing is lost or doubled.
+**How it showed.** A gateway took over across a recovery, and was restarted. A producer began, and the gateway was restarted again. Until 15 minutes after the takeover, all that producer's sends failed with `UNKNOWN_SERVER_ERROR`.
+Nothing was lost or doubled.
 
-**Cause.** `ServingClaim.isInDoubt` spares the producer IDs of the present process and of the one that took over across the recovery, but not of those between them.
+**Cause.** The claim spared the producer IDs of the present process and of the one that took over across the recovery, but not of those between them.
 
-**What was weighed.** Nothing was built. Successors could give out IDs under the first one's tag, but two producers might then get one ID, as in [NEW-KAFKA-41](bug-new-kafka-41.md). The claim could list the holders since the recovery, which is left to try.
+**Fix.** It lists each holder since the recovery, by the first producer ID that it gave out. A holder adds itself in the write with which it takes over.
 
-**Test.** `LostRunsTest#aProducerThatBeganAfterARecoveryGoesOnThroughARestartOfItsGateway`, which is marked as expected to fail.
+**Test.** `LostRunsTest#aProducerThatBeganAfterARecoveryGoesOnThroughARestartOfItsGateway`, which fails without the fix.
+
+**Cost.** For an hour after a recovery each takeover adds up to 24 bytes to the claim. The list keeps the last 256 holders.

@@ -76,8 +76,7 @@ final class RequestRouter implements RequestHandler {
                 shared.produce.answer(produce, new ProduceHandler.Caller(software, memory, producing, movedRetries));
             case FetchRequest fetch -> fetchHandler.answer(fetch);
             case ListOffsetsRequest offsets -> ListOffsetsHandler.answer(app, offsets);
-            case InitProducerIdRequest producer ->
-                CompletableFuture.completedFuture(shared.produce.newProducerId(producer));
+            case InitProducerIdRequest producer -> shared.produce.newProducerId(producer);
             case MetadataRequest metadata -> cluster.metadata(app, metadata);
             case DescribeClusterRequest _ -> CompletableFuture.completedFuture(cluster.describe(app));
             case FindCoordinatorRequest find -> CompletableFuture.completedFuture(cluster.coordinator(find));

@@ -34,8 +34,9 @@ public final class HandoverLog {
     public enum Note {
         CONSUMERS(256 * Limits.KIB),
         STAMPS(64 * Limits.KIB),
-        RECOVERY(3 * Long.BYTES),
-        RECOVERY_OF_MARKS(3 * Long.BYTES);
+        RECOVERY(LostRuns.MAX_BYTES),
+        RECOVERY_OF_MARKS(LostRuns.MAX_BYTES),
+        LOST_TAKEOVER(LostRuns.MAX_BYTES);
 
         public final int maxBytes;
 

@@ -39,6 +39,17 @@ public final class Marks {
         }
     }
 
+    /** @param writer its process */
+    private record Contents(long writer, List<Mark> marks) {
+        static Contents decode(byte[] value) {
+            return ByteReader.decode(value, in -> new Contents(in.i64(), in.list(MAX_MARKS, Mark::read)));
+        }
+
+        byte[] encode() {
+            return new ByteWriter().i64(writer).list(marks).toArray();
+        }
+    }
+
     private final Register register;
     private final ServingClaim claim;
     private final Executor thread;
@@ -46,6 +57,9 @@ public final class Marks {
 
     /** Its last write. Null before the first, and after one that has failed. */
     private @Nullable Version own;
+
+    /** The last that a write of this process has shown. */
+    private long recovery;
 
     private boolean hasInherited;
     private boolean isWriting;
@@ -112,6 +126,10 @@ public final class Marks {
                         (version, error) -> {
                             own = version;
                             if (error == null) {
+                                if (hasInherited && version.recovery() > recovery) {
+                                    claim.doubtSinceTheLapse(Note.RECOVERY_OF_MARKS);
+                                }
+                                recovery = version.recovery();
                                 claim.noteRecovery(Note.RECOVERY_OF_MARKS, version.recovery(), !hasInherited);
                                 hasInherited = true;
                             }
@@ -132,12 +150,15 @@ public final class Marks {
                         .thenComposeAsync(
                                 _ -> {
                                     byte[] value = found.value();
+                                    Contents earlier = value == null
+                                            ? new Contents(claim.process(), List.of())
+                                            : Contents.decode(value);
                                     if (!hasInherited) {
                                         all.clear();
-                                        List<Mark> earlier = value == null
-                                                ? List.of()
-                                                : ByteReader.decode(value, in -> in.list(MAX_MARKS, Mark::read));
-                                        earlier.forEach(mark -> all.put(mark.key, mark));
+                                        earlier.marks.forEach(mark -> all.put(mark.key, mark));
+                                    } else if (earlier.writer != claim.process()) {
+                                        // They are those of a successor whose takeover a recovery has lost.
+                                        claim.doubtSinceTheLapse(Note.RECOVERY_OF_MARKS);
                                     }
                                     return write(found);
                                 },
@@ -146,8 +167,7 @@ public final class Marks {
 
     private CompletableFuture<Version> write(Version last) {
         dropExpired();
-        return register.replace(
-                last, new ByteWriter().list(List.copyOf(all.values())).toArray());
+        return register.replace(last, new Contents(claim.process(), List.copyOf(all.values())).encode());
     }
 
     /** P4: a producer would take the register's error for its batch's. Only that its topic cannot be created is final. */

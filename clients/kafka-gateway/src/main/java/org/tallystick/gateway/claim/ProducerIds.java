@@ -20,11 +20,22 @@ final class ProducerIds {
     }
 
     long next() {
-        return (tagOf(process) << UNTAGGED_BITS) | Math.floorMod(count.getAndIncrement(), 1L << UNTAGGED_BITS);
+        return idOf(count.getAndIncrement());
     }
 
-    static boolean isFrom(long process, long producerId) {
-        return producerId >>> UNTAGGED_BITS == tagOf(process);
+    /** What {@link #next} would return. */
+    long peek() {
+        return idOf(count.get());
+    }
+
+    private long idOf(long number) {
+        return (tagOf(process) << UNTAGGED_BITS) | Math.floorMod(number, 1L << UNTAGGED_BITS);
+    }
+
+    /** Whether one process gave both out, and not the second before the first. */
+    static boolean isAtOrAfter(long firstId, long producerId) {
+        return producerId >>> UNTAGGED_BITS == firstId >>> UNTAGGED_BITS
+                && (producerId - firstId) << (Long.SIZE - UNTAGGED_BITS) >= 0;
     }
 
     private static long tagOf(long process) {

@@ -3,6 +3,7 @@ package org.tallystick.gateway.claim;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -41,6 +42,7 @@ public final class ServingClaim {
     private static final Duration VALIDITY = Duration.ofSeconds(4);
     private static final Duration ANSWER_WAIT = Duration.ofSeconds(5);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
+    private static final Duration NEW_PRODUCER_WAIT = Duration.ofSeconds(5);
     private static final Duration LAST_WRITE_WAIT = Duration.ofSeconds(60);
 
     /** A holder that is busy writing makes a newcomer's question fail. So can a dead one's last write, but not this often. */
@@ -87,6 +89,9 @@ public final class ServingClaim {
         }
     }
 
+    /** A time, and the first producer ID that was given out after it. */
+    private record Moment(long millis, long nextProducerId) {}
+
     private final GatewayApp app;
     private final Register register;
     private final ScheduledExecutorService thread;
@@ -102,7 +107,11 @@ public final class ServingClaim {
     private @Nullable Version own;
 
     private long term;
-    private long heldSinceMillis;
+    private Moment heldSince = new Moment(0, 0);
+
+    /** The end of the last time without a look, in which another gateway could have taken over. */
+    private @Nullable Moment lapsedUntil;
+
     private boolean mustReread;
     private boolean isWorking;
     private @Nullable Future<?> timer;
@@ -265,7 +274,22 @@ public final class ServingClaim {
     }
 
     private CompletableFuture<Void> takeOver(Version last) {
-        return handover.restore(Holder.of(last).handover, thread).thenComposeAsync(_ -> write(last), thread);
+        return handover.restore(Holder.of(last).handover, thread)
+                .thenComposeAsync(
+                        _ -> {
+                            List.of(Note.RECOVERY, Note.RECOVERY_OF_MARKS, Note.LOST_TAKEOVER)
+                                    .forEach(this::spareOwnProducers);
+                            return write(last);
+                        },
+                        thread);
+    }
+
+    private void spareOwnProducers(Note note) {
+        LostRuns known = LostRuns.decode(handover.note(note));
+        handover.leaveNote(
+                note,
+                known.alsoSparing(producerIds.peek(), System.currentTimeMillis())
+                        .encode());
     }
 
     /**
@@ -311,7 +335,7 @@ public final class ServingClaim {
                             if (writes != held.writes()) {
                                 return reread(held);
                             }
-                            validUntilNanos = startNanos + VALIDITY.toNanos();
+                            onLooked(startNanos);
                             return DONE;
                         },
                         thread);
@@ -351,16 +375,34 @@ public final class ServingClaim {
         return register.replace(last, new Holder(process, socket, handover.encode(), false).encode())
                 .thenAcceptAsync(
                         written -> {
-                            boolean isFirst = own == null;
-                            term = isFirst ? written.writes() : term;
-                            heldSinceMillis = isFirst ? System.currentTimeMillis() : heldSinceMillis;
+                            Version before = own;
+                            if (before == null) {
+                                term = written.writes();
+                                heldSince = now();
+                            }
+                            onLooked(startNanos);
                             own = written;
                             mustReread = false;
-                            validUntilNanos = startNanos + VALIDITY.toNanos();
-                            noteRecovery(Note.RECOVERY, written.recovery(), isFirst);
+                            if (before != null && written.recovery() > before.recovery()) {
+                                doubtSinceTheLapse(Note.LOST_TAKEOVER);
+                            }
+                            noteRecovery(Note.RECOVERY, written.recovery(), before == null);
                             handover.onWritten(written.offset());
                         },
                         thread);
+    }
+
+    private void onLooked(long startNanos) {
+        lapsedUntil = lastLapse();
+        validUntilNanos = startNanos + VALIDITY.toNanos();
+    }
+
+    private @Nullable Moment lastLapse() {
+        return own == null || isValid() ? lapsedUntil : now();
+    }
+
+    private Moment now() {
+        return new Moment(System.currentTimeMillis(), producerIds.peek());
     }
 
     /** Nothing waits for the note. A successor that does not find it comes to the same doubt by itself. */
@@ -370,36 +412,62 @@ public final class ServingClaim {
             return;
         }
         if (isTakeover) {
-            handover.leaveNote(note, new LostRuns(recovery, heldSinceMillis, process).encode());
-        } else {
-            handover.leaveNoteUnlessEntriesWait(
-                    note, new LostRuns(recovery, known.doubtedSinceMillis(), known.doubter()).encode());
+            doubt(note, recovery, heldSince);
+            return;
+        }
+        handover.leaveNoteUnlessEntriesWait(
+                note, new LostRuns(recovery, known.doubtedSinceMillis(), known.firstSparedIds()).encode());
+    }
+
+    /** P4: a recovery may have lost a whole takeover, which to this gateway looks like any other outage. */
+    void doubtSinceTheLapse(Note note) {
+        Moment lapse = lastLapse();
+        LostRuns known = LostRuns.decode(handover.note(note));
+        if (lapse != null) {
+            doubt(note, known.recovery(), lapse);
         }
     }
 
-    /** Any thread may call it. */
-    public long newProducerId() {
-        return producerIds.next();
+    private void doubt(Note note, long recovery, Moment since) {
+        handover.leaveNote(note, new LostRuns(recovery, since.millis, List.of(since.nextProducerId)).encode());
+    }
+
+    long process() {
+        return process;
     }
 
     /**
-     * Whether a recovery may have lost a run under which this producer can still send a batch again. Like {@link #handover}, it is for
-     * this claim's thread, once confirmed.
+     * P8: it waits briefly for the claim. An ID that is given out without it may reach another gateway before a recovery, and so is in
+     * doubt after that. Any thread may call it.
      */
-    public boolean mayHaveLostRunsOf(long producerId, Duration recognisedFor) {
-        return isInDoubt(Note.RECOVERY, producerId, recognisedFor);
+    public CompletableFuture<Long> newProducerId() {
+        return confirmed()
+                .copy()
+                .orTimeout(NEW_PRODUCER_WAIT.toMillis(), TimeUnit.MILLISECONDS)
+                .handle((_, _) -> producerIds.next());
+    }
+
+    /**
+     * Null if no recovery can have lost a run of this producer, as far as the last write shows. Like {@link #handover}, it is for this
+     * claim's thread, once confirmed.
+     */
+    public @Nullable RecoveryDoubt doubtAbout(long producerId, Duration recognisedFor) {
+        long holderMillis = doubtedSince(Note.RECOVERY, producerId, recognisedFor);
+        long takeoverMillis = doubtedSince(Note.LOST_TAKEOVER, producerId, recognisedFor);
+        return holderMillis == 0 && takeoverMillis == 0
+                ? null
+                : new RecoveryDoubt(Math.max(holderMillis, takeoverMillis), holderMillis > 0, takeoverMillis > 0);
     }
 
     /** The same for its {@link Marks}, once those are inherited. Another group may hold them, which has its own recoveries. */
     public boolean mayHaveLostMarksOf(long producerId, Duration recognisedFor) {
-        return isInDoubt(Note.RECOVERY_OF_MARKS, producerId, recognisedFor);
+        return doubtedSince(Note.RECOVERY_OF_MARKS, producerId, recognisedFor) > 0;
     }
 
-    private boolean isInDoubt(Note note, long producerId, Duration recognisedFor) {
+    /** 0 if it is not in doubt. */
+    private long doubtedSince(Note note, long producerId, Duration recognisedFor) {
         LostRuns known = LostRuns.decode(handover.note(note));
-        return System.currentTimeMillis() - known.doubtedSinceMillis() <= recognisedFor.toMillis()
-                && !ProducerIds.isFrom(process, producerId)
-                && !ProducerIds.isFrom(known.doubter(), producerId);
+        return known.doubts(producerId, recognisedFor, System.currentTimeMillis()) ? known.doubtedSinceMillis() : 0;
     }
 
     private ServedElsewhereException refusedBy(Holder holder) {

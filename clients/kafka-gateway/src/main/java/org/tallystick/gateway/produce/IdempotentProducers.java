@@ -15,7 +15,6 @@ import org.apache.kafka.common.errors.OutOfOrderSequenceException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
-import org.apache.kafka.common.errors.UnknownServerException;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Receipt;
@@ -23,6 +22,7 @@ import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.claim.HandoverLog;
 import org.tallystick.gateway.claim.HandoverLog.Note;
 import org.tallystick.gateway.claim.Marks;
+import org.tallystick.gateway.claim.RecoveryDoubt;
 import org.tallystick.gateway.claim.ServingClaim;
 import org.tallystick.gateway.produce.StoredRuns.Pair;
 import org.tallystick.gateway.wire.ClientSoftware;
@@ -135,13 +135,15 @@ final class IdempotentProducers implements ProducerState.Runs, MovedRetries.Stor
         boolean mayHaveMoved = batch.sender() == ClientSoftware.UNNAMED
                 && topic.partitionCount() > 1
                 && batch.contents().stream().anyMatch(content -> content.key() == null);
-        if (claim.mayHaveLostRunsOf(batch.producerId(), idle)
-                || (mayHaveMoved && claim.mayHaveLostMarksOf(batch.producerId(), idle))) {
-            throw new UnknownServerException(
-                    "A recovery may have lost what an earlier gateway knew of this producer, so nothing"
-                            + " shows whether an earlier try of this batch is logged. Restart the producer.");
+        if (mayHaveMoved && claim.mayHaveLostMarksOf(batch.producerId(), idle)) {
+            throw DoubtedBatches.unknownOutcome();
         }
         return topic;
+    }
+
+    @Override
+    public @Nullable RecoveryDoubt doubtAbout(long producerId) {
+        return claim.doubtAbout(producerId, idle);
     }
 
     /** P4: further runs would push inherited ones out of the handover log, so they wait until enough of those are past their time. */

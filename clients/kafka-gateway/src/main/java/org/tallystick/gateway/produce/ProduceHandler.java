@@ -86,12 +86,12 @@ public final class ProduceHandler {
     }
 
     /** The ID means nothing until the producer first sends, so nothing is stored. */
-    public InitProducerIdResponseData newProducerId(InitProducerIdRequest request) {
+    public CompletableFuture<InitProducerIdResponseData> newProducerId(InitProducerIdRequest request) {
+        var response = new InitProducerIdResponseData();
         return request.data().transactionalId() != null
-                ? new InitProducerIdResponseData().setErrorCode(KafkaErrors.codeOf(noTransactions()))
-                : new InitProducerIdResponseData()
-                        .setProducerId(claim.newProducerId())
-                        .setProducerEpoch((short) 0);
+                ? CompletableFuture.completedFuture(response.setErrorCode(KafkaErrors.codeOf(noTransactions())))
+                : claim.newProducerId()
+                        .thenApply(id -> response.setProducerId(id).setProducerEpoch((short) 0));
     }
 
     public CompletableFuture<ProduceResponseData> answer(ProduceRequest request, Caller caller) {

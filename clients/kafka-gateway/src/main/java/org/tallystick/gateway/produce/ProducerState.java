@@ -15,6 +15,7 @@ import org.tallystick.client.model.Content;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.gateway.claim.RecoveryDoubt;
 import org.tallystick.gateway.wire.ClientSoftware;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.KafkaErrors;
@@ -48,6 +49,9 @@ final class ProducerState {
         List<Long> storedStamps(TopicPartition partition, IncomingBatch batch);
 
         RecentBatches.Room room();
+
+        @Nullable
+        RecoveryDoubt doubtAbout(long producerId);
     }
 
     /** @param hash of its records without the timestamps that a client gives anew. They may be more than one slice holds */
@@ -88,6 +92,14 @@ final class ProducerState {
 
     /** The latest batch of a client that gives no name, if nothing else has ever been sent under its numbers. */
     private @Nullable Try onlyTry;
+
+    private @Nullable DoubtedBatches doubted;
+
+    /** Until this process has logged a slice of it. */
+    private boolean isInherited;
+
+    /** When the present epoch's last batch was sent that this process has logged at its first try. */
+    private long loggedAsNewAtMillis;
 
     /** Of the batch whose turn it is. */
     private long arrivedAtMillis;
@@ -153,6 +165,7 @@ final class ProducerState {
         epoch = itsEpoch;
         nextPosition = -1;
         mustAskTheLog = true;
+        isInherited = true;
         largestBatchBytes = IncomingBatch.MAX_UNPACKED_BYTES;
         add(run);
     }
@@ -210,6 +223,10 @@ final class ProducerState {
             // alone.
             throw outOfOrder();
         }
+        DoubtedBatches inDoubt = inDoubt();
+        if (inDoubt != null && inDoubt.doubt.hasLostHolder()) {
+            inDoubt.requireNew(batch, arrivedAtMillis);
+        }
         if (batch.epoch() > epoch) {
             return settled.thenCompose(_ -> {
                 // A known producer begins each epoch at 0, as with Kafka. The Java client can send a new batch
@@ -221,6 +238,7 @@ final class ProducerState {
                     largestBatchBytes = 0;
                 }
                 recent = new RecentBatches();
+                loggedAsNewAtMillis = 0;
                 runs.clear();
                 epoch = batch.epoch();
                 nextPosition = isKnown ? 0 : firstSequenceSeen;
@@ -241,6 +259,29 @@ final class ProducerState {
                 ? CompletableFuture.completedFuture(null)
                 : stored.storeStamp(partition, topic, batch);
         return stamped.thenCompose(_ -> endRunIfBeyondProof(position)).thenCompose(_ -> sendFrom(position, batch, 0));
+    }
+
+    private @Nullable DoubtedBatches inDoubt() {
+        RecoveryDoubt doubt = stored.doubtAbout(producerId);
+        if (doubt == null) {
+            doubted = null;
+        } else if (doubted == null || doubted.doubt.sinceMillis() != doubt.sinceMillis()) {
+            doubted = new DoubtedBatches(doubt);
+        }
+        return doubted;
+    }
+
+    /**
+     * P4: a gateway whose takeover is lost went on under the runs that were open, and in a later session than the one that it replaced.
+     * It could end such a run only after it had logged a slice there, which fences the replaced one, or once the ID had expired. So that
+     * one need doubt only a batch that begins a run under another ID. Nor need it if it has since logged a new batch of that epoch, as
+     * the lost gateway then came no further.
+     */
+    private void requireNotLoggedAfterALostTakeover(IncomingBatch batch) {
+        DoubtedBatches inDoubt = inDoubt();
+        if (inDoubt != null && loggedAsNewAtMillis <= inDoubt.doubt.sinceMillis()) {
+            inDoubt.requireNew(batch, arrivedAtMillis);
+        }
     }
 
     /** Under a contested run the log may hold other records than this epoch's, and in batches of any size. */
@@ -290,6 +331,10 @@ final class ProducerState {
                 obstacleIn(run, position, position + batch.contents().size() - index);
         if (obstacle != null) {
             return obstacle.thenCompose(_ -> sendFrom(position, batch, index));
+        }
+        if (isInherited && run.isOpen() && (ids.isPastHalfLife(run.id) || !run.wasUsed())) {
+            // No lost gateway has fenced this one. And a run that is unused may have been stored for a batch in doubt.
+            requireNotLoggedAfterALostTakeover(batch);
         }
         if (run.isContested()) {
             return overtakeEarlierEpoch(run, position, batch);
@@ -351,7 +396,10 @@ final class ProducerState {
         if (!run.isCertain() && mustAskTheLog) {
             // Or the library would take a number that is next for one that skips others.
             return Futures.on(thread, ids.publisherOf(run.id).nextSequence(partition))
-                    .thenRun(() -> mustAskTheLog = false);
+                    .thenAccept(next -> {
+                        mustAskTheLog = false;
+                        run.onLogAsked(next);
+                    });
         }
         if (run.isOpen() && !run.isCertain() && ids.isPastHalfLife(run.id) && !SharedIds.isLongExpired(run.id)) {
             // P4: the next gateway must know that this batch can come again after the ID has expired.
@@ -384,8 +432,11 @@ final class ProducerState {
                         });
                     });
         }
+        requireNotLoggedAfterALostTakeover(batch);
         return ids.beginRun(partition, position, runs.isEmpty(), run -> {
             return stored.store(this, run, 0).thenApply(_ -> {
+                // That write may be the first to show the recovery.
+                requireNotLoggedAfterALostTakeover(batch);
                 add(run);
                 return sendUnder(run, position, batch, index, batch.contents().size());
             });
@@ -431,6 +482,7 @@ final class ProducerState {
         largestBatchBytes = Math.max(largestBatchBytes, batch.bytes());
         boolean mayBeAnothers = mayBeAnothers(run, position, batch);
         long arrivalMillis = arrivedAtMillis;
+        long newAtMillis = position >= run.sentUpTo() ? System.currentTimeMillis() : 0;
         Try tried = batch.sender() == ClientSoftware.UNNAMED && mayTrimSoon
                 ? Try.of(run, position, pinned.contents(), arrivalMillis)
                 : null;
@@ -460,6 +512,8 @@ final class ProducerState {
                         if (!outcome.receipts().isEmpty()
                                 && ids.isOwn(outcome.receipts().getLast())) {
                             run.onOwnSliceLogged();
+                            isInherited = false;
+                            loggedAsNewAtMillis = Math.max(loggedAsNewAtMillis, newAtMillis);
                         }
                         boolean isOnlyTry = tried != null && tried.equals(onlyTry);
                         if (mayBeAnothers && !isOnlyTry && outcome.receipts().size() < outcome.logged()) {

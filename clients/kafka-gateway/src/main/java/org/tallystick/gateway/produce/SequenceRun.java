@@ -36,6 +36,9 @@ final class SequenceRun {
     /** True while its first numbers may turn out to hold slices of the producer's earlier epoch. */
     private boolean isContested;
 
+    /** Whether the log was found to hold records under it when it had been inherited. */
+    private boolean wasUsed;
+
     private boolean hasFailed;
     private CompletableFuture<?> settled = CompletableFuture.completedFuture(null);
     private @Nullable CompletableFuture<Void> ending;
@@ -82,6 +85,15 @@ final class SequenceRun {
     /** If not, a slice that this process does not await may yet be logged, and only the log knows where the run stands. */
     boolean isCertain() {
         return isOwn && !hasFailed;
+    }
+
+    /** @param nextSequence of its ID */
+    void onLogAsked(long nextSequence) {
+        wasUsed = nextSequence > firstSequence;
+    }
+
+    boolean wasUsed() {
+        return wasUsed;
     }
 
     void onOwnSliceLogged() {

@@ -14,11 +14,16 @@ class ProducerIdsTest {
     void aProcessGivesNoIdOutTwice() {
         long process = 5L << 50;
         var ids = new ProducerIds(process, -COUNT / 2);
+        long first = ids.peek();
 
         long[] all = LongStream.range(0, COUNT).map(_ -> ids.next()).sorted().toArray();
 
         assertThat(IntStream.range(1, COUNT).filter(n -> all[n] == all[n - 1])).isEmpty();
-        assertThat(ProducerIds.isFrom(process, all[0])).isTrue();
-        assertThat(ProducerIds.isFrom(process, all[COUNT - 1])).isTrue();
+        assertThat(ProducerIds.isAtOrAfter(first, all[0])).isTrue();
+        assertThat(ProducerIds.isAtOrAfter(first, all[COUNT - 1])).isTrue();
+        assertThat(ProducerIds.isAtOrAfter(ids.peek(), all[0])).isFalse();
+        assertThat(ProducerIds.isAtOrAfter(ids.peek(), all[COUNT - 1])).isFalse();
+        assertThat(ProducerIds.isAtOrAfter(first, new ProducerIds(6L << 50, 0).next()))
+                .isFalse();
     }
 }

@@ -60,7 +60,8 @@ class GatewayAfterALossTest {
             }
 
             try (var _ = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
-                assertThat(produceUntilItIsAnswered(topic, 3, "new")).isEqualTo("1");
+                assertThat(produceUntilItIsAnswered(topic, RawKafkaClient.newProducerId(port), "new"))
+                        .isEqualTo("1");
             }
             try (var reader = TallyClient.connect(app, ClientOptions.DEFAULT.withRequestTimeout(GatewayRig.PATIENCE))) {
                 assertThat(GatewayRig.log(reader, topic)).map(Message::text).containsExactly("kept", "new");
@@ -131,7 +132,8 @@ class GatewayAfterALossTest {
                                 .get(partition))
                         .as("the commit that was kept")
                         .isEqualTo(new OffsetAndMetadata(1));
-                softly.assertThat(send(read, 2, 0, 0, "new"))
+                long newProducer = RawKafkaClient.newProducerId(port);
+                softly.assertThat(send(read, newProducer, 0, 0, "new"))
                         .as("a new producer")
                         .isEqualTo("1");
                 softly.assertThat(send(retried, 1, 0, 1, "lost")).as("a retry").isEqualTo("1");
@@ -144,7 +146,7 @@ class GatewayAfterALossTest {
                         .isEqualTo("1");
                 softly.assertAll();
 
-                assertThat(send(read, 2, 0, 1, "newer")).isEqualTo("2");
+                assertThat(send(read, newProducer, 0, 1, "newer")).isEqualTo("2");
                 assertThatThrownBy(() -> GatewayRig.poll(consumer, 1)).hasMessageContaining("corrupt");
                 consumer.seek(partition, 1);
                 assertThat(GatewayRig.poll(consumer, 2))

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -65,7 +67,6 @@ class LostRunsTest {
         }
     }
 
-    @KnownBug("NEW-KAFKA-44")
     @Test
     void norDoesAGatewayLogARetryIfItsSuccessorsTakeoverIsLostToo() throws Exception {
         Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
@@ -73,24 +74,98 @@ class LostRunsTest {
             Path app = gatewayRig.newProfile(OWNER, "app");
             try (TallyProcess first = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
                 String topic = gatewayRig.topic(1);
-                first.signal("STOP");
-                backUp(gatewayRig);
-                int otherPort = GatewayRig.freePort();
-                try (var _ = gatewayRig.startGateway(otherPort, app).awaitOutput("ready:")) {
-                    assertThat(produce(otherPort, topic, 0, "a")).isEqualTo("0");
-                }
-                restoreAndRecover(gatewayRig);
-                first.signal("CONT");
+                loseATakeover(gatewayRig, first, app, topic, 0);
 
-                produce(topic);
+                assertThat(produce(topic)).isEqualTo("UNKNOWN_SERVER_ERROR");
 
                 assertThat(gatewayRig.log(topic)).map(Message::text).containsExactly("a");
+                assertThat(produceAs(RawKafkaClient.newProducerId(port), topic, 0, "new"))
+                        .isEqualTo("1");
             }
         }
     }
 
+    /** The first gateway has stored a run for the retry, by the write that showed it the recovery. */
+    @Test
+    void norDoesTheGatewayAfterThatOne() throws Exception {
+        Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
+        try (var gatewayRig = new GatewayRig(folder)) {
+            Path app = gatewayRig.newProfile(OWNER, "app");
+            String topic;
+            String other;
+            try (TallyProcess first = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
+                topic = gatewayRig.topic(1);
+                gatewayRig.topic(1);
+                other = gatewayRig.topic(1);
+                loseATakeover(gatewayRig, first, app, topic, 0);
+                assertThat(produce(topic)).isEqualTo("UNKNOWN_SERVER_ERROR");
+                assertThat(produceAs(RawKafkaClient.newProducerId(port), other, 0, "has the doubt stored"))
+                        .isEqualTo("0");
+            }
+
+            try (var _ = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
+                assertThat(produce(topic)).isEqualTo("UNKNOWN_SERVER_ERROR");
+            }
+
+            assertThat(gatewayRig.log(topic)).map(Message::text).containsExactly("a");
+        }
+    }
+
+    /** In the partition to which it moves, the first gateway has an open run. */
+    @Test
+    void norIsThatRetryTakenInAnotherPartition() throws Exception {
+        Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
+        try (var gatewayRig = new GatewayRig(folder)) {
+            Path app = gatewayRig.newProfile(OWNER, "app");
+            try (TallyProcess first = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
+                String topic = gatewayRig.topic(2);
+                assertThat(produce(port, topic, 0, "first")).isEqualTo("0");
+                loseATakeover(gatewayRig, first, app, topic, 1);
+
+                assertThat(produceAs(1, topic, 1, "a")).isEqualTo("UNKNOWN_SERVER_ERROR");
+
+                assertThat(gatewayRig.log(topic)).map(Message::text).containsExactly("first", "a");
+            }
+        }
+    }
+
+    /** Its run is open, and a gateway that had taken over would have gone on under that. */
+    @Test
+    void aProducerGoesOnUnharmedIfItsGatewayLivesThroughAShortRecovery() throws Exception {
+        Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
+        try (var gatewayRig = new GatewayRig(folder);
+                var _ = gatewayRig
+                        .startGateway(port, gatewayRig.newProfile(OWNER, "app"))
+                        .awaitOutput("ready:")) {
+            String topic = gatewayRig.topic(1);
+            assertThat(produceAs(1, topic, 0, "before")).isEqualTo("0");
+            backUp(gatewayRig);
+            restoreAndRecover(gatewayRig);
+            String other = gatewayRig.topic(1);
+            assertThat(produceAs(RawKafkaClient.newProducerId(port), other, 0, "shows the recovery"))
+                    .isEqualTo("0");
+
+            assertThat(produceAs(1, topic, 1, "after")).isEqualTo("1");
+            assertThat(produceAs(RawKafkaClient.newProducerId(port), topic, 0, "takes its ID"))
+                    .isEqualTo("2");
+            assertThat(produceAs(1, topic, 2, "under a new run")).isEqualTo("3");
+        }
+    }
+
+    /** A gateway takes over from the frozen one and logs "a". The recovery keeps only that. */
+    private void loseATakeover(GatewayRig gatewayRig, TallyProcess first, Path app, String topic, int partition)
+            throws Exception {
+        first.signal("STOP");
+        backUp(gatewayRig);
+        int otherPort = GatewayRig.freePort();
+        try (var _ = gatewayRig.startGateway(otherPort, app).awaitOutput("ready:")) {
+            assertThat(produce(otherPort, topic, partition, "a")).isEqualTo("0");
+        }
+        restoreAndRecover(gatewayRig);
+        first.signal("CONT");
+    }
+
     /** Nothing is lost here, and no batch is under way. A fix may fail as many as could have been, which is five. */
-    @KnownBug("NEW-KAFKA-46")
     @Test
     void aJavaProducerGoesOnIfItsGatewayIsReplacedAcrossARecovery() throws Exception {
         Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
@@ -116,7 +191,34 @@ class LostRunsTest {
         }
     }
 
-    @KnownBug("NEW-KAFKA-49")
+    /** Like kafkajs, it passes the numbers of a batch that has failed to its next one. */
+    @KnownBug("NEW-KAFKA-50")
+    @Test
+    void soDoesAProducerThatNeverRaisesItsEpoch() throws Exception {
+        Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
+        try (var gatewayRig = new GatewayRig(folder)) {
+            Path app = gatewayRig.newProfile(OWNER, "app");
+            String topic;
+            long producer;
+            try (var _ = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
+                topic = gatewayRig.topic(1);
+                producer = RawKafkaClient.newProducerId(port);
+                produceAs(producer, topic, 0, "before");
+            }
+            backUp(gatewayRig);
+            restoreAndRecover(gatewayRig);
+
+            try (var _ = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
+                var outcomes = new ArrayList<String>();
+                for (int n = 0; n < 10; n++) {
+                    outcomes.add(produceAs(producer, topic, 1, "after " + n));
+                }
+
+                assertThat(outcomes).contains("1");
+            }
+        }
+    }
+
     @Test
     void aProducerThatBeganAfterARecoveryGoesOnThroughARestartOfItsGateway() throws Exception {
         Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
@@ -184,12 +286,20 @@ class LostRunsTest {
         return produce(port, topic, 0, "a");
     }
 
+    private String produceAs(long producer, String topic, int sequence, String value) throws IOException {
+        return produce(port, topic, 0, RawKafkaClient.records(Compression.NONE, producer, 0, sequence, value));
+    }
+
     private static String produce(int port, String topic, int partition, String value) throws IOException {
+        return produce(port, topic, partition, RawKafkaClient.records(Compression.NONE, 1, 0, 0, value));
+    }
+
+    private static String produce(int port, String topic, int partition, MemoryRecords records) throws IOException {
         long deadline = System.nanoTime() + GatewayRig.PATIENCE.toNanos();
         try (var client = new RawKafkaClient(port)) {
             String outcome;
             do {
-                client.sendBatch(topic, partition, RawKafkaClient.records(Compression.NONE, 1, 0, 0, value));
+                client.sendBatch(topic, partition, records);
                 outcome = client.receiveOutcome();
             } while (List.of("REQUEST_TIMED_OUT", "NOT_ENOUGH_REPLICAS").contains(outcome)
                     && System.nanoTime() - deadline < 0);

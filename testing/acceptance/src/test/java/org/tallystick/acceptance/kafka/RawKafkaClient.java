@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
@@ -26,6 +27,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.InitProducerIdResponse;
 import org.apache.kafka.common.requests.ProduceResponse;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
@@ -86,6 +88,18 @@ final class RawKafkaClient implements AutoCloseable {
         send(encode(
                 new ApiVersionsRequestData().setClientSoftwareName(software).setClientSoftwareVersion("1"), (short) 3));
         receive();
+    }
+
+    /** Only a recovery makes a gateway tell such an ID from one that is made up. */
+    static long newProducerId(int port) throws IOException {
+        try (var client = new RawKafkaClient(port)) {
+            client.send(encode(
+                    new InitProducerIdRequestData().setTransactionalId(null).setTransactionTimeoutMs(1), (short) 1));
+            var header = new RequestHeader(ApiKeys.INIT_PRODUCER_ID, (short) 1, "", 1);
+            return ((InitProducerIdResponse) AbstractResponse.parseResponse(client.receive(), header))
+                    .data()
+                    .producerId();
+        }
     }
 
     void beginHandshake() throws IOException {

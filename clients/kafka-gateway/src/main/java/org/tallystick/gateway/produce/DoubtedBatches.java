@@ -1,0 +1,65 @@
+package org.tallystick.gateway.produce;
+
+import org.apache.kafka.common.errors.UnknownServerException;
+import org.tallystick.gateway.claim.RecoveryDoubt;
+
+/**
+ * P4, P8: fails one producer's batches in one partition for as long as they may be logged under a run that a recovery has lost.
+ *
+ * <p>Whenever a producer sends a batch, that is one of at most five which it has sent and not settled, and all later ones are new. After
+ * each failure it raises its epoch, and gives the number 0 to the oldest that is left. So the fifth further batch that begins an epoch is
+ * new, and so is all that follows it. That holds whichever answers are lost, since a batch that comes again counts once.
+ *
+ * <p>A client that never raises its epoch has no such bound, and its batches fail until the doubt has passed. The error is final, or one
+ * that tries for ever would have its batch logged then. The producer's thread does all.
+ */
+final class DoubtedBatches {
+    final RecoveryDoubt doubt;
+
+    private final RecentBatches counted = new RecentBatches();
+    private short countedEpoch = -1;
+
+    /** A gateway that has been frozen first reads requests from before another took over. */
+    private boolean mayBeStale;
+
+    private boolean isOver;
+
+    DoubtedBatches(RecoveryDoubt doubt) {
+        this.doubt = doubt;
+        this.mayBeStale = doubt.mayHaveLostTakeover();
+    }
+
+    /** It must not be of an earlier epoch than the batch before. */
+    void requireNew(IncomingBatch batch, long arrivedAtMillis) {
+        if (!isOver && arrivedAtMillis >= doubt.sinceMillis() && batch.epoch() > countedEpoch) {
+            count(batch);
+        }
+        if (!isOver) {
+            throw unknownOutcome();
+        }
+    }
+
+    private void count(IncomingBatch batch) {
+        if (mayBeStale) {
+            mayBeStale = false;
+            countedEpoch = batch.epoch();
+            return;
+        }
+        int[] checksums = RecentBatches.checksumsOf(batch.contents());
+        boolean isOldest = counted.end() == 0 || batch.firstSequence() == 0;
+        if (!isOldest || counted.holdsBeginningOf(checksums, counted.end())) {
+            return;
+        }
+        countedEpoch = batch.epoch();
+        isOver = counted.isFull();
+        if (!isOver) {
+            counted.add(counted.end(), checksums);
+        }
+    }
+
+    static UnknownServerException unknownOutcome() {
+        return new UnknownServerException(
+                "A recovery may have lost what a gateway knew of this producer, so nothing shows whether an earlier try of this"
+                        + " batch is logged. If this error persists, restart the producer.");
+    }
+}

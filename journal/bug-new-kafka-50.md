@@ -1,0 +1,14 @@
+# NEW-KAFKA-50: after a recovery, a running kafkajs producer can fail for 15 minutes
+
+This bug is open. It is what is left of [NEW-KAFKA-46](bug-new-kafka-46.md), and a developer of the gateway found it while fixing that. The fixes of [NEW-KAFKA-24](bug-new-kafka-24.md) and [NEW-KAFKA-44](bug-new-kafka-44.md) cause it.
+They stay, because they replaced doubles, while here nothing is lost or doubled, and the error says what to do.
+
+**How it shows.** After a recovery, even one that lost nothing, an idempotent kafkajs producer's sends fail with `UNKNOWN_SERVER_ERROR` for 15 minutes, unless it is restarted. If its gateway was restarted or replaced across the recovery, all do.
+If the gateway lived through it, those do that need a new run, and those with records without a key for a topic of several partitions.
+
+**Cause.** Other clients have at most five batches unsettled, and show by their epochs which is the oldest. kafkajs keeps its epoch, gives each send the numbers of the one that failed before it, and lets any number of sends wait to be tried again.
+So any batch could be the one that is logged under a lost run.
+
+**What was weighed.** Nothing was built. To end the doubt after kafkajs's longest default pause would double a retry of an app that has set a longer one, or that was frozen. To search the partition for the batch needs the right to read, and misses a slice that a liar still holds.
+
+**Test.** `LostRunsTest#soDoesAProducerThatNeverRaisesItsEpoch`, which is marked as expected to fail.
