@@ -16,7 +16,7 @@ Reading the other partitions after a restart was weighed. It would miss a slice 
 **A bug of the first fix.** It kept the marks in the claim, and so for 30 days. A reviewer calculated that a busy producer would fill its member's share of the disks. `KafkajsRetryTest#whereRecordsWentIsNotKeptForLong` holds that now.
 A recovery that loses marks is [NEW-KAFKA-40](bug-new-kafka-40.md).
 
-**What is left.** [NEW-KAFKA-29](bug-new-kafka-29.md), [NEW-KAFKA-30](bug-new-kafka-30.md), [NEW-KAFKA-47](bug-new-kafka-47.md) and [NEW-KAFKA-48](bug-new-kafka-48.md).
+**What is left.** [NEW-KAFKA-30](bug-new-kafka-30.md), [NEW-KAFKA-48](bug-new-kafka-48.md) and [NEW-KAFKA-60](bug-new-kafka-60.md). The fixes of [NEW-KAFKA-29](bug-new-kafka-29.md) and [NEW-KAFKA-47](bug-new-kafka-47.md) have since lowered the costs below.
 
 **Tests.** `KafkajsRetryTest#itDoesInATopicOfSeveralPartitionsToo`, with kafkajs, and `#theNextGatewayTakesARetryOnlyWhereItsFirstTryWent`. Both fail without the fix.
 `MovedRetriesTest` has six ways to lose an answer.

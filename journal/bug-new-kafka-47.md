@@ -1,15 +1,18 @@
-# NEW-KAFKA-47: kafkajs producers that pause use up their app's marks
+# NEW-KAFKA-47: kafkajs producers that paused used up their app's marks
 
-This bug is open, and was narrowed. A tester of the gateway found it on real processes, in the fix of [NEW-KAFKA-20](bug-new-kafka-20.md). That stays, because it replaced a double.
+**How it showed.** A tester of the gateway found it on real processes, in the fix of [NEW-KAFKA-20](bug-new-kafka-20.md). With no fault, 900 idempotent kafkajs producers each sent a record without a key every 28 s
+to a topic of 12 partitions. From the 4,097th request on, sends failed with `NOT_ENOUGH_REPLICAS`. Nothing was lost or doubled.
 
-**How it shows.** With no fault, 900 idempotent kafkajs producers each sent a record without a key every 28 s to a topic of 12 partitions. From the 4,097th request on, sends failed with `NOT_ENOUGH_REPLICAS`. Nothing is lost or doubled.
+**Cause.** After a pause as long as its timeout, a client may have given up on the last answer. Its next request goes to another partition, so its numbers prove nothing, and the mark must stay.
+There was room for only 4,096, because every write held them all.
 
-**Cause.** After a pause as long as its timeout, a client may have given up on the last answer. Its next request goes to another partition, so its numbers prove nothing. The mark then stayed for 15 minutes.
+**Fix.** A mark also goes when the connection's next batch in one of its partitions numbers on from it. So a producer that gets its answers holds at most one for each partition, and the tester's case needs 10,800.
+`MarkWrites` now writes all marks only now and then, and otherwise what differs from that write. So there is room for 28,000, and the tester's writes take under 8 KB on average in place of 147 KB.
 
-**What was fixed.** A mark now also goes when the connection's next batch in one of its partitions numbers on from it, however many requests lie between. So a producer that gets its answers holds at most one mark for each partition.
-That costs a map for each connection.
+No mark is dropped earlier than that, since a client may have any back-off. So the room is still a [limit](../docs/guides/gateway.md#limits), of the same order as that on pairs of a producer and a partition:
+by calculation 2,300 such producers of one app with 12 partitions, and 840 with any number.
 
-**What is left.** The tester's case still needs 10,800 marks. By calculation, an app has room for 4,096 such producers divided by the number of partitions, and for about 130 if there are 32 or more.
-To drop a mark when no retry has come for a minute or two would double the record of a client with a longer back-off. More room would make every write of the marks larger. Neither was built.
+**Tests.** `KafkajsRetryTest#anAppHasRoomForManyAnswersThatMayBeLostAndTheNextGatewayKnowsThemAll` and `MovedRetriesTest#aClientThatPausesLeavesNoMoreMarksThanThereArePartitions` fail without the fix.
+The first replaces a test which asked that such a producer leave a single mark, as only a fix that could double records would. `MarkWritesTest` has the writes, also across a recovery.
 
-**Tests.** In `MovedRetriesTest`, `aClientThatPausesLeavesNoMoreMarksThanThereArePartitions` fails without the fix. `aClientThatPausesAndGetsEveryAnswerLeavesOneMark` is marked as expected to fail.
+**Cost.** The format of the marks has changed. A gateway that takes over makes one more read, and one that outlives a recovery one more write.

@@ -3,6 +3,7 @@ package org.tallystick.gateway;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.CreatePartitionsRequest;
@@ -78,7 +79,7 @@ final class RequestRouter implements RequestHandler {
             case ListOffsetsRequest offsets -> ListOffsetsHandler.answer(app, offsets);
             case InitProducerIdRequest producer ->
                 CompletableFuture.completedFuture(shared.produce.newProducerId(producer));
-            case MetadataRequest metadata -> cluster.metadata(app, metadata);
+            case MetadataRequest metadata -> cluster.metadata(app, metadata).thenApply(this::inTheClientsOrder);
             case DescribeClusterRequest _ -> CompletableFuture.completedFuture(cluster.describe(app));
             case FindCoordinatorRequest find -> CompletableFuture.completedFuture(cluster.coordinator(find));
             case CreateTopicsRequest create -> TopicAdmin.create(app, create);
@@ -92,6 +93,15 @@ final class RequestRouter implements RequestHandler {
                         new GroupCoordinator.Caller(
                                 Objects.requireNonNullElse(header.clientId(), ""), clientHost, memory));
         };
+    }
+
+    private MetadataResponseData inTheClientsOrder(MetadataResponseData answer) {
+        for (var topic : answer.topics()) {
+            if (topic.name() != null) {
+                topic.setPartitions(movedRetries.partitionOrder().tell(topic.name(), topic.partitions()));
+            }
+        }
+        return answer;
     }
 
     @Override

@@ -1,7 +1,6 @@
 package org.tallystick.gateway.claim;
 
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -12,37 +11,25 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.client.Register;
 import org.tallystick.client.Register.Version;
 import org.tallystick.gateway.claim.HandoverLog.Note;
+import org.tallystick.gateway.claim.MarkWrites.Mark;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.KafkaErrors;
-import org.tallystick.ledger.codec.ByteReader;
-import org.tallystick.ledger.codec.ByteWriter;
-import org.tallystick.ledger.codec.Encodable;
 
 /**
  * Tiny values by key that the app's next gateway must know, each for some minutes. None is dropped before its time.
  *
  * <p>They change with every request of some producers. So they have a register of their own, whose writes are kept only briefly. Every
- * write is a compare-and-set, and holds them all. The claim's thread does all the work.
+ * write is a compare-and-set, and {@link MarkWrites} says what it holds. The claim's thread does all the work.
  */
 public final class Marks {
-    public static final int MAX_MARKS = 4096;
-    private static final int MAX_VALUE_BYTES = 16;
-
-    private record Mark(long key, byte[] value, long keepUntilMillis) implements Encodable {
-        static Mark read(ByteReader in) {
-            return new Mark(in.i64(), in.bytes(MAX_VALUE_BYTES), in.i64());
-        }
-
-        @Override
-        public void write(ByteWriter out) {
-            out.i64(key).bytes(value).i64(keepUntilMillis);
-        }
-    }
+    /** As many as one write can hold. */
+    public static final int MAX_MARKS = 28_000;
 
     private final Register register;
     private final ServingClaim claim;
     private final Executor thread;
     private final Map<Long, Mark> all = new HashMap<>();
+    private final MarkWrites writes = new MarkWrites();
 
     /** Its last write. Null before the first, and after one that has failed. */
     private @Nullable Version own;
@@ -66,7 +53,7 @@ public final class Marks {
 
     public byte @Nullable [] get(long key) {
         Mark mark = all.get(key);
-        return mark == null || mark.keepUntilMillis < System.currentTimeMillis() ? null : mark.value;
+        return mark == null || mark.keepUntilMillis() < System.currentTimeMillis() ? null : mark.value();
     }
 
     public boolean hasRoomFor(long key) {
@@ -89,7 +76,7 @@ public final class Marks {
 
     private void dropExpired() {
         long nowMillis = System.currentTimeMillis();
-        all.values().removeIf(mark -> mark.keepUntilMillis < nowMillis);
+        all.values().removeIf(mark -> mark.keepUntilMillis() < nowMillis);
     }
 
     private CompletableFuture<Void> written() {
@@ -127,27 +114,30 @@ public final class Marks {
     /** The claim is confirmed after the read, so a successor's first write is either seen by that, or makes this one fail. */
     private CompletableFuture<Version> takeOver() {
         register.close();
-        return register.latest()
-                .thenCompose(found -> claim.confirmed()
-                        .thenComposeAsync(
-                                _ -> {
-                                    byte[] value = found.value();
-                                    if (!hasInherited) {
-                                        all.clear();
-                                        List<Mark> earlier = value == null
-                                                ? List.of()
-                                                : ByteReader.decode(value, in -> in.list(MAX_MARKS, Mark::read));
-                                        earlier.forEach(mark -> all.put(mark.key, mark));
-                                    }
-                                    return write(found);
+        writes.forgetBase();
+        return register.latest().thenComposeAsync(this::takeOver, thread);
+    }
+
+    private CompletableFuture<Version> takeOver(Version found) {
+        CompletableFuture<Void> read = hasInherited
+                ? CompletableFuture.completedFuture(null)
+                : MarkWrites.read(found, register::valueAt)
+                        .thenAcceptAsync(
+                                earlier -> {
+                                    all.clear();
+                                    all.putAll(earlier);
                                 },
-                                thread));
+                                thread);
+        return read.thenCompose(_ -> claim.confirmed()).thenComposeAsync(_ -> write(found), thread);
     }
 
     private CompletableFuture<Version> write(Version last) {
         dropExpired();
-        return register.replace(
-                last, new ByteWriter().list(List.copyOf(all.values())).toArray());
+        return register.replace(last, writes.encode(all))
+                .thenComposeAsync(
+                        version ->
+                                writes.onWritten(version) ? CompletableFuture.completedFuture(version) : write(version),
+                        thread);
     }
 
     /** P4: a producer would take the register's error for its batch's. Only that its topic cannot be created is final. */

@@ -28,7 +28,7 @@ import org.tallystick.ledger.log.Records;
  *
  * <p>kafkajs deals records without a key out in turn, and deals again at each try. So before such records are sent, one of the
  * {@link Marks} says where they go. While it is there, the same records are taken only in the same places, and their sequence
- * numbers then tell a retry from a new request. Elsewhere they must be sent again, until the client's turns have come round.
+ * numbers then tell a retry from a new request. Elsewhere they must be sent again, and {@link PartitionOrder} brings them there.
  *
  * <p>An app may well send the same records twice, so the mark goes once a later request on the connection shows that the answer has arrived.
  *
@@ -79,13 +79,12 @@ public final class MovedRetries {
         private final int timeoutMillis;
         private final Map<TopicPartition, Integer> firstSequences = new HashMap<>();
         private final List<CompletableFuture<Topic>> topics = new ArrayList<>();
-        private final List<CompletableFuture<Topic>> keylessTopics = new ArrayList<>();
+        private final Deal deal = new Deal();
         private final CompletableFuture<Void> admitted = new CompletableFuture<>();
 
         /** A hash of the producer and its records that have no key, whatever their partitions and timestamps. */
         private long key;
 
-        private long layout;
         private boolean hasMark;
 
         /** Whether it has an answer that asks for no retry. */
@@ -105,14 +104,18 @@ public final class MovedRetries {
         CompletableFuture<Topic> add(TopicPartition partition, IncomingBatch batch, CompletableFuture<Topic> allowed) {
             firstSequences.put(partition, batch.firstSequence());
             topics.add(allowed);
-            if (batch.contents().stream().anyMatch(content -> content.key() == null)) {
-                long sum = batch.contents().stream()
-                        .filter(content -> content.key() == null)
+            List<Content> keyless = batch.contents().stream()
+                    .filter(content -> content.key() == null)
+                    .toList();
+            if (keyless.size() < batch.contents().size()) {
+                var _ = allowed.thenRun(() -> partitionOrder.neverTurn(partition.topic()));
+            }
+            if (!keyless.isEmpty()) {
+                long sum = keyless.stream()
                         .mapToLong(content -> hashOf(batch.producerId(), partition.topic(), content))
                         .sum();
                 key += sum;
-                layout += hashOf(out -> out.i64(sum).u32(partition.partition()));
-                keylessTopics.add(allowed);
+                deal.add(partition, allowed, keyless.size(), sum);
             }
             return allowed.thenCompose(topic -> admitted.thenApply(_ -> topic));
         }
@@ -138,6 +141,7 @@ public final class MovedRetries {
     private final long maxRefusedMillis;
     private final LongSupplier clockMillis;
     private final StepQueue order;
+    private final PartitionOrder partitionOrder = new PartitionOrder();
 
     /** For each partition the latest batch, if it is such a one. */
     private final Map<TopicPartition, MarkedBatch> marked = new HashMap<>();
@@ -147,6 +151,9 @@ public final class MovedRetries {
 
     /** The latest that has not been told to come again. */
     private @Nullable Request last;
+
+    /** Of the latest request, even if that was refused. */
+    private long latestKey;
 
     /** Whether the client has numbered on from a request without its answer, which one that deals anew never does. */
     private boolean keepsItsNumbers;
@@ -163,6 +170,10 @@ public final class MovedRetries {
         this.order = new StepQueue(thread);
     }
 
+    public PartitionOrder partitionOrder() {
+        return partitionOrder;
+    }
+
     Request begin(int timeoutMillis) {
         return new Request(timeoutMillis);
     }
@@ -177,7 +188,7 @@ public final class MovedRetries {
         if (before != null && !before.isSettled) {
             before.isOvertaken = true;
         }
-        CompletableFuture<Void> ready = request.keylessTopics.isEmpty()
+        CompletableFuture<Void> ready = request.deal.topics().isEmpty()
                 ? DONE
                 : CompletableFuture.allOf(request.topics.toArray(CompletableFuture<?>[]::new));
         order.then(() -> ready.thenComposeAsync(_ -> canMove(request) ? store.whenInherited() : DONE, thread)
@@ -191,12 +202,12 @@ public final class MovedRetries {
     }
 
     private boolean canMove(Request request) {
-        return !keepsItsNumbers
-                && request.keylessTopics.stream()
-                        .anyMatch(topic -> topic.resultNow().partitionCount() > 1);
+        return !keepsItsNumbers && request.deal.canMove();
     }
 
     private CompletableFuture<Void> admit(Request request) {
+        boolean followsItself = request.key == latestKey;
+        latestKey = request.key;
         if (last != null) {
             removeMarkIfAnswered(last, request);
         }
@@ -215,14 +226,18 @@ public final class MovedRetries {
                     new UnknownServerException("These records may have been logged in other partitions, so they were"
                             + " not logged again. Give records a key or a partition, and restart the producer."));
         }
-        if (mark != null && mark.layout != request.layout) {
+        if (mark != null && mark.layout != request.deal.layout()) {
+            // Sends that take turns would each be led to the other's partitions for ever.
+            if (mark.refusedSinceMillis == 0 || followsItself) {
+                partitionOrder.aim(request.deal, mark.layout);
+            }
             long sinceMillis = mark.refusedSinceMillis > 0 ? mark.refusedSinceMillis : nowMillis;
             return failing(
                     store.setMark(request.key, new Mark(mark.layout, sinceMillis).encode()),
                     new NotEnoughReplicasException(
                             "These records may have been logged in other partitions. Send them there again."));
         }
-        return setMark(request, new Mark(request.layout, 0));
+        return setMark(request, new Mark(request.deal.layout(), 0));
     }
 
     private CompletableFuture<Void> setMark(Request request, Mark mark) {

@@ -27,6 +27,8 @@ import org.tallystick.ledger.log.Retention;
 /** The client here deals records out as kafkajs does, and the log takes each partition's number once. */
 class MovedRetriesTest implements MovedRetries.Store {
     private static final int PARTITIONS = 5;
+    private static final List<Integer> IN_ORDER =
+            IntStream.range(0, PARTITIONS).boxed().toList();
     private static final int TIMEOUT_MILLIS = 30_000;
     private static final Duration IDLE = Duration.ofMinutes(15);
     private static final Topic TOPIC = new Topic(
@@ -64,6 +66,7 @@ class MovedRetriesTest implements MovedRetries.Store {
     private long nowMillis = 1;
     private boolean isClaimValid = true;
     private MovedRetries connection = connect();
+    private List<Integer> listed = IN_ORDER;
     private int turn;
     private int refusals;
 
@@ -121,7 +124,7 @@ class MovedRetriesTest implements MovedRetries.Store {
         pingSlowly();
 
         assertThat(log).hasSize(20);
-        assertThat(refusals).isEqualTo(PARTITIONS - 1);
+        assertThat(refusals).isOne();
     }
 
     @Test
@@ -145,15 +148,84 @@ class MovedRetriesTest implements MovedRetries.Store {
         assertThat(attempt(Map.of(1, List.of("a"))).verdict).isEqualTo(Verdict.AGAIN);
     }
 
-    /** On its defaults kafkajs makes six tries, so it comes round only in up to five partitions. Here it makes four. */
-    @KnownBug("NEW-KAFKA-29")
     @Test
-    void aClientWithFewerTriesThanATurnTakesGetsItsAcknowledgement() {
+    void theTryAfterARefusalComesToThePartitionsOfTheFirst() {
+        for (int count = 1; count <= 2 * PARTITIONS; count++) {
+            List<String> values =
+                    IntStream.range(0, count).mapToObj(n -> turn + "." + n).toList();
+            Try first = attempt(deal(values));
+            connection = connect();
+            askForPartitions();
+
+            // The dealer comes round by itself if each partition gets as many records.
+            Try next = attempt(deal(values));
+            if (count % PARTITIONS != 0) {
+                assertThat(next.verdict).isEqualTo(Verdict.AGAIN);
+                askForPartitions();
+                next = attempt(deal(values));
+            }
+
+            assertThat(next.verdict).isEqualTo(Verdict.SENT);
+            assertThat(next.layout).isEqualTo(first.layout);
+        }
+    }
+
+    /** It reconnects without asking, and so deals in an order of which the new connection knows nothing. */
+    @Test
+    void aClientThatKeepsAnOlderOrderNeedsOneTryMore() {
         attempt(deal(List.of("a")));
         connection = connect();
+        send(List.of("a"));
+        attempt(deal(List.of("b")));
+        connection = connect();
+        refusals = 0;
 
-        assertThat(IntStream.range(1, PARTITIONS - 1).mapToObj(_ -> attempt(deal(List.of("a"))).verdict))
-                .contains(Verdict.SENT);
+        assertThat(send(List.of("b"))).isEqualTo(Verdict.SENT);
+        assertThat(refusals).isEqualTo(2);
+        assertThat(log.values()).containsExactlyInAnyOrder("a", "b");
+    }
+
+    @Test
+    void twoRetriesThatTakeTurnsBothComeRound() {
+        assertThat(acknowledgedOfTwoRetriesWithin(PARTITIONS + 1)).containsExactlyInAnyOrder("a", "b");
+    }
+
+    /** On its defaults kafkajs makes six tries, and a topic may have many more partitions. */
+    @KnownBug("NEW-KAFKA-60")
+    @Test
+    void andTheyDoSoInFewerTriesThanATurnTakes() {
+        assertThat(acknowledgedOfTwoRetriesWithin(2)).containsExactlyInAnyOrder("a", "b");
+    }
+
+    private List<String> acknowledgedOfTwoRetriesWithin(int tries) {
+        attempt(deal(List.of("a")));
+        attempt(deal(List.of("b")));
+        connection = connect();
+        var acknowledged = new ArrayList<String>();
+        for (int n = 0; n < tries; n++) {
+            for (String value : List.of("a", "b")) {
+                if (!acknowledged.contains(value) && tryOnce(List.of(value)) == Verdict.SENT) {
+                    acknowledged.add(value);
+                }
+            }
+        }
+        return acknowledged;
+    }
+
+    @Test
+    void theOrderOfATopicIsLeftAloneForAClientThatUsesKeysInIt() {
+        attempt(deal(List.of("a")));
+        connection = connect();
+        MovedRetries.Request keyed = connection.begin(TIMEOUT_MILLIS);
+        var content = new Content(new byte[1], new byte[1], List.of(), nowMillis);
+        var _ = keyed.add(
+                new TopicPartition(TOPIC.name(), 3),
+                new IncomingBatch(1, (short) 0, 0, List.of(content), 1),
+                CompletableFuture.completedFuture(TOPIC));
+        connection.end(keyed);
+
+        assertThat(tryOnce(List.of("a"))).isEqualTo(Verdict.AGAIN);
+        assertThat(listed).isSorted();
     }
 
     @KnownBug("NEW-KAFKA-30")
@@ -195,14 +267,6 @@ class MovedRetriesTest implements MovedRetries.Store {
 
         assertThat(log).hasSize(4 * PARTITIONS);
         assertThat(marks).hasSize(PARTITIONS);
-    }
-
-    @KnownBug("NEW-KAFKA-47")
-    @Test
-    void aClientThatPausesAndGetsEveryAnswerLeavesOneMark() {
-        sendSlowly(PARTITIONS);
-
-        assertThat(marks).hasSize(1);
     }
 
     @KnownBug("NEW-KAFKA-48")
@@ -259,24 +323,36 @@ class MovedRetriesTest implements MovedRetries.Store {
 
     private Map<Integer, List<String>> deal(List<String> values) {
         var layout = new TreeMap<Integer, List<String>>();
-        values.forEach(value -> layout.computeIfAbsent(turn++ % PARTITIONS, _ -> new ArrayList<>())
+        values.forEach(value -> layout.computeIfAbsent(listed.get(turn++ % PARTITIONS), _ -> new ArrayList<>())
                 .add(value));
         return layout;
     }
 
     private Verdict send(List<String> values) {
         for (int tries = 0; tries < PARTITIONS; tries++) {
-            Try next = attempt(deal(values));
-            next.request.onAnswered(next.verdict == Verdict.AGAIN);
-            if (next.verdict == Verdict.SENT) {
-                next.layout.forEach((partition, own) -> sequences[partition] += own.size());
+            Verdict verdict = tryOnce(values);
+            if (verdict != Verdict.AGAIN) {
+                return verdict;
             }
-            if (next.verdict != Verdict.AGAIN) {
-                return next.verdict;
-            }
-            refusals++;
         }
         return Verdict.AGAIN;
+    }
+
+    private Verdict tryOnce(List<String> values) {
+        Try next = attempt(deal(values));
+        next.request.onAnswered(next.verdict == Verdict.AGAIN);
+        if (next.verdict == Verdict.SENT) {
+            next.layout.forEach((partition, own) -> sequences[partition] += own.size());
+        }
+        if (next.verdict == Verdict.AGAIN) {
+            refusals++;
+            askForPartitions();
+        }
+        return next.verdict;
+    }
+
+    private void askForPartitions() {
+        listed = connection.partitionOrder().tell(TOPIC.name(), IN_ORDER);
     }
 
     private Try attempt(Map<Integer, List<String>> layout) {

@@ -69,7 +69,16 @@ class KafkajsRetryTest {
     /** At each try kafkajs gives a record without a key to the next partition. */
     @Test
     void itDoesInATopicOfSeveralPartitionsToo() throws IOException {
-        String topic = gatewayRig.topic(3);
+        assertThatALostAcknowledgementIsOutlived(gatewayRig.topic(3));
+    }
+
+    /** On its defaults it makes six tries. */
+    @Test
+    void andInOneOfMorePartitionsThanItMakesTries() throws IOException {
+        assertThatALostAcknowledgementIsOutlived(gatewayRig.topic(12));
+    }
+
+    private static void assertThatALostAcknowledgementIsOutlived(String topic) throws IOException {
         int port = GatewayRig.freePort();
         Path app = gatewayRig.newProfile(0, gatewayRig.name("app"));
         try (var relay = new LossyRelay(port);
@@ -102,6 +111,40 @@ class KafkajsRetryTest {
         assertThat(produceTo(topic, 0, "b")).isEqualTo("0");
         assertThat(produceTo(topic, 1, "c")).isEqualTo("0");
         assertThat(gatewayRig.log(topic)).map(Message::text).containsExactlyInAnyOrder("a", "b", "c");
+    }
+
+    /**
+     * As many as 900 producers leave that pause between sends to 12 partitions. Here a timeout of 1 ms stands in for the pauses, and
+     * a number that is out of order keeps the records from being logged, which takes far less time.
+     */
+    @Test
+    void anAppHasRoomForManyAnswersThatMayBeLostAndTheNextGatewayKnowsThemAll() throws IOException {
+        String topic = gatewayRig.topic(3);
+        int requests = 10_800;
+        try (var client = new RawKafkaClient(gatewayRig.port)) {
+            assertThat(client.produce(topic, batchOf(topic, 0, "first"))).isEqualTo("0");
+            for (int sent = 0; sent < requests; ) {
+                for (int n = 0; n < 200; n++, sent++) {
+                    var request = RawKafkaClient.batchOf(topic, batchOf(topic, 5, "record " + sent));
+                    client.send(RawKafkaClient.encode(request.setTimeoutMs(1), (short) 9));
+                }
+                for (int n = 0; n < 200; n++) {
+                    client.receive();
+                }
+            }
+            assertThat(client.produce(topic, batchOf(topic, 1, "second"))).isEqualTo("1");
+        }
+        assertThat(produceTo(topic, 1, "last")).isEqualTo("0");
+
+        gatewayRig.killAndRestartGateway();
+
+        assertThat(List.of("record 0", "record " + (requests - 1), "last"))
+                .allSatisfy(value -> assertThat(produceTo(topic, 2, value)).isEqualTo("NOT_ENOUGH_REPLICAS"));
+        assertThat(produceTo(topic, 2, "new")).isEqualTo("0");
+    }
+
+    private static MemoryRecords batchOf(String topic, int sequence, String value) {
+        return RawKafkaClient.records(Compression.NONE, producerOf(topic), 0, sequence, value);
     }
 
     /** A month of writes for each request would fill the member's share of the disks. */

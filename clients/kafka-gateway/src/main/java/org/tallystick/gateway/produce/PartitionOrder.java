@@ -1,0 +1,61 @@
+package org.tallystick.gateway.produce;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The order in which one connection is told of each topic's partitions. Thread-safe.
+ *
+ * <p>kafkajs deals records without a key out in that order, and asks for it again after a refusal. So turning the list brings its next
+ * try to the partitions of its first. That only saves tries: {@link MovedRetries} checks where the records come all the same.
+ */
+public final class PartitionOrder {
+    /** For the next answer only. The one after it lists the partitions from 0 again. */
+    private final Map<String, Integer> wantedTurns = new HashMap<>();
+
+    private final Map<String, Integer> toldTurns = new HashMap<>();
+
+    /** P2: an app's own partitioner might place keys by position in the list. */
+    private final Set<String> topicsWithKeys = new HashSet<>();
+
+    PartitionOrder() {}
+
+    synchronized void neverTurn(String topic) {
+        topicsWithKeys.add(topic);
+        wantedTurns.remove(topic);
+    }
+
+    /** Returns whether it has found an order in which the deal after this one has that layout. */
+    synchronized boolean aim(Deal refused, long layout) {
+        if (!Collections.disjoint(topicsWithKeys, refused.topics())) {
+            return false;
+        }
+        Map<String, Integer> turns = refused.turnsTo(layout).orElse(Map.of());
+        turns.forEach((topic, turn) -> wantedTurns.put(topic, toldTurns.getOrDefault(topic, 0) + turn));
+        return !turns.isEmpty();
+    }
+
+    /** Whether the client has yet to ask for the order that was aimed at. */
+    synchronized boolean isUntold(Deal refused) {
+        return !Collections.disjoint(wantedTurns.keySet(), refused.topics());
+    }
+
+    /** Call it once for each time that the topic is described to the client. */
+    public synchronized <T> List<T> tell(String topic, List<T> partitions) {
+        Integer wanted = wantedTurns.remove(topic);
+        if (wanted == null || partitions.isEmpty()) {
+            toldTurns.remove(topic);
+            return partitions;
+        }
+        int turn = wanted % partitions.size();
+        toldTurns.put(topic, turn);
+        var turned = new ArrayList<>(partitions);
+        Collections.rotate(turned, -turn);
+        return turned;
+    }
+}
