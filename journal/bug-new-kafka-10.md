@@ -6,7 +6,7 @@
 
 **Fix.** Where the topic can trim soon, the gateway keeps a hash of such a producer's latest batch, without its timestamps, for as long as nothing else has been sent under its numbers. A retry with that hash is acknowledged.
 
-**What it does not cover.** The next gateway does not have the hash. That is [NEW-KAFKA-15](bug-new-kafka-15.md).
+**What it did not cover.** The next gateway did not have the hash. That was [NEW-KAFKA-15](bug-new-kafka-15.md).
 
 **Test.** `KafkajsRetryTest#aRetryOfATrimmedBatchIsAcknowledgedAndAnotherUnderItsNumbersIsNot`.
 

@@ -66,6 +66,14 @@ public final class Marks {
         return all.size() < MAX_MARKS || all.containsKey(key);
     }
 
+    /** For a mark that may be left out, unless it is there already. Those leave half of the room to the others. */
+    public boolean hasSpareRoomFor(long key) {
+        if (all.size() >= MAX_MARKS / 2 && !all.containsKey(key)) {
+            dropExpired();
+        }
+        return all.size() < MAX_MARKS / 2 || all.containsKey(key);
+    }
+
     /** Completes once this value or a later one is certified. Ask {@link #hasRoomFor} first. */
     public CompletableFuture<Void> set(long key, byte[] value, long keepUntilMillis) {
         all.put(key, new Mark(key, value, keepUntilMillis));

@@ -28,9 +28,11 @@ import org.tallystick.gateway.produce.StoredRuns.Pair;
 import org.tallystick.gateway.wire.ClientSoftware;
 import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.KafkaErrors;
+import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.Records;
 
 /** One app's idempotent producers, and their {@link SequenceRun}s in the handover log. Any thread may call it, and the claim's does the work. */
 final class IdempotentProducers implements ProducerState.Runs, MovedRetries.Store {
@@ -56,6 +58,9 @@ final class IdempotentProducers implements ProducerState.Runs, MovedRetries.Stor
 
     /** Those for which there is no room yet. Nothing of theirs has been sent, but their next batch must not pass for their first. */
     private final SequencedMap<Pair, ProducerState> waiting = new LinkedHashMap<>(16, 0.75f, true);
+
+    /** The topic of the marks cannot be created, so there are none. */
+    private boolean hasNoMarks;
 
     private CompletableFuture<Void> inherited = CompletableFuture.failedFuture(new IllegalStateException());
 
@@ -204,6 +209,43 @@ final class IdempotentProducers implements ProducerState.Runs, MovedRetries.Stor
         return batch.sender() != ClientSoftware.UNNAMED || app.allows(topic, Right.READ)
                 ? CompletableFuture.completedFuture(null)
                 : claim.handover().setNote(Note.STAMPS, stamps.add(partition, batch, System.currentTimeMillis()));
+    }
+
+    @Override
+    public CompletableFuture<Void> inheritTries(ProducerState producer, SequenceRun run) {
+        return whenMarksAreKnown()
+                .thenRun(() -> run.tries.inherit(
+                        hasNoMarks || claim.mayHaveLostMarksOf(producer.producerId, idle)
+                                ? null
+                                : marks.get(markOf(producer, run))));
+    }
+
+    @Override
+    public CompletableFuture<Void> storeTries(ProducerState producer, SequenceRun run, byte[] mark) {
+        long key = markOf(producer, run);
+        return whenMarksAreKnown()
+                .thenCompose(_ -> hasNoMarks || !marks.hasSpareRoomFor(key)
+                        ? CompletableFuture.<Void>completedFuture(null)
+                        : marks.set(key, mark, System.currentTimeMillis() + idle.toMillis()))
+                .thenRun(() -> run.tries.onWritten(mark));
+    }
+
+    private CompletableFuture<Void> whenMarksAreKnown() {
+        return hasNoMarks
+                ? CompletableFuture.completedFuture(null)
+                : marks.whenInherited().exceptionallyCompose(error -> {
+                    hasNoMarks |= KafkaErrors.causeOf(error) instanceof PolicyViolationException;
+                    return hasNoMarks ? CompletableFuture.completedFuture(null) : CompletableFuture.failedFuture(error);
+                });
+    }
+
+    private static long markOf(ProducerState producer, SequenceRun run) {
+        var out =
+                new ByteWriter().i64(producer.producerId).i64(run.id.instance()).i64(run.firstSequence);
+        return Records.hashOf(out.string(producer.partition.topic())
+                        .u32(producer.partition.partition())
+                        .toArray())
+                .a();
     }
 
     @Override

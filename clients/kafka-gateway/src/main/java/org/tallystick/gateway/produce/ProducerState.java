@@ -2,7 +2,6 @@ package org.tallystick.gateway.produce;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
@@ -20,11 +19,8 @@ import org.tallystick.gateway.wire.ClientSoftware;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.gateway.wire.StepQueue;
-import org.tallystick.ledger.crypto.Digest;
-import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Limits;
-import org.tallystick.ledger.log.Records;
 
 /** One idempotent producer in one partition. Its thread does all. */
 final class ProducerState {
@@ -48,25 +44,16 @@ final class ProducerState {
 
         List<Long> storedStamps(TopicPartition partition, IncomingBatch batch);
 
+        /** Completes once the run's {@link Tries} know what earlier gateways have sent. */
+        CompletableFuture<Void> inheritTries(ProducerState producer, SequenceRun run);
+
+        /** Completes once no later gateway can find an earlier mark of those {@link Tries}. */
+        CompletableFuture<Void> storeTries(ProducerState producer, SequenceRun run, byte[] mark);
+
         RecentBatches.Room room();
 
         @Nullable
         RecoveryDoubt doubtAbout(long producerId);
-    }
-
-    /** @param hash of its records without the timestamps that a client gives anew. They may be more than one slice holds */
-    private record Try(SequenceRun run, long position, Digest hash) {
-        static Try of(SequenceRun run, long position, List<Content> contents, long arrivedAtMillis) {
-            return new Try(
-                    run,
-                    position,
-                    MerkleTree.rootOf(contents.stream()
-                            .map(one -> PinnedBatch.isFresh(one.timestampMillis(), arrivedAtMillis)
-                                    ? new Content(one.key(), one.value(), one.headers(), null)
-                                    : one)
-                            .map(unstamped -> Records.hashOf(unstamped.encode(Compression.NONE)))
-                            .toList()));
-        }
     }
 
     final long producerId;
@@ -89,9 +76,6 @@ final class ProducerState {
     private RecentBatches recent = new RecentBatches();
 
     private boolean mayTrimSoon;
-
-    /** The latest batch of a client that gives no name, if nothing else has ever been sent under its numbers. */
-    private @Nullable Try onlyTry;
 
     private @Nullable DoubtedBatches doubted;
 
@@ -343,14 +327,30 @@ final class ProducerState {
             throw outOfOrder();
         }
         int end = index + (int) Math.min(batch.contents().size() - index, run.endPosition() - position);
-        List<Content> records = batch.contents().subList(index, end);
-        if (batch.bytes() > Limits.MIB
-                && mayBeAnothers(run, position, batch)
-                && (onlyTry == null || !onlyTry.equals(Try.of(run, position, records, arrivedAtMillis)))) {
+        long hash = hashOf(run, position, batch, index, end);
+        if (batch.bytes() > Limits.MIB && mayBeAnothers(run, position, batch) && !run.tries.isOnly(position, hash)) {
             // P4: if the first slice is in conflict, the next may have free numbers, and would be logged without it.
-            end = index + countInOneSlice(records);
+            end = index + countInOneSlice(batch.contents().subList(index, end));
+            hash = hashOf(run, position, batch, index, end);
         }
-        return followedByTheRest(sendUnder(run, position, batch, index, end), position + end - index, batch, end);
+        CompletableFuture<Void> marked = markTry(run, position, end - index, hash);
+        if (marked != null) {
+            return marked.thenCompose(_ -> sendFrom(position, batch, index));
+        }
+        return followedByTheRest(sendUnder(run, position, batch, index, end, hash), position + end - index, batch, end);
+    }
+
+    private long hashOf(SequenceRun run, long position, IncomingBatch batch, int from, int to) {
+        return batch.sender() == ClientSoftware.UNNAMED && (mayTrimSoon || run.tries.isMarked)
+                ? Tries.hashOf(position, batch.contents().subList(from, to), arrivedAtMillis)
+                : Tries.NONE;
+    }
+
+    /** Returns what must complete before those records are sent, or null. */
+    private @Nullable CompletableFuture<Void> markTry(SequenceRun run, long position, int count, long hash) {
+        run.tries.onSending(position, position + count, hash);
+        byte[] mark = run.tries.unwrittenMark();
+        return mark == null ? null : stored.storeTries(this, run, mark);
     }
 
     /** P1: kafkajs passes the numbers of a batch that it has given up to its next one. */
@@ -393,6 +393,9 @@ final class ProducerState {
 
     /** What must happen before a batch can be sent under the run, or null. */
     private @Nullable CompletableFuture<?> obstacleIn(SequenceRun run, long position, long end) {
+        if (run.tries.mustBeInherited()) {
+            return stored.inheritTries(this, run);
+        }
         if (!run.isCertain() && mustAskTheLog) {
             // Or the library would take a number that is next for one that skips others.
             return Futures.on(thread, ids.publisherOf(run.id).nextSequence(partition))
@@ -434,11 +437,16 @@ final class ProducerState {
         }
         requireNotLoggedAfterALostTakeover(batch);
         return ids.beginRun(partition, position, runs.isEmpty(), run -> {
-            return stored.store(this, run, 0).thenApply(_ -> {
+            run.tries.isMarked = batch.sender() == ClientSoftware.UNNAMED && mayTrimSoon;
+            int end = batch.contents().size();
+            long hash = hashOf(run, position, batch, index, end);
+            CompletableFuture<Void> begun = stored.store(this, run, 0);
+            CompletableFuture<Void> marked = markTry(run, position, end - index, hash);
+            return (marked == null ? begun : CompletableFuture.allOf(begun, marked)).thenApply(_ -> {
                 // That write may be the first to show the recovery.
                 requireNotLoggedAfterALostTakeover(batch);
                 add(run);
-                return sendUnder(run, position, batch, index, batch.contents().size());
+                return sendUnder(run, position, batch, index, end, hash);
             });
         });
     }
@@ -456,7 +464,8 @@ final class ProducerState {
         }
         int count = batch.contents().size();
         int head = count <= Limits.MAX_SLICE_RECORDS && batch.bytes() <= Limits.MIB ? count : 1;
-        CompletableFuture<List<Receipt>> first = sendUnder(run, position, batch, 0, head);
+        CompletableFuture<List<Receipt>> first =
+                sendUnder(run, position, batch, 0, head, hashOf(run, position, batch, 0, head));
         return first.handle((_, error) -> error).thenCompose(error -> {
             // P1: numbers that have been used and trimmed do not show whose records took them.
             if (error == null ? first.resultNow().size() < head : KafkaErrors.is(Failure.SEQUENCE_CONFLICT, error)) {
@@ -475,7 +484,7 @@ final class ProducerState {
     }
 
     private CompletableFuture<List<Receipt>> sendUnder(
-            SequenceRun run, long position, IncomingBatch batch, int from, int to) {
+            SequenceRun run, long position, IncomingBatch batch, int from, int to, long hash) {
         PinnedBatch pinned = ids.pin(
                 run.id, partition, run.sequenceAt(position), batch.contents().subList(from, to));
         CompletableFuture<BatchOutcome> sent = pinned.send();
@@ -483,12 +492,8 @@ final class ProducerState {
         boolean mayBeAnothers = mayBeAnothers(run, position, batch);
         long arrivalMillis = arrivedAtMillis;
         long newAtMillis = position >= run.sentUpTo() ? System.currentTimeMillis() : 0;
-        Try tried = batch.sender() == ClientSoftware.UNNAMED && mayTrimSoon
-                ? Try.of(run, position, pinned.contents(), arrivalMillis)
-                : null;
-        onlyTry =
-                run.isCertain() && position >= run.sentUpTo() ? tried : Objects.equals(tried, onlyTry) ? onlyTry : null;
         long end = position + to - from;
+        run.tries.onSending(position, end, hash);
         nextPosition = position <= nextPosition ? Math.max(nextPosition, end) : nextPosition;
         CompletableFuture<List<Receipt>> receipts = sent.thenComposeAsync(
                         outcome -> {
@@ -515,7 +520,7 @@ final class ProducerState {
                             isInherited = false;
                             loggedAsNewAtMillis = Math.max(loggedAsNewAtMillis, newAtMillis);
                         }
-                        boolean isOnlyTry = tried != null && tried.equals(onlyTry);
+                        boolean isOnlyTry = run.tries.isOnly(position, hash);
                         if (mayBeAnothers && !isOnlyTry && outcome.receipts().size() < outcome.logged()) {
                             throw new TimeoutException(
                                     "The log took records under these numbers and has trimmed them, so nothing shows whether"

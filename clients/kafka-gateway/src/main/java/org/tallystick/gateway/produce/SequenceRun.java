@@ -18,6 +18,7 @@ final class SequenceRun {
     final SharedIds.Id id;
     final long firstPosition;
     final long firstSequence;
+    final Tries tries;
 
     private long endPosition = OPEN;
     private long sentUpTo;
@@ -49,6 +50,7 @@ final class SequenceRun {
         this.firstSequence = firstSequence;
         this.sentUpTo = firstPosition;
         this.isOwn = isOwn;
+        this.tries = new Tries(firstPosition, isOwn);
     }
 
     /** A new epoch's first run, under numbers for which members may have kept slices of the earlier one. */
@@ -98,6 +100,7 @@ final class SequenceRun {
 
     void onOwnSliceLogged() {
         isOwn = true;
+        tries.onOwnSliceLogged(sentUpTo);
     }
 
     /**

@@ -128,7 +128,8 @@ final class StoredRuns {
                 .i64(run.firstPosition)
                 .i64(run.firstSequence)
                 .i64(lateUpTo)
-                .bool(run.isContested());
+                .bool(run.isContested())
+                .bool(run.tries.isMarked);
     }
 
     /** Goes on from earlier gateways' entries. Returns their producers, and first the one that was mentioned the longest ago. */
@@ -148,6 +149,7 @@ final class StoredRuns {
                 var run = new SequenceRun(new SharedIds.Id(in.u64(), in.u64()), in.u64(), in.u64(), false);
                 long lateUpTo = in.i64();
                 run.setContested(in.bool());
+                run.tries.isMarked = in.bool();
                 var place = new Place(run.id, key.partition);
                 if (isRestatement) {
                     run.endAt(in.i64());

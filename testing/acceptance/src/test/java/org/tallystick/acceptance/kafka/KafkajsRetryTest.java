@@ -281,15 +281,40 @@ class KafkajsRetryTest {
         assertThat(spanOf(topic).end().nextOffset()).isOne();
     }
 
-    /** It cannot know that the trimmed batch was this one, and so never lets the producer past it. */
     @Test
-    @KnownBug("NEW-KAFKA-15")
     void theNextGatewayAcknowledgesThatRetryToo() throws IOException {
         String topic = topicWhoseFirstBatchIsTrimmed();
 
         gatewayRig.killAndRestartGateway();
 
         assertThat(produce(topic, 0, 2_000, "a")).as("an unknown offset").isEqualTo("-1000000");
+    }
+
+    /** That batch is the first under an inherited run. */
+    @Test
+    void soDoesTheOneAfterItForTheNextBatch() throws IOException {
+        String topic = topicWhoseFirstBatchIsTrimmed();
+        gatewayRig.killAndRestartGateway();
+        assertThat(produce(topic, 1, 2_000, "b")).isIn("1", "-1000000");
+        gatewayRig.awaitTrimmedByAll(topic, 2);
+
+        gatewayRig.killAndRestartGateway();
+
+        assertThat(produce(topic, 1, 3_000, "b")).as("an unknown offset").isEqualTo("-1000000");
+        assertThat(spanOf(topic).end().nextOffset()).isEqualTo(2);
+    }
+
+    /** Nothing shows which of the two the log took. */
+    @Test
+    void noGatewayAcknowledgesATrimmedBatchOnceAnotherHasBeenSentUnderItsNumbers() throws IOException {
+        String topic = topicWhoseFirstBatchIsTrimmed();
+        gatewayRig.killAndRestartGateway();
+        assertThat(produce(topic, 0, 2_000, "other")).isEqualTo("REQUEST_TIMED_OUT");
+
+        gatewayRig.killAndRestartGateway();
+
+        assertThat(produce(topic, 0, 3_000, "a")).isEqualTo("REQUEST_TIMED_OUT");
+        assertThat(produce(topic, 0, 4_000, "other")).isEqualTo("REQUEST_TIMED_OUT");
     }
 
     /** In a topic that is limited by bytes the gateway hashes each batch, whatever its size. */
