@@ -42,11 +42,12 @@ final class MarkWrites {
         }
     }
 
-    private record Contents(long baseOffset, long baseHash, List<Mark> set, List<Removal> removed) {
+    private record Contents(long writer, long baseOffset, long baseHash, List<Mark> set, List<Removal> removed) {
         static Contents decode(byte[] value) {
             return ByteReader.decode(
                     value,
                     in -> new Contents(
+                            in.i64(),
                             in.i64(),
                             in.i64(),
                             in.list(Marks.MAX_MARKS, Mark::read),
@@ -55,6 +56,7 @@ final class MarkWrites {
 
         byte[] encode() {
             return new ByteWriter()
+                    .i64(writer)
                     .i64(baseOffset)
                     .i64(baseHash)
                     .list(set)
@@ -70,6 +72,7 @@ final class MarkWrites {
 
     private record Base(long offset, long recovery, long hash, Map<Long, Mark> marks) {}
 
+    private final long process;
     private @Nullable Base base;
 
     /** The marks of the write that is under way, if it holds them all. */
@@ -77,6 +80,16 @@ final class MarkWrites {
 
     private long hashOfNextBase;
     private long changesWritten;
+
+    MarkWrites(long process) {
+        this.process = process;
+    }
+
+    /** Whether another process has made that write. */
+    boolean isAnothers(Version version) {
+        byte[] value = version.value();
+        return value != null && Contents.decode(value).writer != process;
+    }
 
     /** A new base is due once the writes since the last have cost as much as it will. */
     byte[] encode(Map<Long, Mark> all) {
@@ -92,10 +105,10 @@ final class MarkWrites {
             changesWritten += set.size() + removed.size();
             if (changesWritten < all.size()) {
                 nextBase = null;
-                return new Contents(known.offset, known.hash, set, removed).encode();
+                return new Contents(process, known.offset, known.hash, set, removed).encode();
             }
         }
-        byte[] value = new Contents(NO_BASE, 0, List.copyOf(all.values()), List.of()).encode();
+        byte[] value = new Contents(process, NO_BASE, 0, List.copyOf(all.values()), List.of()).encode();
         nextBase = new HashMap<>(all);
         hashOfNextBase = hashOf(value);
         return value;

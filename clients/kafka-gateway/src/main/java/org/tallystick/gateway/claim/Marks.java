@@ -29,10 +29,13 @@ public final class Marks {
     private final ServingClaim claim;
     private final Executor thread;
     private final Map<Long, Mark> all = new HashMap<>();
-    private final MarkWrites writes = new MarkWrites();
+    private final MarkWrites writes;
 
     /** Its last write. Null before the first, and after one that has failed. */
     private @Nullable Version own;
+
+    /** The last that a write of this process has shown. */
+    private long recovery;
 
     private boolean hasInherited;
     private boolean isWriting;
@@ -44,6 +47,7 @@ public final class Marks {
         this.register = register;
         this.claim = claim;
         this.thread = thread;
+        this.writes = new MarkWrites(claim.process());
     }
 
     /** Completes once it has the earlier gateways' marks, and those can set no more. Call nothing else before. */
@@ -99,6 +103,10 @@ public final class Marks {
                         (version, error) -> {
                             own = version;
                             if (error == null) {
+                                if (hasInherited && version.recovery() > recovery) {
+                                    claim.doubtSinceTheLapse(Note.RECOVERY_OF_MARKS);
+                                }
+                                recovery = version.recovery();
                                 claim.noteRecovery(Note.RECOVERY_OF_MARKS, version.recovery(), !hasInherited);
                                 hasInherited = true;
                             }
@@ -128,7 +136,16 @@ public final class Marks {
                                     all.putAll(earlier);
                                 },
                                 thread);
-        return read.thenCompose(_ -> claim.confirmed()).thenComposeAsync(_ -> write(found), thread);
+        return read.thenCompose(_ -> claim.confirmed())
+                .thenComposeAsync(
+                        _ -> {
+                            if (hasInherited && writes.isAnothers(found)) {
+                                // They are those of a successor whose takeover a recovery has lost.
+                                claim.doubtSinceTheLapse(Note.RECOVERY_OF_MARKS);
+                            }
+                            return write(found);
+                        },
+                        thread);
     }
 
     private CompletableFuture<Version> write(Version last) {
