@@ -1,11 +1,12 @@
-// Usage: node idempotent.js BROKER TOPIC. Sends each line of stdin by itself, with one idempotent producer.
+// Usage: node idempotent.js BROKERS TOPIC [RETRIES]. Sends each line of stdin by itself, with one idempotent producer.
 const { Kafka, logLevel } = require('kafkajs')
 const readline = require('node:readline')
 
-const [broker, topic] = process.argv.slice(2)
+const [brokers, topic, retries = 5] = process.argv.slice(2)
 
 async function main() {
-  const producer = new Kafka({ brokers: [broker], logLevel: logLevel.NOTHING }).producer({ idempotent: true })
+  const producer = new Kafka({ brokers: brokers.split(','), logLevel: logLevel.NOTHING })
+    .producer({ idempotent: true, retry: { retries: Number(retries) } })
   await producer.connect()
   for await (const value of readline.createInterface({ input: process.stdin })) {
     await producer.send({ topic, messages: [{ value }] })

@@ -72,15 +72,16 @@ final class RequestRouter implements RequestHandler {
             throw end;
         }
         GatewayApp app = shared.app;
+        ClusterMetadata shown = cluster.shownTo(software);
         return switch (request) {
             case ProduceRequest produce ->
                 shared.produce.answer(produce, new ProduceHandler.Caller(software, memory, producing, movedRetries));
             case FetchRequest fetch -> fetchHandler.answer(fetch);
             case ListOffsetsRequest offsets -> ListOffsetsHandler.answer(app, offsets);
             case InitProducerIdRequest producer -> shared.produce.newProducerId(producer);
-            case MetadataRequest metadata -> cluster.metadata(app, metadata).thenApply(this::inTheClientsOrder);
-            case DescribeClusterRequest _ -> CompletableFuture.completedFuture(cluster.describe(app));
-            case FindCoordinatorRequest find -> CompletableFuture.completedFuture(cluster.coordinator(find));
+            case MetadataRequest metadata -> shown.metadata(app, metadata).thenApply(this::inTheClientsOrder);
+            case DescribeClusterRequest _ -> CompletableFuture.completedFuture(shown.describe(app));
+            case FindCoordinatorRequest find -> CompletableFuture.completedFuture(shown.coordinator(find));
             case CreateTopicsRequest create -> TopicAdmin.create(app, create);
             case DescribeConfigsRequest describe -> TopicAdmin.settings(app, describe);
             case DeleteTopicsRequest delete -> CompletableFuture.completedFuture(TopicAdmin.refuse(delete));

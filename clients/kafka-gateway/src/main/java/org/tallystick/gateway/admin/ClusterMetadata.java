@@ -20,6 +20,7 @@ import org.apache.kafka.common.requests.MetadataRequest;
 import org.tallystick.client.Register;
 import org.tallystick.gateway.fetch.ReceiptTopics;
 import org.tallystick.gateway.produce.ProduceHandler;
+import org.tallystick.gateway.wire.ClientSoftware;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.KafkaErrors;
@@ -29,13 +30,21 @@ import org.tallystick.ledger.governance.Topic;
  * Describes the exchange as a Kafka cluster of one broker, the gateway, which leads every partition. Leaders change behind it
  * without any client having to hear of it.
  */
-public record ClusterMetadata(String host, int port) {
+public record ClusterMetadata(String host, int port, int broker) {
     /**
      * Gateways at different addresses are different brokers. librdkafka would otherwise overwrite the one's address with the other's,
-     * and never come back to it. It is small, because the Java client numbers coordinators down from the largest integer.
+     * and never come back to it. The ID is small, because the Java client numbers coordinators down from the largest integer.
      */
-    private int broker() {
-        return Math.floorMod((long) host.hashCode() + (long) port * 65_537, (1 << 29) - 3);
+    public ClusterMetadata(String host, int port) {
+        this(host, port, Math.floorMod((long) host.hashCode() + (long) port * 65_537, (1 << 29) - 3));
+    }
+
+    /**
+     * P4: to kafkajs all gateways are one broker. It lends a request its sequence numbers under a lock for each broker, so with two
+     * a retry could get other numbers while a request to the dead gateway holds its own.
+     */
+    public ClusterMetadata shownTo(ClientSoftware software) {
+        return software == ClientSoftware.UNNAMED ? new ClusterMetadata(host, port, 0) : this;
     }
 
     public CompletableFuture<MetadataResponseData> metadata(GatewayApp app, MetadataRequest request) {
@@ -52,9 +61,9 @@ public record ClusterMetadata(String host, int port) {
                         asked -> asked.name() == null ? find(app, asked.topicId()) : find(app, asked.name()));
         return topics.thenApply(found -> new MetadataResponseData()
                 .setClusterId(idOf(app))
-                .setControllerId(broker())
+                .setControllerId(broker)
                 .setBrokers(new MetadataResponseBrokerCollection(List.of(new MetadataResponseBroker()
-                        .setNodeId(broker())
+                        .setNodeId(broker)
                         .setHost(host)
                         .setPort(port))))
                 .setTopics(new MetadataResponseTopicCollection(found)));
@@ -99,9 +108,9 @@ public record ClusterMetadata(String host, int port) {
                 .setPartitions(IntStream.range(0, topic.partitionCount())
                         .mapToObj(index -> new MetadataResponsePartition()
                                 .setPartitionIndex(index)
-                                .setLeaderId(broker())
-                                .setReplicaNodes(List.of(broker()))
-                                .setIsrNodes(List.of(broker())))
+                                .setLeaderId(broker)
+                                .setReplicaNodes(List.of(broker))
+                                .setIsrNodes(List.of(broker)))
                         .toList());
     }
 
@@ -117,9 +126,9 @@ public record ClusterMetadata(String host, int port) {
     public DescribeClusterResponseData describe(GatewayApp app) {
         return new DescribeClusterResponseData()
                 .setClusterId(idOf(app))
-                .setControllerId(broker())
+                .setControllerId(broker)
                 .setBrokers(new DescribeClusterBrokerCollection(List.of(new DescribeClusterBroker()
-                        .setBrokerId(broker())
+                        .setBrokerId(broker)
                         .setHost(host)
                         .setPort(port))));
     }
@@ -132,7 +141,7 @@ public record ClusterMetadata(String host, int port) {
             return new FindCoordinatorResponseData()
                     .setErrorCode(code)
                     .setErrorMessage(message)
-                    .setNodeId(broker())
+                    .setNodeId(broker)
                     .setHost(host)
                     .setPort(port);
         }
@@ -142,7 +151,7 @@ public record ClusterMetadata(String host, int port) {
                                 .setKey(key)
                                 .setErrorCode(code)
                                 .setErrorMessage(message)
-                                .setNodeId(broker())
+                                .setNodeId(broker)
                                 .setHost(host)
                                 .setPort(port))
                         .toList());

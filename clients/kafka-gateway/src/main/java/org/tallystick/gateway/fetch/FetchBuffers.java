@@ -2,6 +2,7 @@ package org.tallystick.gateway.fetch;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -44,6 +45,9 @@ final class FetchBuffers implements MessageHandler {
     /** A consumer may be a moment ahead of most members, and calling its offset out of range makes it start over. */
     private static final long SECOND_LOOK_MILLIS = 1000;
 
+    /** A connection with many partitions asks for at most 200 outdated spans a second. */
+    private static final long NANOS_PER_RENEWAL = TimeUnit.MILLISECONDS.toNanos(5);
+
     private final GatewayApp app;
     private final MemoryShare memory;
     private final ScheduledExecutorService thread;
@@ -58,6 +62,7 @@ final class FetchBuffers implements MessageHandler {
     private long bytes;
     private long chargedBytes;
     private boolean isPaused;
+    private long pauseEndedAtNanos = System.nanoTime();
 
     FetchBuffers(GatewayApp app, MemoryShare memory, ScheduledExecutorService thread, Runnable onNews) {
         this.app = app;
@@ -71,7 +76,7 @@ final class FetchBuffers implements MessageHandler {
         PartitionBuffer buffer = buffers.get(partition);
         long before = buffer == null ? 0 : buffer.bytes();
         if (buffer == null || !buffer.skipTo(offset)) {
-            buffer = new PartitionBuffer(offset);
+            buffer = new PartitionBuffer(offset, () -> isPaused ? System.nanoTime() : pauseEndedAtNanos);
             buffers.put(partition, buffer);
             start(partition, buffer);
         }
@@ -83,15 +88,25 @@ final class FetchBuffers implements MessageHandler {
 
     /** The consumer is not told where the log ends until a quorum has shown that. */
     private void renewStaleSpan(TopicPartition partition, PartitionBuffer buffer) {
-        if (buffer.span == null || !buffer.span.possiblyStale() || buffer.isAskingForSpan) {
+        if (buffer.span == null || buffer.isAskingForSpan) {
+            return;
+        }
+        boolean isStale = buffer.span.possiblyStale();
+        boolean isDue =
+                buffer.isSpanOutdated() && System.nanoTime() - buffer.spanAtNanos > buffers.size() * NANOS_PER_RENEWAL;
+        if (!isStale && !isDue) {
             return;
         }
         buffer.isAskingForSpan = true;
-        var _ = spanAfterAPause(partition)
+        long sinceNanos = System.nanoTime() + (isStale ? TimeUnit.MILLISECONDS.toNanos(SECOND_LOOK_MILLIS) : 0);
+        var _ = (isStale ? spanAfterAPause(partition) : app.client().span(partition))
                 .whenCompleteAsync(
                         (span, error) -> {
                             buffer.isAskingForSpan = false;
-                            buffer.span = error == null ? span : buffer.span;
+                            buffer.span = error == null
+                                    ? span
+                                    : PartitionBuffer.unconfirmed(Objects.requireNonNull(buffer.span));
+                            buffer.spanAtNanos = sinceNanos;
                         },
                         thread);
     }
@@ -214,6 +229,7 @@ final class FetchBuffers implements MessageHandler {
             subscriber.close();
         }
         subscriber = null;
+        pauseEndedAtNanos = System.nanoTime();
         isPaused = false;
     }
 
@@ -228,6 +244,7 @@ final class FetchBuffers implements MessageHandler {
         }
         if (subscriber != null && isPaused != bytes >= FULL_BYTES) {
             isPaused = !isPaused;
+            pauseEndedAtNanos = System.nanoTime();
             if (isPaused) {
                 subscriber.pauseAll();
             } else {

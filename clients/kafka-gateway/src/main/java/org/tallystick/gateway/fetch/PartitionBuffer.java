@@ -3,6 +3,8 @@ package org.tallystick.gateway.fetch;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.jspecify.annotations.Nullable;
@@ -13,15 +15,22 @@ import org.tallystick.client.model.Message;
 final class PartitionBuffer {
     private static final int BYTES_AROUND_A_MESSAGE = 256;
 
+    /** Or a connection that is always behind in another partition would never be told this one's end. */
+    private static final long SPAN_LASTS_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     /** Kept until a later offset is asked for, so that a fetch can be repeated. */
     private final Deque<Message> messages = new ArrayDeque<>();
 
+    private final LongSupplier lastPausedAtNanos;
     private long firstOffset;
     private long bytes;
 
     /** Null until the members have shown what the partition holds. A high watermark that is too low reads as its end. */
     @Nullable
     LogSpan span;
+
+    /** When it was asked for. */
+    long spanAtNanos = System.nanoTime();
 
     /** For the consumer, once it has taken the messages before it. */
     @Nullable
@@ -37,8 +46,19 @@ final class PartitionBuffer {
 
     boolean isAskingForSpan;
 
-    PartitionBuffer(long offset) {
-        firstOffset = offset;
+    /** @param lastPausedAtNanos the last moment at which the subscriber was not reading */
+    PartitionBuffer(long offset, LongSupplier lastPausedAtNanos) {
+        this.firstOffset = offset;
+        this.lastPausedAtNanos = lastPausedAtNanos;
+    }
+
+    static LogSpan unconfirmed(LogSpan span) {
+        return new LogSpan(span.start(), span.end(), true);
+    }
+
+    /** What has been read shows how the log has grown since the span, but not while the subscriber is paused. */
+    boolean isSpanOutdated() {
+        return lastPausedAtNanos.getAsLong() - spanAtNanos > SPAN_LASTS_NANOS;
     }
 
     long nextOffset() {
@@ -99,10 +119,16 @@ final class PartitionBuffer {
         }
         LogSpan known = Objects.requireNonNull(span);
         var batch = new OutgoingBatch(firstOffset, (int) Math.min(bytes, maxBytes), maxBytes, mustHaveOne);
+        long servedUpTo = firstOffset;
         for (Message message : messages) {
             if (!batch.add(message)) {
                 break;
             }
+            servedUpTo++;
+        }
+        if (isSpanOutdated() && servedUpTo >= Math.max(known.end().nextOffset(), nextOffset())) {
+            // The consumer would take this for the end, and the log may have gone on unseen.
+            known = unconfirmed(known);
         }
         return FetchHandler.served(partition, known, nextOffset(), batch.build());
     }

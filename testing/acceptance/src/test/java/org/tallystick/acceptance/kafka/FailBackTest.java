@@ -55,6 +55,23 @@ class FailBackTest {
         }
     }
 
+    @Test
+    void kafkajsDoes() throws InterruptedException {
+        try (var kafkajs = gatewayRig.kafkajs("idempotent.js", both, topic, "20")) {
+            failOverAndBack(value -> kafkajs.type(value + "\n"));
+        }
+    }
+
+    /** It lends out its sequence numbers under a lock for each broker, so with two a retry could get new ones. */
+    @Test
+    void andItTakesBothGatewaysForOneBroker() throws IOException {
+        try (var _ = gatewayRig.startGateway(ports[0], app).awaitOutput("ready:");
+                var atOne = new RawKafkaClient(ports[0]);
+                var atAnother = new RawKafkaClient(gatewayRig.port)) {
+            assertThat(atOne.askForBrokerId()).isEqualTo(atAnother.askForBrokerId());
+        }
+    }
+
     private void failOverAndBack(Consumer<String> send) throws InterruptedException {
         List<String> stages = List.of("at the first", "at the second", "at the first again");
         for (int stage = 0; stage < stages.size(); stage++) {

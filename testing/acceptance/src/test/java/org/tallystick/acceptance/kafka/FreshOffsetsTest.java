@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -92,6 +93,39 @@ class FreshOffsetsTest {
                             && !lagsIn(consumer).isEmpty());
         }
         gatewayRig.exchange.awaitCurrent();
+    }
+
+    /** The gateway stops reading all partitions of a connection once it has read 16 MiB ahead. */
+    @Test
+    void norDoesItGiveAnOldEndWhileTheConsumerIsBehindInAnotherPartition() throws Exception {
+        String topic = gatewayRig.topic(2);
+        try (var client = new RawKafkaClient(gatewayRig.port);
+                var producer = gatewayRig.producer()) {
+            GatewayRig.until("a fetch gave the end", () -> endOfSecondPartition(client, topic) == 0);
+            for (int n = 0; n < 80; n++) {
+                producer.send(new ProducerRecord<>(topic, 0, null, "x".repeat(500_000)))
+                        .get();
+                endOfSecondPartition(client, topic);
+            }
+            producer.send(new ProducerRecord<>(topic, 1, null, "small")).get();
+
+            // An end may be a second old.
+            Thread.sleep(3_000);
+
+            GatewayRig.until("a fetch gave the new end", () -> {
+                long end = endOfSecondPartition(client, topic);
+                assertThat(end).isNotZero();
+                return end == 1;
+            });
+        }
+    }
+
+    private static long endOfSecondPartition(RawKafkaClient client, String topic) {
+        try {
+            return client.fetchHighWatermark(topic, 1, 0);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Unlike {@code currentLag}, this does not ask for the end. */

@@ -11,7 +11,11 @@ import java.util.Arrays;
 import java.util.List;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
@@ -27,7 +31,9 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.InitProducerIdResponse;
+import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.requests.ProduceResponse;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
@@ -37,6 +43,8 @@ import org.apache.kafka.common.utils.Utils;
 final class RawKafkaClient implements AutoCloseable {
     private static final short PRODUCE_VERSION = 9;
     private static final short COMMIT_VERSION = 8;
+    private static final short FETCH_VERSION = 11;
+    private static final short METADATA_VERSION = 6;
 
     private final Socket socket;
 
@@ -165,6 +173,29 @@ final class RawKafkaClient implements AutoCloseable {
                 .setGroupId(group)
                 .setTopics(List.of(new OffsetCommitRequestTopic().setName(topic).setPartitions(List.of(part))));
         send(encode(request, COMMIT_VERSION));
+    }
+
+    /** Of one partition, which is fetched from offset 0. Another one is fetched along with it, but only its first record. */
+    long fetchHighWatermark(String topic, int partition, int other) throws IOException {
+        var request = new FetchRequestData()
+                .setMaxWaitMs(100)
+                .setTopics(List.of(new FetchTopic()
+                        .setTopic(topic)
+                        .setPartitions(List.of(
+                                new FetchPartition().setPartition(partition).setPartitionMaxBytes(1 << 20),
+                                new FetchPartition().setPartition(other).setPartitionMaxBytes(1)))));
+        send(encode(request, FETCH_VERSION));
+        var answer = (FetchResponse)
+                AbstractResponse.parseResponse(receive(), new RequestHeader(ApiKeys.FETCH, FETCH_VERSION, "", 1));
+        return answer.data().responses().getFirst().partitions().getFirst().highWatermark();
+    }
+
+    /** The ID under which the gateway lists itself. */
+    int askForBrokerId() throws IOException {
+        send(encode(new MetadataRequestData(), METADATA_VERSION));
+        var answer = (MetadataResponse)
+                AbstractResponse.parseResponse(receive(), new RequestHeader(ApiKeys.METADATA, METADATA_VERSION, "", 1));
+        return answer.data().brokers().iterator().next().nodeId();
     }
 
     Errors receiveCommitOutcome() throws IOException {
