@@ -1,5 +1,6 @@
 package org.tallystick.gateway.claim;
 
+import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -72,7 +73,8 @@ final class MarkWrites {
 
     private record Base(long offset, long recovery, long hash, Map<Long, Mark> marks) {}
 
-    private final long process;
+    private final long writer = new SecureRandom().nextLong();
+
     private @Nullable Base base;
 
     /** The marks of the write that is under way, if it holds them all. */
@@ -80,16 +82,6 @@ final class MarkWrites {
 
     private long hashOfNextBase;
     private long changesWritten;
-
-    MarkWrites(long process) {
-        this.process = process;
-    }
-
-    /** Whether another process has made that write. */
-    boolean isAnothers(Version version) {
-        byte[] value = version.value();
-        return value != null && Contents.decode(value).writer != process;
-    }
 
     /** A new base is due once the writes since the last have cost as much as it will. */
     byte[] encode(Map<Long, Mark> all) {
@@ -105,10 +97,10 @@ final class MarkWrites {
             changesWritten += set.size() + removed.size();
             if (changesWritten < all.size()) {
                 nextBase = null;
-                return new Contents(process, known.offset, known.hash, set, removed).encode();
+                return new Contents(writer, known.offset, known.hash, set, removed).encode();
             }
         }
-        byte[] value = new Contents(process, NO_BASE, 0, List.copyOf(all.values()), List.of()).encode();
+        byte[] value = new Contents(writer, NO_BASE, 0, List.copyOf(all.values()), List.of()).encode();
         nextBase = new HashMap<>(all);
         hashOfNextBase = hashOf(value);
         return value;
@@ -123,6 +115,12 @@ final class MarkWrites {
             base = null;
         }
         return base != null;
+    }
+
+    /** Whether another process wrote it. */
+    boolean isAnothers(Version version) {
+        byte[] value = version.value();
+        return value != null && Contents.decode(value).writer != writer;
     }
 
     /** The next write holds all marks. */

@@ -29,7 +29,7 @@ public final class Marks {
     private final ServingClaim claim;
     private final Executor thread;
     private final Map<Long, Mark> all = new HashMap<>();
-    private final MarkWrites writes;
+    private final MarkWrites writes = new MarkWrites();
 
     /** Its last write. Null before the first, and after one that has failed. */
     private @Nullable Version own;
@@ -47,7 +47,6 @@ public final class Marks {
         this.register = register;
         this.claim = claim;
         this.thread = thread;
-        this.writes = new MarkWrites(claim.process());
     }
 
     /** Completes once it has the earlier gateways' marks, and those can set no more. Call nothing else before. */

@@ -432,10 +432,6 @@ public final class ServingClaim {
         handover.leaveNote(note, new LostRuns(recovery, since.millis, List.of(since.nextProducerId)).encode());
     }
 
-    long process() {
-        return process;
-    }
-
     /**
      * P8: it waits briefly for the claim. An ID that is given out without it may reach another gateway before a recovery, and so is in
      * doubt after that. Any thread may call it.

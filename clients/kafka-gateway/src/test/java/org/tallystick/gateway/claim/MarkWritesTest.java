@@ -19,7 +19,7 @@ import org.tallystick.gateway.claim.MarkWrites.Mark;
 import org.tallystick.ledger.log.Limits;
 
 class MarkWritesTest {
-    private final MarkWrites writes = new MarkWrites(1);
+    private final MarkWrites writes = new MarkWrites();
     private final Map<Long, Mark> all = new HashMap<>();
     private final List<byte[]> log = new ArrayList<>();
     private long recovery;
