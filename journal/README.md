@@ -374,7 +374,7 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-kafka-12](bug-new-kafka-12.md) | NEW-KAFKA-12: a dry run approved topics that together exceed their member's limit |
 | [bug-new-kafka-13](bug-new-kafka-13.md) | NEW-KAFKA-13: a producer that was forgotten to make room had its retry logged twice |
 | [bug-new-kafka-14](bug-new-kafka-14.md) | NEW-KAFKA-14: the handover log dropped a run whose batch could still come again |
-| [bug-new-kafka-15](bug-new-kafka-15.md) | NEW-KAFKA-15: after a restart, a kafkajs producer stops at a retry of a trimmed batch |
+| [bug-new-kafka-15](bug-new-kafka-15.md) | NEW-KAFKA-15: after a restart, a kafkajs producer stopped at a retry of a trimmed batch |
 | [bug-new-kafka-16](bug-new-kafka-16.md) | NEW-KAFKA-16: after a recovery with a loss, a gateway held its idempotent producers up without a word |
 | [bug-new-kafka-17](bug-new-kafka-17.md) | NEW-KAFKA-17: a dry run approved topics for which no group had room, and counted a name twice |
 | [bug-new-kafka-18](bug-new-kafka-18.md) | NEW-KAFKA-18: a large kafkajs batch was logged and refused, in a topic that can trim |
@@ -388,19 +388,23 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-kafka-26](bug-new-kafka-26.md) | NEW-KAFKA-26: a kafkajs record with the app's own timestamp was acknowledged in another's place |
 | [bug-new-kafka-27](bug-new-kafka-27.md) | NEW-KAFKA-27: half of a kafkajs batch was logged, though it was called out of order |
 | [bug-new-kafka-28](bug-new-kafka-28.md) | NEW-KAFKA-28: a batch was acknowledged in a topic that no Kafka client could read |
-| [bug-new-kafka-29](bug-new-kafka-29.md) | NEW-KAFKA-29: in a topic of over five partitions, a lost answer makes a default kafkajs producer's sends fail |
+| [bug-new-kafka-29](bug-new-kafka-29.md) | NEW-KAFKA-29: in a topic of over five partitions, a lost answer made a default kafkajs producer's sends fail |
 | [bug-new-kafka-30](bug-new-kafka-30.md) | NEW-KAFKA-30: a kafkajs record without a key is doubled if the client gives up on an answer unnoticed |
 | [bug-new-kafka-31](bug-new-kafka-31.md) | NEW-KAFKA-31: two kafkajs records that differ only in a present timestamp can be taken for each other |
 | [bug-new-kafka-40](bug-new-kafka-40.md) | NEW-KAFKA-40: a recovery that lost only the marks let a kafkajs retry into another partition |
 | [bug-new-kafka-41](bug-new-kafka-41.md) | NEW-KAFKA-41: three faults in the fix of NEW-KAFKA-24 |
 | [bug-new-kafka-42](bug-new-kafka-42.md) | NEW-KAFKA-42: without a quorum, a fetch gave an end that could be too low |
 | [bug-new-kafka-43](bug-new-kafka-43.md) | NEW-KAFKA-43: a receipt that was read without a quorum was not marked |
-| [bug-new-kafka-44](bug-new-kafka-44.md) | NEW-KAFKA-44: a retry is logged twice if a recovery has lost a whole takeover, and the earlier gateway comes back |
+| [bug-new-kafka-44](bug-new-kafka-44.md) | NEW-KAFKA-44: a retry was logged twice if a recovery had lost a whole takeover, and the earlier gateway came back |
 | [bug-new-kafka-45](bug-new-kafka-45.md) | NEW-KAFKA-45: a commit that cleared a group's last offset did not fence a reader |
-| [bug-new-kafka-46](bug-new-kafka-46.md) | NEW-KAFKA-46: a gateway that is restarted across a recovery fails running producers for 15 minutes |
-| [bug-new-kafka-47](bug-new-kafka-47.md) | NEW-KAFKA-47: kafkajs producers that pause use up their app's marks |
+| [bug-new-kafka-46](bug-new-kafka-46.md) | NEW-KAFKA-46: a gateway that was restarted across a recovery failed running producers for 15 minutes |
+| [bug-new-kafka-47](bug-new-kafka-47.md) | NEW-KAFKA-47: kafkajs producers that paused used up their app's marks |
 | [bug-new-kafka-48](bug-new-kafka-48.md) | NEW-KAFKA-48: a kafkajs app that names its partitions cannot send a value to a second one after a pause |
-| [bug-new-kafka-49](bug-new-kafka-49.md) | NEW-KAFKA-49: the doubt after a recovery also fails producers that began later |
+| [bug-new-kafka-49](bug-new-kafka-49.md) | NEW-KAFKA-49: the doubt after a recovery also failed producers that began later |
+| [bug-new-kafka-50](bug-new-kafka-50.md) | NEW-KAFKA-50: after a recovery, a running kafkajs producer can fail for 15 minutes |
+| [bug-new-kafka-60](bug-new-kafka-60.md) | NEW-KAFKA-60: a kafkajs retry can still run out of tries if other sends come in between |
+| [bug-new-kafka-61](bug-new-kafka-61.md) | NEW-KAFKA-61: a failover to a second gateway doubled a busy kafkajs producer's records |
+| [bug-new-kafka-62](bug-new-kafka-62.md) | NEW-KAFKA-62: a consumer that was behind in one partition was told a false end of the others |
 | [bug-new-library-1](bug-new-library-1.md) | NEW-LIBRARY-1: `Register.replace` could overwrite a value that `latest` had not shown |
 | [bug-new-library-2](bug-new-library-2.md) | NEW-LIBRARY-2: `proveExtension` called the start of a log expired |
 | [bug-new-library-3](bug-new-library-3.md) | NEW-LIBRARY-3: one member could make an export or an audit last for weeks |

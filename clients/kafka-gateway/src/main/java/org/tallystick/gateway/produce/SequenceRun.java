@@ -18,6 +18,7 @@ final class SequenceRun {
     final SharedIds.Id id;
     final long firstPosition;
     final long firstSequence;
+    final Tries tries;
 
     private long endPosition = OPEN;
     private long sentUpTo;
@@ -36,6 +37,9 @@ final class SequenceRun {
     /** True while its first numbers may turn out to hold slices of the producer's earlier epoch. */
     private boolean isContested;
 
+    /** Whether the log was found to hold records under it when it had been inherited. */
+    private boolean wasUsed;
+
     private boolean hasFailed;
     private CompletableFuture<?> settled = CompletableFuture.completedFuture(null);
     private @Nullable CompletableFuture<Void> ending;
@@ -46,6 +50,7 @@ final class SequenceRun {
         this.firstSequence = firstSequence;
         this.sentUpTo = firstPosition;
         this.isOwn = isOwn;
+        this.tries = new Tries(firstPosition, isOwn);
     }
 
     /** A new epoch's first run, under numbers for which members may have kept slices of the earlier one. */
@@ -84,8 +89,18 @@ final class SequenceRun {
         return isOwn && !hasFailed;
     }
 
+    /** @param nextSequence of its ID */
+    void onLogAsked(long nextSequence) {
+        wasUsed = nextSequence > firstSequence;
+    }
+
+    boolean wasUsed() {
+        return wasUsed;
+    }
+
     void onOwnSliceLogged() {
         isOwn = true;
+        tries.onOwnSliceLogged(sentUpTo);
     }
 
     /**
