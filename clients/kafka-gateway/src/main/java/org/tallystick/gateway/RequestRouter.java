@@ -3,6 +3,7 @@ package org.tallystick.gateway;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.CreatePartitionsRequest;
@@ -71,16 +72,16 @@ final class RequestRouter implements RequestHandler {
             throw end;
         }
         GatewayApp app = shared.app;
+        ClusterMetadata shown = cluster.shownTo(software);
         return switch (request) {
             case ProduceRequest produce ->
                 shared.produce.answer(produce, new ProduceHandler.Caller(software, memory, producing, movedRetries));
             case FetchRequest fetch -> fetchHandler.answer(fetch);
             case ListOffsetsRequest offsets -> ListOffsetsHandler.answer(app, offsets);
-            case InitProducerIdRequest producer ->
-                CompletableFuture.completedFuture(shared.produce.newProducerId(producer));
-            case MetadataRequest metadata -> cluster.metadata(app, metadata);
-            case DescribeClusterRequest _ -> CompletableFuture.completedFuture(cluster.describe(app));
-            case FindCoordinatorRequest find -> CompletableFuture.completedFuture(cluster.coordinator(find));
+            case InitProducerIdRequest producer -> shared.produce.newProducerId(producer);
+            case MetadataRequest metadata -> shown.metadata(app, metadata).thenApply(this::inTheClientsOrder);
+            case DescribeClusterRequest _ -> CompletableFuture.completedFuture(shown.describe(app));
+            case FindCoordinatorRequest find -> CompletableFuture.completedFuture(shown.coordinator(find));
             case CreateTopicsRequest create -> TopicAdmin.create(app, create);
             case DescribeConfigsRequest describe -> TopicAdmin.settings(app, describe);
             case DeleteTopicsRequest delete -> CompletableFuture.completedFuture(TopicAdmin.refuse(delete));
@@ -92,6 +93,15 @@ final class RequestRouter implements RequestHandler {
                         new GroupCoordinator.Caller(
                                 Objects.requireNonNullElse(header.clientId(), ""), clientHost, memory));
         };
+    }
+
+    private MetadataResponseData inTheClientsOrder(MetadataResponseData answer) {
+        for (var topic : answer.topics()) {
+            if (topic.name() != null) {
+                topic.setPartitions(movedRetries.partitionOrder().tell(topic.name(), topic.partitions()));
+            }
+        }
+        return answer;
     }
 
     @Override

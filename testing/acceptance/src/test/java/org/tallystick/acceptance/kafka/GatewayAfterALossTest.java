@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.acceptance.cli.TallyProcess;
+import org.tallystick.client.Register;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Message;
@@ -60,7 +61,8 @@ class GatewayAfterALossTest {
             }
 
             try (var _ = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
-                assertThat(produceUntilItIsAnswered(topic, 3, "new")).isEqualTo("1");
+                assertThat(produceUntilItIsAnswered(topic, RawKafkaClient.newProducerId(port), "new"))
+                        .isEqualTo("1");
             }
             try (var reader = TallyClient.connect(app, ClientOptions.DEFAULT.withRequestTimeout(GatewayRig.PATIENCE))) {
                 assertThat(GatewayRig.log(reader, topic)).map(Message::text).containsExactly("kept", "new");
@@ -131,7 +133,8 @@ class GatewayAfterALossTest {
                                 .get(partition))
                         .as("the commit that was kept")
                         .isEqualTo(new OffsetAndMetadata(1));
-                softly.assertThat(send(read, 2, 0, 0, "new"))
+                long newProducer = RawKafkaClient.newProducerId(port);
+                softly.assertThat(send(read, newProducer, 0, 0, "new"))
                         .as("a new producer")
                         .isEqualTo("1");
                 softly.assertThat(send(retried, 1, 0, 1, "lost")).as("a retry").isEqualTo("1");
@@ -144,7 +147,7 @@ class GatewayAfterALossTest {
                         .isEqualTo("1");
                 softly.assertAll();
 
-                assertThat(send(read, 2, 0, 1, "newer")).isEqualTo("2");
+                assertThat(send(read, newProducer, 0, 1, "newer")).isEqualTo("2");
                 assertThatThrownBy(() -> GatewayRig.poll(consumer, 1)).hasMessageContaining("corrupt");
                 consumer.seek(partition, 1);
                 assertThat(GatewayRig.poll(consumer, 2))
@@ -159,6 +162,30 @@ class GatewayAfterALossTest {
                                 .collect(joining(" ")))
                         .containsExactly("kept new newer", "kept next", "kept lost", "kept new");
             }
+        }
+    }
+
+    /** As a gateway does with its claim and its offsets, the writer counts before it replaces. The other has made up for the lost write. */
+    @Test
+    void aRegistersLostVersionReplacesNothingThoughTheCountIsRight() throws Exception {
+        try (var gatewayRig = new GatewayRig(folder);
+                var client = TallyClient.connect(
+                        gatewayRig.newProfile(0, "app"),
+                        ClientOptions.DEFAULT.withRequestTimeout(GatewayRig.PATIENCE));
+                Register older = client.register("balance");
+                Register younger = client.register("balance")) {
+            Register.Version kept =
+                    older.replace(older.latest().join(), new byte[] {100}).join();
+            backUp(gatewayRig);
+            Register.Version lost =
+                    younger.replace(younger.latest().join(), new byte[] {110}).join();
+            restoreAndRecover(gatewayRig);
+            older.replace(kept, new byte[] {50}).join();
+
+            assertThat(younger.countWrites().join()).isEqualTo(lost.writes());
+
+            assertThatThrownBy(younger.replace(lost, new byte[] {120})::join).hasMessageContaining("has lost");
+            assertThat(older.read().join().orElseThrow()).containsExactly(50);
         }
     }
 
