@@ -5,13 +5,15 @@ The app's running publishers each had a new message acknowledged. It takes no li
 
 **Cause.** The attestations survive, and a view change certifies the decision again. But topics whose leaders were up did not wait for that. [NEW-CORE-50](bug-new-core-50.md) had held back only trims.
 
-**Fix.** A node of group 0 notes what it had attested in the governance log before its start, or before a pause of over 2 s (`OwedDecisions.heightFromBeforeAbsence`). Until it has that much, it refuses topics' slices as `UNAVAILABLE`.
+**Fix.** A node of group 0 notes what it had attested in the governance log before its start, a pause of over 2 s or a cut-off from its group (`OwedDecisions.heightFromBeforeAbsence`). Until it has that much, it refuses topics' slices as `UNAVAILABLE`.
 It also prepares no records that are judged under a lower height, so a leader that knows nothing of the decision gets no quorum. That covers deletions and lists of publishers too.
 
-What it has attested is committed, so its certificate comes with the next view. Later debts do not count, or a lying leader of the governance log could hold up every topic. The governance log's own slices and all checkpoints do not wait.
+What it has attested is committed, so its certificate comes with the next view. Later debts count only after 10 s, or a lying leader of the governance log could hold up every topic. The governance log's own slices and all checkpoints do not wait.
 
-**What remains.** Until the certificate is back such a node lets a revoked app read, like any that lacks the decision. A following group waits 3 s for it at most ([NEW-CORE-40](bug-new-core-40.md)).
+**Second reading.** A tester broke the first form of this fix on real processes, with an outage of the network in place of the power. It knew only starts and pauses. Cut-offs and the limit of 10 s were added for that.
 
-**Tests.** `UncertifiedDecisionTest#nothingIsLoggedOfAnAppThatItRevoked` and `#evenUnderALeaderThatKnowsNothingOfIt`. Both fail without the fix, and the second without the voters' part.
+**What remains.** Messages can be logged in those 10 s if nobody was away. Until the certificate is back such a node lets a revoked app read, like any that lacks the decision. A following group waits 3 s for it at most ([NEW-CORE-40](bug-new-core-40.md)).
 
-**Cost.** If the power fails within one sync of a batch of the governance log, group 0's topics wait for that log's view change. Otherwise none.
+**Tests.** `UncertifiedDecisionTest#nothingIsLoggedOfAnAppThatItRevoked` and `#evenUnderALeaderThatKnowsNothingOfIt`. Both fail without the fix, and the second without the voters' part. `#norAfterTheNetworkHasFailedInsteadOfThePower` and `#norOnceItsCertificateIsOverdueThoughNobodyWasAway` fail with its first form.
+
+**Cost.** If the power or the network fails within one sync of a batch of the governance log, group 0's topics wait for that log's view change. They also stop while a committed batch of it has lacked its certificate for over 10 s.

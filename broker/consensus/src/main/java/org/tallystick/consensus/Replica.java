@@ -436,7 +436,7 @@ public final class Replica {
         if (isHeartbeatDue) {
             nextHeartbeatAt = clock.now + env.tuning().heartbeatMicros();
             if (owedDecisions != null) {
-                owedDecisions.step();
+                owedDecisions.step(peers.standing() == Standing.CUT_OFF);
             }
             checkpointSchedule.tick();
             core.onHeartbeatDue(catchUp.isChasing());

@@ -11,6 +11,11 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.MemoryExchange.Node;
 import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.HistoryReply;
+import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.consensus.message.Proposal;
+import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Motion;
@@ -26,6 +31,7 @@ import org.tallystick.ledger.roster.LeaderSchedule;
 
 /** The power fails everywhere when a decision has been acknowledged, and no disk has its certificate yet. It comes back 40 s later. */
 class UncertifiedDecisionTest {
+    private static final int LOG = Catalog.GOVERNANCE_PARTITION;
     private static final int PARTITION = 1;
     private static final int LASTING = 2;
 
@@ -82,6 +88,47 @@ class UncertifiedDecisionTest {
         assertThat(isLoggedWhileOffered("desk")).isTrue();
     }
 
+    @Test
+    void norAfterTheNetworkHasFailedInsteadOfThePower() {
+        revokeTheClerkAtOneNodeThatThenDies();
+        exchange.network = (_, _, _) -> false;
+        exchange.runFor(4 * SECOND);
+        exchange.network = (_, _, sent) -> !proposesDecisions(sent);
+
+        assertThat(isLoggedWhileOffered("clerk")).isFalse();
+        exchange.network = (_, _, _) -> true;
+        exchange.runUntil(() -> node(1).height(LOG) == node(0).height(LOG));
+        assertThat(isLoggedWhileOffered("desk")).isTrue();
+    }
+
+    /** Topics do not wait for the governance log at first, or its leader could hold them all up. */
+    @Test
+    void norOnceItsCertificateIsOverdueThoughNobodyWasAway() {
+        revokeTheClerkAtOneNodeThatThenDies();
+        exchange.network = (_, _, sent) -> !proposesDecisions(sent);
+        assertThat(isLoggedWhileOffered("desk")).isTrue();
+
+        assertThat(isLoggedWhileOffered("clerk")).isFalse();
+    }
+
+    private void revokeTheClerkAtOneNodeThatThenDies() {
+        exchange.runFor(SECOND);
+        exchange.network = (from, to, sent) -> to == 0
+                || !(sent instanceof HistoryReply
+                        || (sent instanceof Envelope envelope
+                                && envelope.statements().stream()
+                                        .anyMatch(said ->
+                                                said instanceof Statement.Vote vote && vote.phase() == Phase.ATTEST)));
+        revokeTheClerk();
+        node(0).isUp = false;
+        assertThat(node(1).height(LOG)).isEqualTo(node(0).height(LOG) - 1);
+    }
+
+    private static boolean proposesDecisions(PeerMessage sent) {
+        return sent instanceof Proposal proposal
+                && proposal.entries().stream().anyMatch(entry -> entry.batch().partition() == LOG);
+    }
+
     private boolean isLoggedWhileOffered(String app) {
         Submission message = exchange.slice(0, LASTING, exchange.app(0, app), 1, 0, new byte[1]);
         for (int i = 0; i < 200; i++) {
@@ -92,7 +139,7 @@ class UncertifiedDecisionTest {
     }
 
     private int governanceLeader() {
-        return leaderOf(Catalog.GOVERNANCE_PARTITION);
+        return leaderOf(LOG);
     }
 
     private int topicLeader() {
@@ -122,12 +169,12 @@ class UncertifiedDecisionTest {
     }
 
     private void cutThePower(IntPredicate comesBack) {
-        long decidedAt = node(0).height(Catalog.GOVERNANCE_PARTITION);
+        long decidedAt = node(0).height(LOG);
         IntStream.range(0, MEMBERS).forEach(member -> node(member).isUp = false);
         exchange.runFor(40 * SECOND);
         for (int member : IntStream.range(0, MEMBERS).filter(comesBack).toArray()) {
             exchange.start(0, member, beforeTheLastCertificate(node(member).journal()));
-            assertThat(node(member).height(Catalog.GOVERNANCE_PARTITION)).isEqualTo(decidedAt - 1);
+            assertThat(node(member).height(LOG)).isEqualTo(decidedAt - 1);
         }
     }
 

@@ -15,6 +15,9 @@ public final class OwedDecisions {
     /** A shorter wait for a certificate is within the time that a decision may take to apply. */
     private static final long LATE_MICROS = 2 * Timings.SILENCE_MICROS;
 
+    /** It outlasts f lying leaders in a row. */
+    private static final long OVERDUE_MICROS = 10 * Timings.SILENCE_MICROS;
+
     private final Environment env;
     private final Partition governance;
     private long height;
@@ -31,7 +34,7 @@ public final class OwedDecisions {
     private long steppedAt = Clock.NEVER;
     private long steppedAtMillis;
 
-    /** What it owed when it could first tell, after its start or its last pause. */
+    /** What it owed when it could first tell, after it was last away or overdue. */
     private long owedWhenBack = Long.MAX_VALUE;
 
     public OwedDecisions(Environment env, Partition governance) {
@@ -47,8 +50,8 @@ public final class OwedDecisions {
 
     /**
      * The governance height that new records must be judged under, with no grace: that of all which this node had attested before a
-     * start or a pause. It may have revoked an app long ago. Later debts do not count, or a lying leader of the governance log could
-     * hold up every topic (P8). A node that may have forgotten what it attested counts towards f, and insists on nothing.
+     * start, a pause or a cut-off. It may have revoked an app long ago. Later debts count only once they are overdue, or a lying
+     * leader of the governance log could hold up every topic (P8). A node that may have forgotten what it attested counts towards f, and insists on nothing.
      */
     public long heightFromBeforeAbsence() {
         long owed = governance.heightOwed();
@@ -69,7 +72,7 @@ public final class OwedDecisions {
     }
 
     /** Once for each heartbeat. */
-    public void step() {
+    public void step(boolean isCutOff) {
         long owed = governance.heightOwed();
         boolean hasGrown = governance.certifiedHeight() > height;
         height = governance.certifiedHeight();
@@ -83,7 +86,8 @@ public final class OwedDecisions {
             awaitedHeight = owed;
             awaitedAt = env.now();
         }
-        owedWhenBack = wasAway() ? owed : Math.min(owed, owedWhenBack);
+        boolean isOverdue = height < awaitedHeight && env.since(awaitedAt) > OVERDUE_MICROS;
+        owedWhenBack = isCutOff || isOverdue || wasAway() ? owed : Math.min(owed, owedWhenBack);
         steppedAt = env.now();
         steppedAtMillis = env.wallMillis();
     }

@@ -38,7 +38,8 @@ public final class HealthSampler {
             LeaderGauges leaders,
             int awaitedRecovery,
             int unloggedRecovery,
-            int partitionsFarBehind) {}
+            int partitionsFarBehind,
+            long partitionsOnALostBranch) {}
 
     private final int self;
     private final int members;
@@ -48,7 +49,6 @@ public final class HealthSampler {
     private final BooleanSupplier isLeaving;
     private final MeterRegistry meters;
     private volatile Sample last;
-    private volatile long partitionsOnALostBranch;
     private volatile int enactedRecovery;
 
     public HealthSampler(
@@ -83,6 +83,7 @@ public final class HealthSampler {
                 new LeaderGauges(0, 0, 0, 0),
                 0,
                 0,
+                0,
                 0);
         showTime("leaders.period", LeaderGauges::periodMicros);
         showTime("leaders.allowance", LeaderGauges::allowanceMicros);
@@ -90,7 +91,7 @@ public final class HealthSampler {
         Gauge.builder("leaders.borrowed", () -> last.leaders.borrowedPartitions())
                 .register(meters);
         Gauge.builder("partitions.far-behind", () -> last.partitionsFarBehind).register(meters);
-        Gauge.builder("partitions.on-lost-branch", () -> partitionsOnALostBranch)
+        Gauge.builder("partitions.on-lost-branch", () -> last.partitionsOnALostBranch)
                 .register(meters);
         Gauge.builder("recovery.awaited", () -> last.awaitedRecovery).register(meters);
         Gauge.builder("recovery.enacted", () -> enactedRecovery).register(meters);
@@ -182,12 +183,12 @@ public final class HealthSampler {
         if (awaited > 0) {
             return Optional.of("It has reported for recovery " + awaited + ", and waits for `tally recover enact`.");
         }
+        if (last.partitionsOnALostBranch > 0) {
+            return Optional.of("It holds batches that a recovery gave up, and must start again from an empty folder.");
+        }
         if (status.standing() != Standing.CURRENT) {
             return Optional.of(
                     status.standing() == Standing.CUT_OFF ? "It cannot reach a quorum." : "It is catching up.");
-        }
-        if (partitionsOnALostBranch > 0) {
-            return Optional.of("It holds batches that a recovery gave up, and must start again from an empty folder.");
         }
         Optional<String> halt = whyHalted();
         if (halt.isPresent()) {
@@ -217,7 +218,6 @@ public final class HealthSampler {
         List<MemberConduct> conduct =
                 IntStream.range(0, members).mapToObj(replica::conduct).toList();
         enactedRecovery = replica.enactedRecovery();
-        partitionsOnALostBranch = replica.partitionsOnALostBranch();
         keep(new Sample(
                 System.nanoTime(),
                 replica.status(),
@@ -225,7 +225,8 @@ public final class HealthSampler {
                 replica.leaderGauges(),
                 replica.awaitedRecovery(),
                 replica.unloggedRecovery(),
-                replica.partitionsFarBehind()));
+                replica.partitionsFarBehind(),
+                replica.partitionsOnALostBranch()));
     }
 
     void keep(Sample sample) {

@@ -76,7 +76,8 @@ class HealthSamplerTest {
                 new LeaderGauges(0, 0, 0, 0),
                 0,
                 0,
-                3));
+                3,
+                0));
 
         assertThat(metrics.scrape())
                 .doesNotContain("non-volatile memory")
@@ -103,10 +104,35 @@ class HealthSamplerTest {
                 new LeaderGauges(0, 0, 0, 0),
                 3,
                 0,
+                0,
                 0));
 
         assertThat(healthSampler.whyNotReady(healthSampler.status()))
                 .hasValueSatisfying(why -> assertThat(why).contains("recovery 3", "tally recover enact"));
+    }
+
+    @Test
+    void aNodeOnALostBranchIsNotSaidToBeCatchingUp(@TempDir Path folder) {
+        var meters = new SimpleMeterRegistry();
+        var healthSampler = new HealthSampler(
+                new Seat(Founding.onLoopback(folder, 7).roster(), 0, 0),
+                new ReplicaThread(meters, (_, _) -> {}, System::nanoTime).newInbox(),
+                () -> 0,
+                () -> false,
+                meters);
+
+        healthSampler.keep(new HealthSampler.Sample(
+                System.nanoTime(),
+                healthSampler.status(),
+                Collections.nCopies(7, new MemberConduct(false, 0)),
+                new LeaderGauges(0, 0, 0, 0),
+                0,
+                0,
+                0,
+                1));
+
+        assertThat(healthSampler.whyNotReady(healthSampler.status()))
+                .hasValueSatisfying(why -> assertThat(why).contains("a recovery gave up"));
     }
 
     private static ReplicaStatus currentWithout(int nonVoter) {
