@@ -335,6 +335,7 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-core-60](bug-new-core-60.md) | NEW-CORE-60: nodes on a lost branch of the governance log cannot be rebuilt once a topic has been created (open) |
 | [bug-new-core-61](bug-new-core-61.md) | NEW-CORE-61: a recovery that a later one has undone stops a subscriber with `DIVERGED` (open) |
 | [bug-new-core-62](bug-new-core-62.md) | NEW-CORE-62: after a power cut, group 0 logged messages of an app whose revocation had been confirmed |
+| [bug-new-core-63](bug-new-core-63.md) | NEW-CORE-63: a trickle of old decisions ended a node's doubt, and group 0 trimmed under the old retention |
 | [bug-new-disks-1](bug-new-disks-1.md) | NEW-DISKS-1: two failed reads at a start made a node forget its last votes, and not know it |
 | [bug-new-disks-2](bug-new-disks-2.md) | NEW-DISKS-2: two failed reads made an archive pass or a move destroy a good copy |
 | [bug-new-disks-4](bug-new-disks-4.md) | NEW-DISKS-4: the scrub skipped the journal's frames |
@@ -429,6 +430,7 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-operator-20](bug-new-operator-20.md) | NEW-OPERATOR-20: after the office's disk had been full, no credential could be revoked |
 | [bug-new-operator-21](bug-new-operator-21.md) | NEW-OPERATOR-21: `tally keys encrypt` left a linked key in the clear, and closed a service's key to it |
 | [bug-new-operator-22](bug-new-operator-22.md) | NEW-OPERATOR-22: the guide gave an old version of the data folder |
+| [bug-new-operator-23](bug-new-operator-23.md) | NEW-OPERATOR-23: a lone node on a lost branch of the governance log said that it was catching up |
 | [bug-new-progress-1](bug-new-progress-1.md) | NEW-PROGRESS-1: a leader with a slow line kept its partitions for good |
 | [bug-new-progress-2](bug-new-progress-2.md) | NEW-PROGRESS-2: one liar could push records out of a topic with a size limit, with no right to publish there |
 | [bug-new-progress-3](bug-new-progress-3.md) | NEW-PROGRESS-3: one app could stretch honest nodes' timeouts to seconds |
