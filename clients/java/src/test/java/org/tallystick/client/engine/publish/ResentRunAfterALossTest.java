@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.client.engine.ScriptedExchange;
+import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Compression;
 import org.tallystick.client.model.Content;
 import org.tallystick.client.model.Failure;
@@ -46,6 +47,27 @@ class ResentRunAfterALossTest {
 
         assertThat(exchange.await(publisher.send(text("d"))).sequence()).isEqualTo(3);
         assertThat(exchange.loggedTexts(FIRST_ID)).containsExactly("a", "b", "c", "d");
+    }
+
+    /** The process that sends it again has only heard of that number, which lies beyond its own. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void andALostMessageOfAnotherProcess(boolean isTrimmed) {
+        var other = new ScriptedExchange();
+        ScriptedExchange.App app = other.app();
+        PublisherEngine first = app.publisher();
+        other.await(first.send(text("a")));
+        other.await(
+                other.secondProcessOf(app, ClientOptions.DEFAULT).publisher().send(text("b")));
+        assertThat(other.await(first.nextSequence(FIRST))).isEqualTo(2);
+        other.log.recover(FIRST_ID, 1);
+        other.await(first.send(text("b").withSequence(1)));
+        if (isTrimmed) {
+            other.trimEverything(FIRST_ID);
+        }
+
+        assertThat(other.await(first.send(text("d"))).sequence()).isEqualTo(2);
+        assertThat(other.loggedTexts(FIRST_ID)).containsExactly("a", "b", "d");
     }
 
     @Test
