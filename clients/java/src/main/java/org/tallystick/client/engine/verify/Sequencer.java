@@ -224,12 +224,19 @@ public final class Sequencer<M extends OutgoingRecord> {
                         && !last.maySkip
                         && !shouldRenew()
                         && (first.sequence == null || first.sequence == nextSequence));
-        // What was sent with a resend must not be published behind other bytes.
-        boolean awaitsAResend =
-                !resends.isEmpty() && resends.stream().anyMatch(resend -> first.wasSentWith(resend.firstMessage()));
+        boolean awaitsAResend = !resends.isEmpty() && resends.stream().anyMatch(resend -> mustAwait(first, resend));
         return (mayFollow || isResend(first)) && !awaitsAResend
                 ? first.bytesInSlice() + InFlightSlice.OVERHEAD_BYTES
                 : 0;
+    }
+
+    /**
+     * What was sent with a resend must not be published behind other bytes. Nor may a later message take a resend's number, which is
+     * free if a recovery has lost it (P2).
+     */
+    private boolean mustAwait(M message, InFlightSlice<M> resend) {
+        return message.wasSentWith(resend.firstMessage())
+                || (ownsNumbers && !isResend(message) && resend.header.nextSequence() > nextSequence);
     }
 
     private boolean isResend(M message) {

@@ -50,10 +50,7 @@ class ResentRunAfterALossTest {
     }
 
     /** The process that sends it again has only heard of that number, which lies beyond its own. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void andALostMessageOfAnotherProcess(boolean isTrimmed) {
-        var other = new ScriptedExchange();
+    private static PublisherEngine afterLosingAnothersMessage(ScriptedExchange other) {
         ScriptedExchange.App app = other.app();
         PublisherEngine first = app.publisher();
         other.await(first.send(text("a")));
@@ -61,6 +58,14 @@ class ResentRunAfterALossTest {
                 other.secondProcessOf(app, ClientOptions.DEFAULT).publisher().send(text("b")));
         assertThat(other.await(first.nextSequence(FIRST))).isEqualTo(2);
         other.log.recover(FIRST_ID, 1);
+        return first;
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void andALostMessageOfAnotherProcess(boolean isTrimmed) {
+        var other = new ScriptedExchange();
+        PublisherEngine first = afterLosingAnothersMessage(other);
         other.await(first.send(text("b").withSequence(1)));
         if (isTrimmed) {
             other.trimEverything(FIRST_ID);
@@ -68,6 +73,18 @@ class ResentRunAfterALossTest {
 
         assertThat(other.await(first.send(text("d"))).sequence()).isEqualTo(2);
         assertThat(other.loggedTexts(FIRST_ID)).containsExactly("a", "b", "d");
+    }
+
+    @Test
+    void alsoIfTheAppDoesNotWaitForTheResend() {
+        var other = new ScriptedExchange();
+        PublisherEngine first = afterLosingAnothersMessage(other);
+
+        first.send(text("b").withSequence(1));
+        other.await(first.send(text("d")));
+
+        assertThat(other.await(first.send(text("e"))).sequence()).isEqualTo(3);
+        assertThat(other.loggedTexts(FIRST_ID)).containsExactly("a", "b", "d", "e");
     }
 
     @Test
