@@ -6,6 +6,6 @@
 
 **Fix.** A batch for such a name gets `INVALID_TOPIC_EXCEPTION`.
 
-**Test.** `GatewayTest#aTopicThatHidesBehindATwinTakesNoBatch`. It was not run without the fix.
+**Test.** `GatewayTest#aTopicThatHidesBehindATwinTakesNoBatch`. Without the fix it fails.
 
 **Cost.** None.

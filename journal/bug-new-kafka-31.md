@@ -4,6 +4,9 @@ This bug is open. It is what is left of [NEW-KAFKA-26](bug-new-kafka-26.md), and
 
 **How it shows.** An app stamps two otherwise equal records itself, within a minute of sending them. The first one's answer is lost, and kafkajs gives its number to the second. That is acknowledged, and the log holds the first one's timestamp.
 
-**Why it stays.** The request is byte for byte what kafkajs sends when it stamps a retry anew. To refuse it would bring [GW-2](bug-gw-2.md) back, where every lost answer stopped the producer.
+**Why no fix is possible.** The request is byte for byte what kafkajs sends when it stamps a retry anew: its own encoder gave equal bytes for both. To refuse it would bring [GW-2](bug-gw-2.md) back, where every lost answer stopped the producer.
+
+A second developer weighed refusing it once, since a retry then comes with yet another timestamp and the app's own record with the same. But a third such event takes the number meanwhile, and looks like that next try.
+However many tries the gateway asks for, as many events look the same, and each refusal takes one of the six tries that every real retry has. That was not built.
 
 **Test.** `KafkajsRetryTest#norIsOneThatTheAppHasStampedWithThePresentTime`, which is marked as expected to fail.

@@ -7,7 +7,10 @@ An answer that takes over a second does it too. Nothing is lost or doubled, and 
 
 **Cause.** After such a pause the first answer may have been lost, so its mark stays. A request does not say who chose its partition, so the second looks like a retry that was dealt anew. A named partition never comes round.
 
-**What was weighed.** Nothing was built. To take a request that comes to one other partition several times in a row was part of the first fix, and was taken out since a retry can do so too.
-To take one that comes minutes later on the same connection would double the record of a client with a longer timeout or back-off.
+**What was tried.** A gateway was built that refuses such a record once, [turns the list of partitions](bug-new-kafka-29.md), and takes the record if it comes to the same partition again. With kafkajs on real processes, the tester's case then passed.
+But a producer whose own partitioner goes by the clock had one answer held up for 30 s, and its record was logged in two partitions. So that was taken out.
+
+**Why no fix is possible without that double.** Both producers send the same bytes at the same times, and stay where they are whatever the gateway answers. Only the next number of the first partition differs, and neither sends anything there.
+So the gateway must log both or refuse both. A failed send is the lesser harm.
 
 **Test.** `MovedRetriesTest#anAppMaySendTheSameRecordToAnotherPartitionOfItsChoiceAfterAPause`, which is marked as expected to fail.

@@ -98,6 +98,10 @@ final class Doubts {
                 },
                 thread);
         return Futures.on(thread, outcome).exceptionallyCompose(error -> {
+            if (KafkaErrors.asKafkas(error) instanceof MovedRetries.AskedOnce) {
+                // Its records go on to other partitions, so a doubt here would never be cleared.
+                decided.complete(null);
+            }
             if (KafkaErrors.asKafkas(error) instanceof RetriableException) {
                 return outcome;
             }

@@ -31,6 +31,7 @@ import org.tallystick.ledger.log.Records;
  * numbers then tell a retry from a new request. Elsewhere they must be sent again, and {@link PartitionOrder} brings them there.
  *
  * <p>An app may well send the same records twice, so the mark goes once a later request on the connection shows that the answer has arrived.
+ * If that request could itself be the retry, it is first asked to come to the same places.
  *
  * <p>This is one connection's part. Its thread begins and fills a {@link Request}, and the claim's does all else.
  */
@@ -51,6 +52,15 @@ public final class MovedRetries {
 
         byte[] encode() {
             return new ByteWriter().i64(layout).i64(refusedSinceMillis).toArray();
+        }
+    }
+
+    /** These records were most likely sent twice on purpose, and no try of them has been sent to this partition. */
+    static final class AskedOnce extends NotEnoughReplicasException {
+        private static final long serialVersionUID = 1;
+
+        AskedOnce() {
+            super("These records have just been logged in other partitions. Send them again.");
         }
     }
 
@@ -87,6 +97,12 @@ public final class MovedRetries {
 
         private boolean hasMark;
 
+        /** Of its last record without a key, if that may be the time at which the client sent it. */
+        private @Nullable Long stampMillis;
+
+        /** That of the request with the same records which was last asked to come to this one's places. */
+        private @Nullable Long askedLayout;
+
         /** Whether it has an answer that asks for no retry. */
         private volatile boolean isSettled;
 
@@ -115,6 +131,8 @@ public final class MovedRetries {
                         .mapToLong(content -> hashOf(batch.producerId(), partition.topic(), content))
                         .sum();
                 key += sum;
+                Long stamp = keyless.getLast().timestampMillis();
+                stampMillis = PinnedBatch.isFresh(stamp, arrivedAtMillis) ? stamp : null;
                 deal.add(partition, allowed, keyless.size(), sum);
             }
             return allowed.thenCompose(topic -> admitted.thenApply(_ -> topic));
@@ -125,6 +143,16 @@ public final class MovedRetries {
                 isLate = true;
             }
             isSettled = !asksForARetry;
+        }
+
+        /** An answer that is held up on its way shows only in the pause, which is as long as the client's timeout. */
+        private boolean followsWithin(long millis, Request earlier) {
+            long pauseMillis = arrivedAtMillis - earlier.arrivedAtMillis;
+            if (stampMillis != null && earlier.stampMillis != null) {
+                // If the earlier request was itself held up, only these show when they were sent.
+                pauseMillis = Math.max(pauseMillis, stampMillis - earlier.stampMillis);
+            }
+            return !earlier.isLate && pauseMillis < millis;
         }
 
         /** kafkajs takes back the numbers of a request that has failed. */
@@ -208,6 +236,10 @@ public final class MovedRetries {
     private CompletableFuture<Void> admit(Request request) {
         boolean followsItself = request.key == latestKey;
         latestKey = request.key;
+        if (last != null && mustAsk(last, request) && partitionOrder.aim(request.deal, last.deal.layout())) {
+            last.askedLayout = request.deal.layout();
+            return CompletableFuture.failedFuture(new AskedOnce());
+        }
         if (last != null) {
             removeMarkIfAnswered(last, request);
         }
@@ -255,17 +287,40 @@ public final class MovedRetries {
         return stored.thenCompose(_ -> CompletableFuture.failedFuture(error));
     }
 
-    /** An answer that is held up on its way shows only in the pause, which is as long as the client's timeout. */
+    /**
+     * P4: the same records in the next turn are also what kafkajs sends if it has given up unnoticed. So they are asked to come to the
+     * earlier one's places, where their numbers will tell.
+     *
+     * <p>P8: only one refusal reaches the client, as it then asks for the partitions or stays where it is.
+     */
+    private boolean mustAsk(Request earlier, Request next) {
+        if (!earlier.hasMark
+                || earlier.key != next.key
+                || !canMove(next)
+                || next.numbersOnFrom(earlier)
+                || next.followsWithin(PROMPT_MILLIS, earlier)
+                || !seemsAnswered(earlier, next)
+                || next.deal.layout() == earlier.deal.layout()) {
+            return false;
+        }
+        return earlier.askedLayout == null
+                ? next.deal.comesNextAfter(earlier.deal.layout())
+                : earlier.askedLayout != next.deal.layout() && partitionOrder.isUntold(next.deal);
+    }
+
+    /** The time that asking takes does not count. */
+    private boolean seemsAnswered(Request earlier, Request next) {
+        boolean isInTime = next.followsWithin(earlier.timeoutMillis * 9L / 10, earlier) || earlier.key == repeated;
+        return earlier.askedLayout != null || (earlier.isSettled && !earlier.isOvertaken && isInTime);
+    }
+
     private void removeMarkIfAnswered(Request earlier, Request next) {
         boolean isProven = next.numbersOnFrom(earlier);
         keepsItsNumbers |= isProven && earlier.isOvertaken;
         if (isProven && earlier.hasMark && earlier.key == next.key) {
             repeated = next.key;
         }
-        boolean isPrompt =
-                !earlier.isLate && next.arrivedAtMillis - earlier.arrivedAtMillis < earlier.timeoutMillis * 9L / 10;
-        boolean isInTime = earlier.isSettled && !earlier.isOvertaken && (isPrompt || earlier.key == repeated);
-        if (earlier.hasMark && (isProven || isInTime)) {
+        if (earlier.hasMark && (isProven || seemsAnswered(earlier, next))) {
             earlier.hasMark = false;
             removeMark(earlier.key);
         }

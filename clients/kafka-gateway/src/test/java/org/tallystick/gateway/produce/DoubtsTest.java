@@ -68,6 +68,14 @@ class DoubtsTest {
     }
 
     @Test
+    void aRepeatedRecordThatIsAskedToGoElsewhereLeavesNoDoubt() {
+        assertThat(send(0, 0, 0, CompletableFuture.failedFuture(new MovedRetries.AskedOnce())))
+                .isCompletedWithValue(Errors.NOT_ENOUGH_REPLICAS);
+
+        assertThat(answer(1, 0, 0, Errors.MESSAGE_TOO_LARGE)).isEqualTo(Errors.MESSAGE_TOO_LARGE);
+    }
+
+    @Test
     void aNewEpochEndsTheDoubtsOfTheLast() {
         answer(0, 0, 0, Errors.REQUEST_TIMED_OUT);
 

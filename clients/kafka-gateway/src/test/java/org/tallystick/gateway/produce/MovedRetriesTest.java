@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.client.model.Content;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.knownbugs.KnownBug;
@@ -64,6 +65,7 @@ class MovedRetriesTest implements MovedRetries.Store {
     private final Map<String, String> log = new HashMap<>();
     private final int[] sequences = new int[PARTITIONS];
     private long nowMillis = 1;
+    private long delayMillis;
     private boolean isClaimValid = true;
     private MovedRetries connection = connect();
     private List<Integer> listed = IN_ORDER;
@@ -120,11 +122,11 @@ class MovedRetriesTest implements MovedRetries.Store {
     }
 
     @Test
-    void ifItPausesForAsLongAsATimeoutItIsHeldUpOnce() {
+    void ifItPausesEachRepeatIsHeldUpOnce() {
         pingSlowly();
 
         assertThat(log).hasSize(20);
-        assertThat(refusals).isOne();
+        assertThat(refusals).isEqualTo(20 - 1);
     }
 
     @Test
@@ -228,7 +230,6 @@ class MovedRetriesTest implements MovedRetries.Store {
         assertThat(listed).isSorted();
     }
 
-    @KnownBug("NEW-KAFKA-30")
     @Test
     void aClientThatGivesUpEarlyOnAnAnswerThatIsHeldUpIsLoggedOnce() {
         attempt(deal(List.of("a"))).request.onAnswered(false);
@@ -237,6 +238,59 @@ class MovedRetriesTest implements MovedRetries.Store {
         send(List.of("a"));
 
         assertThat(log.values()).containsExactly("a");
+    }
+
+    /** The other send's numbers say nothing of the first, whose retry then looks like a record that the app sends again. */
+    @KnownBug("NEW-KAFKA-30")
+    @Test
+    void soIsOneThatSendsSomethingElseBeforeItsRetry() {
+        attempt(deal(List.of("a"))).request.onAnswered(false);
+        nowMillis += TIMEOUT_MILLIS / 10;
+
+        send(List.of("b"));
+        send(List.of("a"));
+
+        assertThat(log.values()).containsExactlyInAnyOrder("a", "b");
+    }
+
+    @Test
+    void aRequestThatArrivesJustAsItsClientGivesUpIsLoggedOnce() {
+        delayMillis = TIMEOUT_MILLIS;
+        attempt(deal(List.of("a"))).request.onAnswered(false);
+        delayMillis = 0;
+        nowMillis += 300;
+
+        send(List.of("a"));
+
+        assertThat(log.values()).containsExactly("a");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void soIsARecordThatTheAppHasBeenRepeating(int answersHeldUp) {
+        pingSlowly();
+        for (int n = 0; n < answersHeldUp; n++, nowMillis += TIMEOUT_MILLIS) {
+            // In the place of the last one, so that this try is taken.
+            Try next = attempt(n == 0 ? Map.of(0, List.of("ping")) : deal(List.of("ping")));
+            next.request.onAnswered(next.verdict == Verdict.AGAIN);
+        }
+
+        assertThat(send(List.of("ping"))).isEqualTo(Verdict.SENT);
+        assertThat(log).hasSize(20 + 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anAppThatRepeatsARecordInPartitionsOfItsOwnChoiceIsAskedOnlyOnce(boolean isDrawn) {
+        acknowledge(Map.of(0, List.of("ping")));
+        nowMillis += TIMEOUT_MILLIS * 9 / 10 - 1;
+        assertThat(attempt(Map.of(1, List.of("ping"))).verdict).isEqualTo(Verdict.AGAIN);
+        nowMillis += 300;
+        if (isDrawn) {
+            askForPartitions();
+        }
+
+        assertThat(attempt(Map.of(isDrawn ? 3 : 1, List.of("ping"))).verdict).isEqualTo(Verdict.SENT);
     }
 
     @Test
@@ -360,7 +414,8 @@ class MovedRetriesTest implements MovedRetries.Store {
         var parts = new ArrayList<CompletableFuture<?>>();
         layout.forEach((partition, values) -> {
             List<Content> contents = values.stream()
-                    .map(value -> new Content(null, value.getBytes(StandardCharsets.UTF_8), List.of(), nowMillis))
+                    .map(value -> new Content(
+                            null, value.getBytes(StandardCharsets.UTF_8), List.of(), nowMillis - delayMillis))
                     .toList();
             parts.add(request.add(
                             new TopicPartition(TOPIC.name(), partition),

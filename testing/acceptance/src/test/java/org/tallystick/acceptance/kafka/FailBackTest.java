@@ -57,7 +57,7 @@ class FailBackTest {
 
     @Test
     void kafkajsDoes() throws InterruptedException {
-        try (var kafkajs = gatewayRig.kafkajs("idempotent.js", both, topic, "20")) {
+        try (var kafkajs = gatewayRig.kafkajs("idempotent.js", both, topic, "patient")) {
             failOverAndBack(value -> kafkajs.type(value + "\n"));
         }
     }
