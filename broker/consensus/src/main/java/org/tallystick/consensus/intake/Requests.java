@@ -42,6 +42,9 @@ public final class Requests {
     private final DiskShares diskShares;
     private final RateQuotas quotas;
     private final RelaySender relays;
+    /** False where this replica knows that it lacks decisions about who may publish. */
+    private final Predicate<Partition> knowsTheRights;
+
     private final RequestMemory memory;
     private final RelayWindows windows;
     private final WaitingSlices waiting;
@@ -64,7 +67,8 @@ public final class Requests {
             DiskState disk,
             DiskShares diskShares,
             RateQuotas quotas,
-            RelaySender relays) {
+            RelaySender relays,
+            Predicate<Partition> knowsTheRights) {
         this.env = env;
         this.partitions = partitions;
         this.epochs = epochs;
@@ -75,6 +79,7 @@ public final class Requests {
         this.diskShares = diskShares;
         this.quotas = quotas;
         this.relays = relays;
+        this.knowsTheRights = knowsTheRights;
         this.windows = new RelayWindows(env);
         this.waiting = new WaitingSlices(env.seat().size());
         this.memory = new RequestMemory(env.seat());
@@ -109,6 +114,8 @@ public final class Requests {
                                 partition.chain.lastCheckpointMillis());
             }
             refuse(request, Refusal.ID_EXPIRED);
+        } else if (!knowsTheRights.test(partition)) {
+            refuse(request, Refusal.UNAVAILABLE);
         } else if (isLocal(request) && !disk.space().takesSlicesFor(partition.id)) {
             refuse(request, Refusal.DISK_FULL);
         } else if (isLocal(request) ? diskShares.isFullFor(header) : !diskShares.mayPropose(header)) {
@@ -368,6 +375,11 @@ public final class Requests {
         for (Partition partition : partitions.all()) {
             drop(partition, request -> !isAllowed(partition, request), Refusal.FORBIDDEN);
         }
+    }
+
+    /** For a node that has found its governance log to be a lost branch. */
+    public void dropAll() {
+        partitions.all().forEach(partition -> drop(partition, _ -> true, Refusal.UNAVAILABLE));
     }
 
     private boolean isAllowed(Partition partition, PublisherQueue.Request request) {
