@@ -10,9 +10,9 @@ There was room for only 4,096, because every write held them all.
 `MarkWrites` now writes all marks only now and then, and otherwise what differs from that write. So there is room for 28,000, and the tester's writes take under 8 KB on average in place of 147 KB.
 
 No mark is dropped earlier than that, since a client may have any back-off. So the room is still a [limit](../docs/guides/gateway.md#limits), of the same order as that on pairs of a producer and a partition:
-by calculation 2,300 such producers of one app with 12 partitions, and 840 with any number.
+by calculation 2,300 such producers of one app with 12 partitions, and 840 with any number. The hashes of [NEW-KAFKA-15](bug-new-kafka-15.md) can take half of that.
 
 **Tests.** `KafkajsRetryTest#anAppHasRoomForManyAnswersThatMayBeLostAndTheNextGatewayKnowsThemAll` and `MovedRetriesTest#aClientThatPausesLeavesNoMoreMarksThanThereArePartitions` fail without the fix.
 The first replaces a test which asked that such a producer leave a single mark, as only a fix that could double records would. `MarkWritesTest` has the writes, also across a recovery.
 
-**Cost.** The format of the marks has changed. A gateway that takes over makes one more read, and one that outlives a recovery one more write.
+**Cost.** The format of the marks has changed, and those that an earlier build wrote cannot be read until they expire, after 30 minutes. A gateway that takes over makes one more read, and one that outlives a recovery one more write.

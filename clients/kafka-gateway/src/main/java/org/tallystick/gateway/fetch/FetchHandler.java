@@ -197,8 +197,18 @@ public final class FetchHandler {
             return failed(index, new ReplicaNotAvailableException("No member has answered yet."));
         }
         if (wanted.buffer == null) {
+            PartitionData found = Objects.requireNonNull(wanted.receipt).join();
+            if (!isFirst && found.records().sizeInBytes() > maxBytes) {
+                // The next fetch finds its look-up.
+                return new PartitionData()
+                        .setPartitionIndex(index)
+                        .setHighWatermark(found.highWatermark())
+                        .setLastStableOffset(found.lastStableOffset())
+                        .setLogStartOffset(found.logStartOffset())
+                        .setRecords(MemoryRecords.EMPTY);
+            }
             lookups.remove(new TopicPartition(wanted.topic, index));
-            return Objects.requireNonNull(wanted.receipt).join();
+            return found;
         }
         PartitionData part = wanted.buffer.answer(index, maxBytes, isFirst);
         if (part.errorCode() != Errors.NONE.code()) {

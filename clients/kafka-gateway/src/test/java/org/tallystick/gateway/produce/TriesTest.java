@@ -2,6 +2,7 @@ package org.tallystick.gateway.produce;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 class TriesTest {
@@ -55,7 +56,7 @@ class TriesTest {
     @Test
     void aRetryNeedsNoFurtherWrite() {
         first.onSending(0, 3, A);
-        first.onWritten(first.unwrittenMark());
+        first.onWritten(Objects.requireNonNull(first.unwrittenMark()));
 
         first.onSending(0, 3, A);
 
