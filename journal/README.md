@@ -408,6 +408,7 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-kafka-60](bug-new-kafka-60.md) | NEW-KAFKA-60: a kafkajs retry can still run out of tries if other sends come in between |
 | [bug-new-kafka-61](bug-new-kafka-61.md) | NEW-KAFKA-61: a failover to a second gateway doubled a busy kafkajs producer's records |
 | [bug-new-kafka-62](bug-new-kafka-62.md) | NEW-KAFKA-62: a consumer that was behind in one partition was told a false end of the others |
+| [bug-new-kafka-63](bug-new-kafka-63.md) | NEW-KAFKA-63: a fetch of receipts ignored its size limit |
 | [bug-new-library-1](bug-new-library-1.md) | NEW-LIBRARY-1: `Register.replace` could overwrite a value that `latest` had not shown |
 | [bug-new-library-2](bug-new-library-2.md) | NEW-LIBRARY-2: `proveExtension` called the start of a log expired |
 | [bug-new-library-3](bug-new-library-3.md) | NEW-LIBRARY-3: one member could make an export or an audit last for weeks |

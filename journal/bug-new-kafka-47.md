@@ -15,4 +15,4 @@ by calculation 2,300 such producers of one app with 12 partitions, and 840 with 
 **Tests.** `KafkajsRetryTest#anAppHasRoomForManyAnswersThatMayBeLostAndTheNextGatewayKnowsThemAll` and `MovedRetriesTest#aClientThatPausesLeavesNoMoreMarksThanThereArePartitions` fail without the fix.
 The first replaces a test which asked that such a producer leave a single mark, as only a fix that could double records would. `MarkWritesTest` has the writes, also across a recovery.
 
-**Cost.** The format of the marks has changed. A gateway that takes over makes one more read, and one that outlives a recovery one more write.
+**Cost.** The format of the marks has changed, and those that an earlier build wrote cannot be read until they expire, after 30 minutes. A gateway that takes over makes one more read, and one that outlives a recovery one more write.
