@@ -191,24 +191,33 @@ final class RecoverSignCommand implements Callable<Integer> {
         }
     }
 
-    /** Other groups can take no decision that follows one which group 0 has lost. Of f + 1 members' copies one is honest. */
+    /**
+     * Other groups can take no decision that follows one which group 0 has lost. Each child of group 0 may hold one that its siblings
+     * lack, and the groups further down have theirs from those. Of f + 1 members' copies one is honest.
+     */
     private void requireGovernanceCopies(RecoveryReview review, Roster roster) {
-        int needed = roster.group(0).maxFaulty() + 1;
-        if (review.plan().group() != GroupTree.ROOT
-                || review.governanceCopies().size() >= needed
-                || doesWithoutOtherGroups) {
+        if (review.plan().group() != GroupTree.ROOT || doesWithoutOtherGroups) {
             return;
         }
-        if (review.hasOtherGroups() || (charters != null && Files.exists(CharterFile.pathIn(charters, 1)))) {
+        int needed = roster.group(0).maxFaulty() + 1;
+        var lacking = new ArrayList<String>();
+        for (int group = 1; group <= GroupTree.MAX_CHILDREN; group++) {
+            boolean exists = group <= review.children()
+                    || (charters != null && Files.exists(CharterFile.pathIn(charters, group)));
+            if (exists && review.governanceCopiesFrom(group) < needed) {
+                lacking.add(review.governanceCopiesFrom(group) + " from group " + group);
+            }
+        }
+        if (!lacking.isEmpty()) {
             throw new CommandException(
                     "Nothing was signed, because the plan may lose decisions that other groups have acted on,"
-                            + " and those could then take no more. Each member stops one of its nodes in another group, runs `tally recover supply`"
-                            + " there with this folder, and starts it again. The folder has "
-                            + review.governanceCopies().size()
-                            + " valid copies of the governance log from members that have reported, and needs " + needed
-                            + ". Only if they cannot be had, add --without-other-groups.");
+                            + " and those could then take no more. It needs " + needed
+                            + " valid copies of the governance log from each group that follows group 0, by members that have reported, and has "
+                            + String.join(" and ", lacking)
+                            + ". Each member stops its node in such a group, runs `tally recover supply` there with this folder, and starts it again."
+                            + " Only if they cannot be had, add --without-other-groups.");
         }
-        if (charters == null) {
+        if (charters == null && review.children() == 0) {
             System.out.println(
                     "This plan is for an exchange of one group. If any has been added, pass --charters DIR.");
         }

@@ -42,7 +42,7 @@ import org.tallystick.ledger.roster.Roster;
  * @param claims by rising partition, leaving out the empty ones
  * @param enacted the last recovery that the node knows. This is its bare word
  * @param lastPlaced in group 0, the last placement that its governance log states, or null if there is none
- * @param knowsOtherGroups in group 0, whether its governance log has more groups than that. This too is its bare word
+ * @param children in group 0, how many groups follow it directly, by its governance log. This too is its bare word
  */
 public record NodeReport(
         int group,
@@ -52,7 +52,7 @@ public record NodeReport(
         List<Claim> claims,
         RecoveryBases enacted,
         @Nullable PlacementProof lastPlaced,
-        boolean knowsOtherGroups)
+        int children)
         implements Encodable {
     /**
      * @param head the last certified batch, or null if there is none
@@ -172,6 +172,7 @@ public record NodeReport(
     public NodeReport {
         claims = List.copyOf(claims);
         RecoveryPlan.requireNumber(number);
+        require(children >= 0 && children <= GroupTree.MAX_CHILDREN, "a report names too many groups");
         for (int i = 1; i < claims.size(); i++) {
             require(
                     claims.get(i - 1).partition() < claims.get(i).partition(),
@@ -180,7 +181,7 @@ public record NodeReport(
     }
 
     public NodeReport(int group, int member, int number, long counter, List<Claim> claims, RecoveryBases enacted) {
-        this(group, member, number, counter, claims, enacted, null, false);
+        this(group, member, number, counter, claims, enacted, null, 0);
     }
 
     public WithSignature signedBy(SigningKey nodeKey, Digest exchange) {
@@ -201,7 +202,7 @@ public record NodeReport(
                 in.list(Catalog.MAX_HOSTED_PER_GROUP + 1, Claim::read),
                 RecoveryBases.read(in),
                 in.optional(PlacementProof::read),
-                in.bool());
+                in.u8());
     }
 
     @Override
@@ -213,6 +214,6 @@ public record NodeReport(
                 .list(claims)
                 .put(enacted)
                 .optional(lastPlaced)
-                .bool(knowsOtherGroups);
+                .u8(children);
     }
 }

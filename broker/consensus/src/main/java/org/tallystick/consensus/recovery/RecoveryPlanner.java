@@ -151,7 +151,7 @@ public final class RecoveryPlanner {
 
     private final List<PlacementProof> placements = new ArrayList<>();
     private @Nullable Map<Long, RecoveryBases> undisputed;
-    private boolean hasOtherGroups;
+    private int children;
 
     public RecoveryPlanner(Roster roster, int group, int number) {
         this.roster = roster;
@@ -199,7 +199,7 @@ public final class RecoveryPlanner {
         addPlacement(report.lastPlaced());
         reporters.put(member, new RecoveryPlan.Reporter(member, report.counter(), digest));
         enacted.put(member, report.enacted());
-        hasOtherGroups |= report.knowsOtherGroups();
+        children = Math.max(children, report.children());
         verified.forEach(holding -> holdings.computeIfAbsent(holding.stated.partition(), _ -> new ArrayList<>())
                 .add(holding));
     }
@@ -222,8 +222,8 @@ public final class RecoveryPlanner {
     }
 
     /** One report's word is enough, since it only makes the authorities ask for those groups' copies of the governance log. */
-    public boolean hasOtherGroups() {
-        return hasOtherGroups;
+    public int children() {
+        return children;
     }
 
     public boolean hasReportOf(int member) {

@@ -32,6 +32,7 @@ import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.proof.QuorumProof;
+import org.tallystick.ledger.roster.GroupTree;
 import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.roster.Seat;
 
@@ -105,12 +106,10 @@ public final class StoppedReplica {
                         claims,
                         status.enacted(),
                         lastPlaced,
-                        seat.ordersGovernance() && knowsOtherGroups())
+                        seat.ordersGovernance()
+                                ? GroupTree.childrenOfRoot(Catalog.groupsAfter(seat.roster(), governance))
+                                : 0)
                 .signedBy(nodeKey, seat.roster().exchange());
-    }
-
-    private boolean knowsOtherGroups() {
-        return Catalog.groupsAfter(seat.roster(), governance) > 1;
     }
 
     private @Nullable PlacementProof lastPlaced() {

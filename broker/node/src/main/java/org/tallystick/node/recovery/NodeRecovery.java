@@ -3,6 +3,7 @@ package org.tallystick.node.recovery;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.tallystick.config.ConfigException;
@@ -57,7 +58,8 @@ public final class NodeRecovery {
 
     public Path batchesFile() throws IOException {
         return folder.file(
-                seat.member(), isOfAnotherGroup() ? RecoveryFolder.Kind.GOVERNANCE : RecoveryFolder.Kind.BATCHES);
+                seat.member(),
+                isOfAnotherGroup() ? RecoveryFolder.Kind.governanceIn(seat.groupId()) : RecoveryFolder.Kind.BATCHES);
     }
 
     /** True if the folder is for a recovery of group 0, and this node only follows the governance log. */
@@ -88,7 +90,9 @@ public final class NodeRecovery {
             if (isOfAnotherGroup()) {
                 waitUntilLostDecisionsAreOld();
                 return Files.size(folder.write(
-                        seat.member(), RecoveryFolder.Kind.GOVERNANCE, out -> replica.supplyGovernance(out::accept)));
+                        seat.member(),
+                        RecoveryFolder.Kind.governanceIn(seat.groupId()),
+                        out -> replica.supplyGovernance(out::accept)));
             }
             if (!replica.status().isHalted()) {
                 throw new ConfigException(
@@ -142,7 +146,9 @@ public final class NodeRecovery {
                 new ReportMark(config).clearUpTo(plan.number(), notes);
             }
             RecoveryImport into = replica.enact(approved.recovery(), approved.bases());
-            for (RecoveryFolder.Kind kind : List.of(RecoveryFolder.Kind.BATCHES, RecoveryFolder.Kind.GOVERNANCE)) {
+            var supplies = new ArrayList<>(List.of(RecoveryFolder.Kind.BATCHES));
+            supplies.addAll(RecoveryFolder.Kind.ofGovernance());
+            for (RecoveryFolder.Kind kind : supplies) {
                 for (int member : folder.membersWith(kind)) {
                     folder.read(member, kind, SuppliedRange::read, into::addSupplied)
                             .ifPresent(notes);

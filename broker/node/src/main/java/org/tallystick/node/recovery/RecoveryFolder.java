@@ -21,7 +21,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -42,6 +41,7 @@ import org.tallystick.ledger.governance.ApprovedRecovery;
 import org.tallystick.ledger.governance.RecoveryPlan;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.roster.GroupTree;
 import org.tallystick.ledger.roster.Roster;
 
 /**
@@ -53,15 +53,20 @@ public final class RecoveryFolder {
     private static final String CUT_SHORT = "it has been cut short";
 
     /** Each is its first line, and then parts that begin with their length. */
-    enum Kind {
-        REPORT,
-        BATCHES,
-        /** The governance log, as one of the member's nodes in another group has it. */
-        GOVERNANCE,
-        APPROVAL;
+    record Kind(String extension) {
+        static final Kind REPORT = new Kind("report");
+        static final Kind BATCHES = new Kind("batches");
+        static final Kind APPROVAL = new Kind("approval");
 
-        String extension() {
-            return name().toLowerCase(Locale.ROOT);
+        /** The governance log, as the member's node in that group has it. Those further down the tree share one name. */
+        static Kind governanceIn(int group) {
+            return new Kind("governance-" + (group > GroupTree.MAX_CHILDREN ? "below" : group));
+        }
+
+        static List<Kind> ofGovernance() {
+            return IntStream.rangeClosed(1, GroupTree.MAX_CHILDREN + 1)
+                    .mapToObj(Kind::governanceIn)
+                    .toList();
         }
 
         byte[] firstLine() {
@@ -145,7 +150,11 @@ public final class RecoveryFolder {
         try (var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file(member, kind))))) {
             require(Arrays.equals(in.readNBytes(kind.firstLine().length), kind.firstLine()), "its first line is wrong");
             byte[] prefix = in.readNBytes(Integer.BYTES);
-            require(prefix.length > 0 || kind == Kind.BATCHES || kind == Kind.GOVERNANCE, CUT_SHORT);
+            require(
+                    prefix.length > 0
+                            || kind.equals(Kind.BATCHES)
+                            || Kind.ofGovernance().contains(kind),
+                    CUT_SHORT);
             for (; prefix.length > 0; prefix = in.readNBytes(Integer.BYTES)) {
                 int length = ByteReader.decode(prefix, ByteReader::u32);
                 require(length <= MAX_PART_BYTES, "a part of it is too long");

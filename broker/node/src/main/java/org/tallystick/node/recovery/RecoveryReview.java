@@ -19,6 +19,7 @@ import org.tallystick.ledger.governance.ApprovedRecovery;
 import org.tallystick.ledger.governance.RecoveryPlan;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.roster.GroupTree;
 import org.tallystick.ledger.roster.Roster;
 
 /** The plan that follows from a recovery's folder, as one member's authority sees it before it signs. It needs no node and no network. */
@@ -29,8 +30,8 @@ public final class RecoveryReview {
     private final RecoveryPlanner.Outcome outcome;
     private final Map<Integer, String> shortcomings = new TreeMap<>();
     private final Map<Path, String> receiptsLeftOut = new TreeMap<>();
-    private final List<Integer> governanceCopies = new ArrayList<>();
-    private final boolean hasOtherGroups;
+    private final List<RecoveryFolder.Kind> governanceCopies = new ArrayList<>();
+    private final int children;
 
     /**
      * @param rosterWith gives the roster with the groups up to the one named
@@ -56,7 +57,7 @@ public final class RecoveryReview {
         Roster then = vouched == null ? roster : RecoveryPlanner.rosterBehind(vouched.bases(), roster, own.group());
         var planner = new RecoveryPlanner(then, own.group(), own.number());
         Map<Integer, String> invalid = folder.addReportsTo(planner);
-        hasOtherGroups = roster.groups().size() > 1 || planner.hasOtherGroups();
+        children = Math.max(GroupTree.childrenOfRoot(roster.groups().size()), planner.children());
         var badSupplies = new TreeMap<Integer, String>();
         for (int member : folder.membersWith(RecoveryFolder.Kind.BATCHES)) {
             folder.read(
@@ -66,14 +67,13 @@ public final class RecoveryReview {
                             next -> planner.addSupplied(member, next))
                     .ifPresent(problem -> badSupplies.put(member, " (" + problem + ")"));
         }
-        for (int member : folder.membersWith(RecoveryFolder.Kind.GOVERNANCE)) {
-            Optional<String> problem = folder.read(
-                    member,
-                    RecoveryFolder.Kind.GOVERNANCE,
-                    SuppliedRange::read,
-                    next -> planner.addSupplied(member, next));
-            if (problem.isEmpty() && planner.hasReportOf(member)) {
-                governanceCopies.add(member);
+        for (RecoveryFolder.Kind copy : RecoveryFolder.Kind.ofGovernance()) {
+            for (int member : folder.membersWith(copy)) {
+                Optional<String> problem =
+                        folder.read(member, copy, SuppliedRange::read, next -> planner.addSupplied(member, next));
+                if (problem.isEmpty() && planner.hasReportOf(member)) {
+                    governanceCopies.add(copy);
+                }
             }
         }
         receipts.forEach((file, receipt) -> {
@@ -142,14 +142,14 @@ public final class RecoveryReview {
         return Collections.unmodifiableMap(shortcomings);
     }
 
-    /** The members that have reported, and have also supplied a valid copy of the governance log from another group. */
-    public List<Integer> governanceCopies() {
-        return List.copyOf(governanceCopies);
+    /** How many members that have reported have also supplied a valid copy of the governance log from that child of group 0. */
+    public int governanceCopiesFrom(int group) {
+        return Collections.frequency(governanceCopies, RecoveryFolder.Kind.governanceIn(group));
     }
 
-    /** True if the roster has more than one group, or any report says that one was added. */
-    public boolean hasOtherGroups() {
-        return hasOtherGroups;
+    /** How many groups follow group 0 directly, by the roster or by any report. */
+    public int children() {
+        return children;
     }
 
     /** By file, why a receipt shows nothing about this recovery. */

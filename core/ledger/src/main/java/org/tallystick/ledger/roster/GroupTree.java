@@ -18,6 +18,11 @@ public final class GroupTree {
         return (group - 1) / MAX_CHILDREN;
     }
 
+    /** They are the groups from 1 up to that number. */
+    public static int childrenOfRoot(int groups) {
+        return Math.min(groups - 1, MAX_CHILDREN);
+    }
+
     public static boolean isChild(int group, int ofParent) {
         return group > ROOT && parentOf(group) == ofParent;
     }

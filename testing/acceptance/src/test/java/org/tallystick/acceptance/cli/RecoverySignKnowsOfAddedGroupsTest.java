@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -14,6 +15,8 @@ import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.node.NodeConfig;
+import org.tallystick.node.local.ExchangeFolder;
+import org.tallystick.node.local.Founding;
 
 /** A group has been added since the founding, and the authority that signs for group 0 does not pass its charter. */
 @Timeout(900)
@@ -33,6 +36,36 @@ class RecoverySignKnowsOfAddedGroupsTest {
 
             exchange.as(0, "recover sign recovery").failedSaying("decisions that other groups have acted on");
         }
+    }
+
+    /** NEW-OPERATOR-24. One group may have been down while another took decisions, so its copies say nothing of the other's. */
+    @Test
+    void oneGroupsCopiesDoNotStandForAnothers(@TempDir Path folder) throws IOException {
+        ExchangeFolder files = Founding.onLoopback(folder.resolve("exchange"), 4, 3);
+        for (int member = 0; member < 4; member++) {
+            tally(folder, "recover report " + files.configFile(member) + " recovery --number 1")
+                    .succeeded();
+        }
+        String sign = "recover sign recovery --authority " + files.authorityFile(0) + " --roster " + files.rosterFile();
+
+        supplyEmptyCopies(folder, files.roster(), 1);
+        tally(folder, sign).failedSaying("0 from group 2");
+
+        supplyEmptyCopies(folder, files.roster(), 2);
+        tally(folder, sign).succeeded();
+    }
+
+    /** It writes what `recover supply` would, which first waits for two minutes. */
+    private static void supplyEmptyCopies(Path folder, Roster roster, int group) throws IOException {
+        for (int member = 0; member < 2; member++) {
+            Files.writeString(
+                    folder.resolve("recovery").resolve(roster.memberName(member) + ".governance-" + group),
+                    "tallystick-recovery-governance-" + group + "-1\n");
+        }
+    }
+
+    private static TallyProcess.Result tally(Path folder, String command) {
+        return TallyProcess.tally(folder, Map.of(), command).finish();
     }
 
     /** Those copies may hold the topic's creation. Its holder must not be sent to an empty folder before they are in (P1). */
@@ -67,7 +100,7 @@ class RecoverySignKnowsOfAddedGroupsTest {
         List<NodeReport.Claim> claims = real.claims().stream()
                 .filter(claim -> mayHold && claim.partition() != Catalog.GOVERNANCE_PARTITION)
                 .toList();
-        byte[] told = new NodeReport(0, member, 1, real.counter(), claims, real.enacted(), null, true)
+        byte[] told = new NodeReport(0, member, 1, real.counter(), claims, real.enacted(), null, 1)
                 .signedBy(
                         NodeConfig.read(exchange.files.configFile(member))
                                 .keys()
