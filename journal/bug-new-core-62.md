@@ -10,7 +10,7 @@ It also prepares no records that are judged under a lower height, so a leader th
 
 What it has attested is committed, so its certificate comes with the next view. Later debts count only after 10 s, or a lying leader of the governance log could hold up every topic. The governance log's own slices and all checkpoints do not wait.
 
-**Second reading.** A tester broke the first form of this fix on real processes, with an outage of the network in place of the power. It knew only starts and pauses. Cut-offs and the limit of 10 s were added for that.
+**Second reading.** A tester broke the first form of this fix on real processes, with an outage of the network in place of the power. It knew only starts and pauses. Cut-offs and the limit of 10 s were added for that, and the tester's script then passed three times of three.
 
 **What remains.** Messages can be logged in those 10 s if nobody was away. Until the certificate is back such a node lets a revoked app read, like any that lacks the decision. A following group waits 3 s for it at most ([NEW-CORE-40](bug-new-core-40.md)).
 

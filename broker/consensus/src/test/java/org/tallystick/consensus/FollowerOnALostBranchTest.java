@@ -144,6 +144,20 @@ class FollowerOnALostBranchTest {
         exchange.runUntil(() -> exchange.nodes(GROUP, ALL).stream().allMatch(Node::votesEverywhere));
     }
 
+    @Test
+    @KnownBug("NEW-CORE-64")
+    void theyStayHaltedAfterARestartWhileTheirParentIsOutOfReach() {
+        lose(1);
+        decide(new Revoke("member-0", "desk", null));
+        exchange.hearsParent = _ -> false;
+        for (int member : ALL) {
+            exchange.start(GROUP, member, exchange.node(GROUP, member).journal());
+        }
+        exchange.runFor(5 * SECOND);
+
+        assertThat(isLogged(GROUP, "desk")).isFalse();
+    }
+
     private void rebuild() {
         for (int member : ALL) {
             exchange.start(GROUP, member, List.of());
