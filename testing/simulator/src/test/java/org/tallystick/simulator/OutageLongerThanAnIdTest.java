@@ -114,7 +114,7 @@ class OutageLongerThanAnIdTest extends SevenMemberStory {
         Runnable mend = exchange.network().block((_, _, message) -> message instanceof Proposal);
         IntStream.range(0, 7).forEach(index -> senders.get(index).send(idle, index, "during " + index));
         for (int step = 1; step <= 120; step++) {
-            long aheadMillis = step * (600 - outageSeconds) * 1000L / 120;
+            long aheadMillis = 1000L * step * (600 - outageSeconds) / 120;
             exchange.machines().forEach(machine -> machine.clock().setDateError(aheadMillis));
             senders.forEach(sender -> sender.process.clock().setDateError(aheadMillis));
             exchange.runFor(outageSeconds * SECOND / 120);
