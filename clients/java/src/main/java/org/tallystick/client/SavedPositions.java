@@ -151,8 +151,9 @@ public final class SavedPositions implements AutoCloseable {
             partitions.forEach(partition -> bookmarks.put(partition, new Bookmark(offset.offset(), null, "")));
             return save(bookmarks, unsavedStarts);
         }
-        if (start instanceof Start.Time || start == Start.Landmark.EARLIEST) {
-            long timeMillis = start instanceof Start.Time time ? time.timeMillis() : 0;
+        if (start instanceof Start.Time time) {
+            // A time of 0 would be saved as a bare offset, which a loss can leave behind new messages.
+            long timeMillis = Math.max(1, time.timeMillis());
             return forAll(
                             partitions,
                             partition -> client.offsetAt(partition, timeMillis)

@@ -158,6 +158,27 @@ class SavedPositionsTest {
         }
     }
 
+    /** A bare offset pins no history, so after a loss the reader would skip the messages that have taken earlier offsets. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void theOldestMessageIsNotSavedAsABareOffset(boolean isLandmark) {
+        String name = "oldest-" + isLandmark;
+        try (TallyClient client = TallyClient.connect(profile, ClientOptions.DEFAULT)) {
+            Topic topic = client.createTopic(name, 1).join().topic();
+            var partition = new TopicPartition(name, 0);
+            Start oldest = isLandmark ? Start.earliest() : Start.time(0);
+
+            client.savedPositions(name)
+                    .resume(client.newSubscriber(), topic, oldest)
+                    .join();
+
+            assertThat(client.savedPositions(name).load().join().byPartition())
+                    .hasEntrySatisfying(
+                            partition,
+                            bookmark -> assertThat(bookmark.startIn(partition)).isNotInstanceOf(Start.Offset.class));
+        }
+    }
+
     /** The end of the log will not do for it, since messages from before that time may follow. */
     @Test
     void aStartAtATimeThatIsYetToComeHoldsAfterARestart() {
