@@ -10,3 +10,5 @@ The next message was logged under the lost number, and the resend failed with `S
 **Test.** `ResentRunAfterALossTest#alsoIfTheAppDoesNotWaitForTheResend`, which fails without the fix.
 
 **Cost.** A process that another has replaced is told so a round trip later, if it has such a resend out.
+
+**What remains.** If the app sends no resend, its next message takes the lost number. By reading, the one after that still names the lost session, and fails with `OUTCOME_UNKNOWN`, as for any publisher that finds itself ahead of the log.
