@@ -291,6 +291,8 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-client-52](bug-new-client-52.md) | NEW-CLIENT-52: after a loss, a reader that had saved a time skipped new messages in silence |
 | [bug-new-client-53](bug-new-client-53.md) | NEW-CLIENT-53: after a loss and a resend, a new message was lost with `RECEIPT_EXPIRED`, or fenced its own publisher |
 | [bug-new-client-54](bug-new-client-54.md) | NEW-CLIENT-54: after a loss, a later message overtook the resend before it, and took its number |
+| [bug-new-client-55](bug-new-client-55.md) | NEW-CLIENT-55: after a loss, a reader that had saved `Start.earliest()` skipped new messages in silence |
+| [bug-new-client-56](bug-new-client-56.md) | NEW-CLIENT-56: after a loss, thousands of resends by a running publisher are slow, and once all failed |
 | [bug-new-commands-1](bug-new-commands-1.md) | NEW-COMMANDS-1: a node started with a heap that two liars could fill |
 | [bug-new-commands-2](bug-new-commands-2.md) | NEW-COMMANDS-2: small faults of the commands and the node's process |
 | [bug-new-core-1](bug-new-core-1.md) | NEW-CORE-1: in a following group, a restored backup made another member vote twice |
