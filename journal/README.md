@@ -286,6 +286,9 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-client-44](bug-new-client-44.md) | NEW-CLIENT-44: two false alarms that came with other fixes |
 | [bug-new-client-45](bug-new-client-45.md) | NEW-CLIENT-45: after a loss, `replace` overwrote a write that its caller had never seen |
 | [bug-new-client-46](bug-new-client-46.md) | NEW-CLIENT-46: after a loss, a publisher waited for a refusal that never came |
+| [bug-new-client-50](bug-new-client-50.md) | NEW-CLIENT-50: a resend that was denied was logged after a loss, though its publisher had known the number to be taken |
+| [bug-new-client-51](bug-new-client-51.md) | NEW-CLIENT-51: after a loss and a count, `replace` still overwrote a write that its caller had never seen |
+| [bug-new-client-52](bug-new-client-52.md) | NEW-CLIENT-52: after a loss, a reader that had saved a time skipped new messages in silence |
 | [bug-new-commands-1](bug-new-commands-1.md) | NEW-COMMANDS-1: a node started with a heap that two liars could fill |
 | [bug-new-commands-2](bug-new-commands-2.md) | NEW-COMMANDS-2: small faults of the commands and the node's process |
 | [bug-new-core-1](bug-new-core-1.md) | NEW-CORE-1: in a following group, a restored backup made another member vote twice |
@@ -326,9 +329,12 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-core-38](bug-new-core-38.md) | NEW-CORE-38: a following group that came back logged a message of an app that had been revoked meanwhile |
 | [bug-new-core-39](bug-new-core-39.md) | NEW-CORE-39: a following group that could not hear of a longer retention still trimmed under the old one |
 | [bug-new-core-40](bug-new-core-40.md) | NEW-CORE-40: a following group that cannot hear its parent logs the messages of a revoked app (open) |
-| [bug-new-core-41](bug-new-core-41.md) | NEW-CORE-41: questions to the parent group pile up, so a following group trims late |
+| [bug-new-core-41](bug-new-core-41.md) | NEW-CORE-41: questions to the parent group piled up, so a following group trimmed late |
 | [bug-new-core-50](bug-new-core-50.md) | NEW-CORE-50: after a power cut, group 0 trimmed under a retention that had been lengthened |
 | [bug-new-core-51](bug-new-core-51.md) | NEW-CORE-51: a following group still trimmed under an old retention after an outage of its network |
+| [bug-new-core-60](bug-new-core-60.md) | NEW-CORE-60: nodes on a lost branch of the governance log cannot be rebuilt once a topic has been created (open) |
+| [bug-new-core-61](bug-new-core-61.md) | NEW-CORE-61: a recovery that a later one has undone stops a subscriber with `DIVERGED` (open) |
+| [bug-new-core-62](bug-new-core-62.md) | NEW-CORE-62: after a power cut, group 0 logged messages of an app whose revocation had been confirmed |
 | [bug-new-disks-1](bug-new-disks-1.md) | NEW-DISKS-1: two failed reads at a start made a node forget its last votes, and not know it |
 | [bug-new-disks-2](bug-new-disks-2.md) | NEW-DISKS-2: two failed reads made an archive pass or a move destroy a good copy |
 | [bug-new-disks-4](bug-new-disks-4.md) | NEW-DISKS-4: the scrub skipped the journal's frames |
@@ -350,6 +356,8 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-disks-25](bug-new-disks-25.md) | NEW-DISKS-25: a moment without file descriptors could end a node's reads of its history |
 | [bug-new-disks-26](bug-new-disks-26.md) | NEW-DISKS-26: the repair of a hole that the index did not know went back one batch at a time |
 | [bug-new-disks-27](bug-new-disks-27.md) | NEW-DISKS-27: rot in the index that a reader met was never mended |
+| [bug-new-disks-40](bug-new-disks-40.md) | NEW-DISKS-40: a node under its disk reserve never freed expired messages |
+| [bug-new-disks-41](bug-new-disks-41.md) | NEW-DISKS-41: a full node that has missed much frees a partition only when all that it holds there has expired |
 | [bug-new-gateway-1](bug-new-gateway-1.md) | NEW-GATEWAY-1: batches that a recovery had lost could reach a Kafka consumer unmarked |
 | [bug-new-gateway-2](bug-new-gateway-2.md) | NEW-GATEWAY-2: after a restart, a retry with new timestamps is not recognised if the app may not read the topic |
 | [bug-new-kafka-1](bug-new-kafka-1.md) | NEW-KAFKA-1: a renumbered batch could still be logged twice, in three ways |
@@ -366,7 +374,7 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-kafka-12](bug-new-kafka-12.md) | NEW-KAFKA-12: a dry run approved topics that together exceed their member's limit |
 | [bug-new-kafka-13](bug-new-kafka-13.md) | NEW-KAFKA-13: a producer that was forgotten to make room had its retry logged twice |
 | [bug-new-kafka-14](bug-new-kafka-14.md) | NEW-KAFKA-14: the handover log dropped a run whose batch could still come again |
-| [bug-new-kafka-15](bug-new-kafka-15.md) | NEW-KAFKA-15: after a restart, a kafkajs producer stops at a retry of a trimmed batch |
+| [bug-new-kafka-15](bug-new-kafka-15.md) | NEW-KAFKA-15: after a restart, a kafkajs producer stopped at a retry of a trimmed batch |
 | [bug-new-kafka-16](bug-new-kafka-16.md) | NEW-KAFKA-16: after a recovery with a loss, a gateway held its idempotent producers up without a word |
 | [bug-new-kafka-17](bug-new-kafka-17.md) | NEW-KAFKA-17: a dry run approved topics for which no group had room, and counted a name twice |
 | [bug-new-kafka-18](bug-new-kafka-18.md) | NEW-KAFKA-18: a large kafkajs batch was logged and refused, in a topic that can trim |
@@ -380,19 +388,23 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-kafka-26](bug-new-kafka-26.md) | NEW-KAFKA-26: a kafkajs record with the app's own timestamp was acknowledged in another's place |
 | [bug-new-kafka-27](bug-new-kafka-27.md) | NEW-KAFKA-27: half of a kafkajs batch was logged, though it was called out of order |
 | [bug-new-kafka-28](bug-new-kafka-28.md) | NEW-KAFKA-28: a batch was acknowledged in a topic that no Kafka client could read |
-| [bug-new-kafka-29](bug-new-kafka-29.md) | NEW-KAFKA-29: in a topic of over five partitions, a lost answer makes a default kafkajs producer's sends fail |
+| [bug-new-kafka-29](bug-new-kafka-29.md) | NEW-KAFKA-29: in a topic of over five partitions, a lost answer made a default kafkajs producer's sends fail |
 | [bug-new-kafka-30](bug-new-kafka-30.md) | NEW-KAFKA-30: a kafkajs record without a key is doubled if the client gives up on an answer unnoticed |
 | [bug-new-kafka-31](bug-new-kafka-31.md) | NEW-KAFKA-31: two kafkajs records that differ only in a present timestamp can be taken for each other |
 | [bug-new-kafka-40](bug-new-kafka-40.md) | NEW-KAFKA-40: a recovery that lost only the marks let a kafkajs retry into another partition |
 | [bug-new-kafka-41](bug-new-kafka-41.md) | NEW-KAFKA-41: three faults in the fix of NEW-KAFKA-24 |
 | [bug-new-kafka-42](bug-new-kafka-42.md) | NEW-KAFKA-42: without a quorum, a fetch gave an end that could be too low |
 | [bug-new-kafka-43](bug-new-kafka-43.md) | NEW-KAFKA-43: a receipt that was read without a quorum was not marked |
-| [bug-new-kafka-44](bug-new-kafka-44.md) | NEW-KAFKA-44: a retry is logged twice if a recovery has lost a whole takeover, and the earlier gateway comes back |
+| [bug-new-kafka-44](bug-new-kafka-44.md) | NEW-KAFKA-44: a retry was logged twice if a recovery had lost a whole takeover, and the earlier gateway came back |
 | [bug-new-kafka-45](bug-new-kafka-45.md) | NEW-KAFKA-45: a commit that cleared a group's last offset did not fence a reader |
-| [bug-new-kafka-46](bug-new-kafka-46.md) | NEW-KAFKA-46: a gateway that is restarted across a recovery fails running producers for 15 minutes |
-| [bug-new-kafka-47](bug-new-kafka-47.md) | NEW-KAFKA-47: kafkajs producers that pause use up their app's marks |
+| [bug-new-kafka-46](bug-new-kafka-46.md) | NEW-KAFKA-46: a gateway that was restarted across a recovery failed running producers for 15 minutes |
+| [bug-new-kafka-47](bug-new-kafka-47.md) | NEW-KAFKA-47: kafkajs producers that paused used up their app's marks |
 | [bug-new-kafka-48](bug-new-kafka-48.md) | NEW-KAFKA-48: a kafkajs app that names its partitions cannot send a value to a second one after a pause |
-| [bug-new-kafka-49](bug-new-kafka-49.md) | NEW-KAFKA-49: the doubt after a recovery also fails producers that began later |
+| [bug-new-kafka-49](bug-new-kafka-49.md) | NEW-KAFKA-49: the doubt after a recovery also failed producers that began later |
+| [bug-new-kafka-50](bug-new-kafka-50.md) | NEW-KAFKA-50: after a recovery, a running kafkajs producer can fail for 15 minutes |
+| [bug-new-kafka-60](bug-new-kafka-60.md) | NEW-KAFKA-60: a kafkajs retry can still run out of tries if other sends come in between |
+| [bug-new-kafka-61](bug-new-kafka-61.md) | NEW-KAFKA-61: a failover to a second gateway doubled a busy kafkajs producer's records |
+| [bug-new-kafka-62](bug-new-kafka-62.md) | NEW-KAFKA-62: a consumer that was behind in one partition was told a false end of the others |
 | [bug-new-library-1](bug-new-library-1.md) | NEW-LIBRARY-1: `Register.replace` could overwrite a value that `latest` had not shown |
 | [bug-new-library-2](bug-new-library-2.md) | NEW-LIBRARY-2: `proveExtension` called the start of a log expired |
 | [bug-new-library-3](bug-new-library-3.md) | NEW-LIBRARY-3: one member could make an export or an audit last for weeks |
@@ -411,9 +423,12 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-operator-14](bug-new-operator-14.md) | NEW-OPERATOR-14: a plan for group 0 could not be signed again after a change of keys |
 | [bug-new-operator-15](bug-new-operator-15.md) | NEW-OPERATOR-15: `export` and `audit` ignored `--only-member` |
 | [bug-new-operator-16](bug-new-operator-16.md) | NEW-OPERATOR-16: a following group on a lost branch of the governance log looked healthy |
-| [bug-new-operator-17](bug-new-operator-17.md) | NEW-OPERATOR-17: a following group on a lost branch of the governance log goes on under its old rules |
+| [bug-new-operator-17](bug-new-operator-17.md) | NEW-OPERATOR-17: a following group on a lost branch of the governance log went on under its old rules |
 | [bug-new-operator-18](bug-new-operator-18.md) | NEW-OPERATOR-18: one liar could have `tally status` advise a recovery |
-| [bug-new-operator-19](bug-new-operator-19.md) | NEW-OPERATOR-19: an approved plan cannot be signed again once a reporter's node key has changed |
+| [bug-new-operator-19](bug-new-operator-19.md) | NEW-OPERATOR-19: an approved plan could not be signed again once a reporter's node key had changed |
+| [bug-new-operator-20](bug-new-operator-20.md) | NEW-OPERATOR-20: after the office's disk had been full, no credential could be revoked |
+| [bug-new-operator-21](bug-new-operator-21.md) | NEW-OPERATOR-21: `tally keys encrypt` left a linked key in the clear, and closed a service's key to it |
+| [bug-new-operator-22](bug-new-operator-22.md) | NEW-OPERATOR-22: the guide gave an old version of the data folder |
 | [bug-new-progress-1](bug-new-progress-1.md) | NEW-PROGRESS-1: a leader with a slow line kept its partitions for good |
 | [bug-new-progress-2](bug-new-progress-2.md) | NEW-PROGRESS-2: one liar could push records out of a topic with a size limit, with no right to publish there |
 | [bug-new-progress-3](bug-new-progress-3.md) | NEW-PROGRESS-3: one app could stretch honest nodes' timeouts to seconds |
