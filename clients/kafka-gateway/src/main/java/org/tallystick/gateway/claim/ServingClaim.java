@@ -412,7 +412,8 @@ public final class ServingClaim {
             return;
         }
         if (isTakeover) {
-            doubt(note, recovery, heldSince);
+            // The marks are taken over at their first use, and by then another gateway may have come and gone.
+            doubt(note, recovery, Objects.requireNonNullElse(lastLapse(), heldSince));
             return;
         }
         handover.leaveNoteUnlessEntriesWait(

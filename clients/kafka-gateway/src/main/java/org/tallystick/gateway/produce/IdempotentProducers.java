@@ -230,6 +230,13 @@ final class IdempotentProducers implements ProducerState.Runs, MovedRetries.Stor
                 .thenRun(() -> run.tries.onWritten(mark));
     }
 
+    /** A run's ID lives twice as long as a retry is recognised. */
+    @Override
+    public boolean mayHaveLostTriesOf(long producerId) {
+        Duration life = idle.multipliedBy(2);
+        return claim.mayHaveLostMarksOf(producerId, life) || claim.doubtAbout(producerId, life) != null;
+    }
+
     private CompletableFuture<Void> whenMarksAreKnown() {
         return hasNoMarks
                 ? CompletableFuture.completedFuture(null)

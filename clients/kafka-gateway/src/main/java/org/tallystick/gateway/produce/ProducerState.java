@@ -50,6 +50,9 @@ final class ProducerState {
         /** Completes once no later gateway can find an earlier mark of those {@link Tries}. */
         CompletableFuture<Void> storeTries(ProducerState producer, SequenceRun run, byte[] mark);
 
+        /** Whether a recovery may have lost what another gateway has sent under a run of this producer that is still valid. */
+        boolean mayHaveLostTriesOf(long producerId);
+
         RecentBatches.Room room();
 
         @Nullable
@@ -520,8 +523,15 @@ final class ProducerState {
                             isInherited = false;
                             loggedAsNewAtMillis = Math.max(loggedAsNewAtMillis, newAtMillis);
                         }
-                        boolean isOnlyTry = run.tries.isOnly(position, hash);
-                        if (mayBeAnothers && !isOnlyTry && outcome.receipts().size() < outcome.logged()) {
+                        boolean isTrimmed = outcome.receipts().size() < outcome.logged();
+                        // P1: no fence stops numbers that are used, even if a lost successor has used them.
+                        boolean mayBeLostTry = isTrimmed
+                                && batch.sender() == ClientSoftware.UNNAMED
+                                && stored.mayHaveLostTriesOf(producerId);
+                        if (mayBeLostTry) {
+                            run.tries.forget();
+                        }
+                        if (isTrimmed && (mayBeAnothers || mayBeLostTry) && !run.tries.isOnly(position, hash)) {
                             throw new TimeoutException(
                                     "The log took records under these numbers and has trimmed them, so nothing shows whether"
                                             + " they were these. Restart the producer.");

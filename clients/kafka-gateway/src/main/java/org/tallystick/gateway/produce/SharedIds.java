@@ -20,12 +20,14 @@ import org.tallystick.client.Publisher;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Content;
+import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.claim.ServingClaim;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.GatewayApp;
+import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.gateway.wire.StepQueue;
 import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.log.PublisherId;
@@ -63,7 +65,7 @@ final class SharedIds {
         int waiting;
         long takenAt;
         long heldSinceNanos;
-        boolean isAheadOfTheLog;
+        boolean differsFromTheLog;
 
         @Nullable
         SequenceRun holder;
@@ -73,7 +75,7 @@ final class SharedIds {
         }
 
         boolean isUsable() {
-            return holder == null || (holder.isCertain() && !isAheadOfTheLog);
+            return holder == null || (holder.isCertain() && !differsFromTheLog);
         }
 
         /** An ID that nobody has taken yet goes to anyone, which saves a row. */
@@ -172,7 +174,7 @@ final class SharedIds {
                             ? CompletableFuture.completedFuture(null)
                             : last.end().thenCompose(_ -> checkAgainstTheLog(partition, slot, last));
                     return free.thenCompose(_ -> {
-                        if (slot.isAheadOfTheLog) {
+                        if (slot.differsFromTheLog) {
                             return beginRun(partition, position, isNewcomer, begin);
                         }
                         if (!slot.isUsable()) {
@@ -189,14 +191,18 @@ final class SharedIds {
 
     /**
      * P8: a recovery may have lost the last run's slices. A run that followed them would skip numbers, and could not move to another ID
-     * before this one expires, as a liar may yet have them all logged. An ID that is passed on quickly is spared the question.
+     * before this one expires, as a liar may yet have them all logged. A successor whose takeover is lost may have
+     * gone on under it, and so used it up. An ID that is passed on quickly is spared the question.
      */
     private CompletableFuture<Void> checkAgainstTheLog(TopicPartition partition, Slot slot, SequenceRun last) {
         if (!slot.isUsable() || System.nanoTime() - slot.heldSinceNanos < SHORTER_THAN_A_RECOVERY.toNanos()) {
             return CompletableFuture.completedFuture(null);
         }
         return Futures.on(thread, publisherOf(slot.id).nextSequence(partition))
-                .thenAccept(next -> slot.isAheadOfTheLog = next < last.sequenceAt(last.sentUpTo()));
+                .exceptionallyCompose(error -> KafkaErrors.is(Failure.FENCED, error)
+                        ? CompletableFuture.completedFuture(-1L)
+                        : CompletableFuture.failedFuture(error))
+                .thenAccept(next -> slot.differsFromTheLog = next != last.sequenceAt(last.sentUpTo()));
     }
 
     private Slot choose(TopicPartition partition, boolean isNewcomer) {

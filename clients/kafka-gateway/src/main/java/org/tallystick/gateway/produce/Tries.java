@@ -78,6 +78,12 @@ final class Tries {
         sentUpTo = Math.max(sentUpTo, end);
     }
 
+    /** A gateway of which this one knows nothing may have sent under the run. */
+    void forget() {
+        sentUpTo = UNKNOWN;
+        only = NONE;
+    }
+
     /** No earlier gateway's slice can follow it, so only what this process has sent counts. */
     void onOwnSliceLogged(long ownSentUpTo) {
         sentUpTo = Math.min(sentUpTo, ownSentUpTo);
