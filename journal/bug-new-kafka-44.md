@@ -25,3 +25,6 @@ Two tests in `GatewayAfterALossTest` made up the ID of a producer that begins af
 
 **Cost.** After any recovery of the claim's group, even one that lost nothing, a running producer that needs a new run first has six epochs' batches fail in that partition, and a kafkajs producer has [all of them fail](bug-new-kafka-50.md).
 It needs one if it is new to the partition, if its ID has passed to another producer, or if the ID is too old, as it is after every outage of 15 minutes. Without a quorum a producer gets its ID 5 s later. The claim has one more note.
+Its format has no version, so a gateway cannot read a claim from before this change, and serves that app's groups and idempotent producers only once the claim has expired. An exchange that is upgraded in place must give such apps new credentials.
+
+**What followed.** [NEW-KAFKA-51](bug-new-kafka-51.md), [NEW-KAFKA-52](bug-new-kafka-52.md) and [NEW-KAFKA-53](bug-new-kafka-53.md) complete this fix.

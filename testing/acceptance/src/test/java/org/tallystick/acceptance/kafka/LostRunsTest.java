@@ -3,6 +3,7 @@ package org.tallystick.acceptance.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -11,6 +12,8 @@ import java.util.function.IntFunction;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -18,6 +21,7 @@ import org.tallystick.acceptance.cli.TallyProcess;
 import org.tallystick.client.Register;
 import org.tallystick.client.model.Message;
 import org.tallystick.knownbugs.KnownBug;
+import org.tallystick.ledger.log.Retention;
 import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.Founding;
 
@@ -129,6 +133,54 @@ class LostRunsTest {
         }
     }
 
+    /** The first gateway has seen only a record with a key, and so has never used the marks. */
+    @Test
+    void norIsItIfTheMarksAreNewToThatGatewayAndANewProducerIsServed() throws Exception {
+        Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
+        try (var gatewayRig = new GatewayRig(folder)) {
+            Path app = gatewayRig.newProfile(OWNER, "app");
+            try (TallyProcess first = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
+                String topic = gatewayRig.topic(2);
+                assertThat(produce(port, topic, 0, keyed(1, 0, "first"))).isEqualTo("0");
+                assertThat(produce(port, topic, 1, keyed(1, 0, "second"))).isEqualTo("0");
+                gatewayRig.topic(8);
+                gatewayRig.topic(1);
+                loseATakeover(gatewayRig, first, app, other -> produce(other, topic, 1, RawKafkaClient.records(Compression.NONE, 1, 0, 1, "a")));
+
+                produceAs(1, topic, 1, "a");
+                assertThat(produce(port, topic, 1, keyed(RawKafkaClient.newProducerId(port), 0, "new"))).isEqualTo("2");
+
+                assertThat(gatewayRig.log(topic)).map(Message::text).containsExactly("first", "second", "a", "new");
+            }
+        }
+    }
+
+    private static MemoryRecords keyed(long producer, int sequence, String value) {
+        byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
+        return MemoryRecords.withIdempotentRecords(Compression.NONE, producer, (short) 0, sequence, new SimpleRecord(1, bytes, bytes));
+    }
+
+    @Test
+    void aNewBatchIsNotAcknowledgedForATrimmedOneOfTheLostGateway() throws Exception {
+        Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
+        try (var gatewayRig = new GatewayRig(folder)) {
+            Path app = gatewayRig.newProfile(OWNER, "app");
+            try (TallyProcess first = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
+                String topic = gatewayRig.name("brief");
+                gatewayRig.client.createTopic(topic, 1, Retention.SHORTEST).join();
+                produceAs(1, topic, 0, "first");
+                loseATakeover(gatewayRig, first, app, other -> produce(other, topic, 0, keyed(1, 1, "given up")));
+                produceAs(RawKafkaClient.newProducerId(port), gatewayRig.topic(1), 0, "shows the recovery");
+
+                try (var client = new RawKafkaClient(port)) {
+                    for (int tries = 0; tries < 3; tries++) {
+                        assertThat(client.produce(topic, keyed(1, 1, "next"))).matches("[A-Z_]+");
+                    }
+                }
+            }
+        }
+    }
+
     /** Its run is open, and a gateway that had taken over would have gone on under that. */
     @Test
     void aProducerGoesOnUnharmedIfItsGatewayLivesThroughAShortRecovery() throws Exception {
@@ -155,11 +207,15 @@ class LostRunsTest {
     /** A gateway takes over from the frozen one and logs "a". The recovery keeps only that. */
     private void loseATakeover(GatewayRig gatewayRig, TallyProcess first, Path app, String topic, int partition)
             throws Exception {
+        loseATakeover(gatewayRig, first, app, other -> assertThat(produce(other, topic, partition, "a")).isEqualTo("0"));
+    }
+
+    private void loseATakeover(GatewayRig gatewayRig, TallyProcess first, Path app, ThrowingConsumer<Integer> atItsPort) throws Exception {
         first.signal("STOP");
         backUp(gatewayRig);
         int otherPort = GatewayRig.freePort();
         try (var _ = gatewayRig.startGateway(otherPort, app).awaitOutput("ready:")) {
-            assertThat(produce(otherPort, topic, partition, "a")).isEqualTo("0");
+            atItsPort.accept(otherPort);
         }
         restoreAndRecover(gatewayRig);
         first.signal("CONT");
