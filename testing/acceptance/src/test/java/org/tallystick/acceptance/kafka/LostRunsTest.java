@@ -145,10 +145,15 @@ class LostRunsTest {
                 assertThat(produce(port, topic, 1, keyed(1, 0, "second"))).isEqualTo("0");
                 gatewayRig.topic(8);
                 gatewayRig.topic(1);
-                loseATakeover(gatewayRig, first, app, other -> produce(other, topic, 1, RawKafkaClient.records(Compression.NONE, 1, 0, 1, "a")));
+                loseATakeover(
+                        gatewayRig,
+                        first,
+                        app,
+                        other -> produce(other, topic, 1, RawKafkaClient.records(Compression.NONE, 1, 0, 1, "a")));
 
                 produceAs(1, topic, 1, "a");
-                assertThat(produce(port, topic, 1, keyed(RawKafkaClient.newProducerId(port), 0, "new"))).isEqualTo("2");
+                assertThat(produce(port, topic, 1, keyed(RawKafkaClient.newProducerId(port), 0, "new")))
+                        .isEqualTo("2");
 
                 assertThat(gatewayRig.log(topic)).map(Message::text).containsExactly("first", "second", "a", "new");
             }
@@ -157,7 +162,8 @@ class LostRunsTest {
 
     private static MemoryRecords keyed(long producer, int sequence, String value) {
         byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
-        return MemoryRecords.withIdempotentRecords(Compression.NONE, producer, (short) 0, sequence, new SimpleRecord(1, bytes, bytes));
+        return MemoryRecords.withIdempotentRecords(
+                Compression.NONE, producer, (short) 0, sequence, new SimpleRecord(1, bytes, bytes));
     }
 
     @Test
@@ -207,10 +213,15 @@ class LostRunsTest {
     /** A gateway takes over from the frozen one and logs "a". The recovery keeps only that. */
     private void loseATakeover(GatewayRig gatewayRig, TallyProcess first, Path app, String topic, int partition)
             throws Exception {
-        loseATakeover(gatewayRig, first, app, other -> assertThat(produce(other, topic, partition, "a")).isEqualTo("0"));
+        loseATakeover(
+                gatewayRig,
+                first,
+                app,
+                other -> assertThat(produce(other, topic, partition, "a")).isEqualTo("0"));
     }
 
-    private void loseATakeover(GatewayRig gatewayRig, TallyProcess first, Path app, ThrowingConsumer<Integer> atItsPort) throws Exception {
+    private void loseATakeover(GatewayRig gatewayRig, TallyProcess first, Path app, ThrowingConsumer<Integer> atItsPort)
+            throws Exception {
         first.signal("STOP");
         backUp(gatewayRig);
         int otherPort = GatewayRig.freePort();
