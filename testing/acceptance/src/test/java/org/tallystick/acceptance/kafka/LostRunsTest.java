@@ -143,8 +143,6 @@ class LostRunsTest {
                 String topic = gatewayRig.topic(2);
                 assertThat(produce(port, topic, 0, keyed(1, 0, "first"))).isEqualTo("0");
                 assertThat(produce(port, topic, 1, keyed(1, 0, "second"))).isEqualTo("0");
-                gatewayRig.topic(8);
-                gatewayRig.topic(1);
                 loseATakeover(
                         gatewayRig,
                         first,
