@@ -408,6 +408,9 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-kafka-48](bug-new-kafka-48.md) | NEW-KAFKA-48: a kafkajs app that names its partitions cannot send a value to a second one after a pause |
 | [bug-new-kafka-49](bug-new-kafka-49.md) | NEW-KAFKA-49: the doubt after a recovery also failed producers that began later |
 | [bug-new-kafka-50](bug-new-kafka-50.md) | NEW-KAFKA-50: after a recovery, a running kafkajs producer can fail for 15 minutes |
+| [bug-new-kafka-51](bug-new-kafka-51.md) | NEW-KAFKA-51: after a lost takeover, a gateway that had never used the marks doubled a record without a key |
+| [bug-new-kafka-52](bug-new-kafka-52.md) | NEW-KAFKA-52: after a lost takeover, a kafkajs batch was acknowledged for a trimmed one |
+| [bug-new-kafka-53](bug-new-kafka-53.md) | NEW-KAFKA-53: after a lost takeover, new producers were given an ID that the lost gateway had fenced |
 | [bug-new-kafka-60](bug-new-kafka-60.md) | NEW-KAFKA-60: a kafkajs retry can still run out of tries if other sends come in between |
 | [bug-new-kafka-61](bug-new-kafka-61.md) | NEW-KAFKA-61: a failover to a second gateway doubled a busy kafkajs producer's records |
 | [bug-new-kafka-62](bug-new-kafka-62.md) | NEW-KAFKA-62: a consumer that was behind in one partition was told a false end of the others |
