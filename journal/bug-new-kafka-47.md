@@ -11,9 +11,6 @@ There was room for only 4,096, because every write held them all.
 
 No mark is dropped earlier than that, since a client may have any back-off. So the room is still a [limit](../docs/guides/gateway.md#limits), of the same order as that on pairs of a producer and a partition:
 by calculation 2,300 such producers of one app with 12 partitions, and 840 with any number. Producers in topics that can trim soon [may take half of it](bug-new-kafka-15.md).
-=======
-by calculation 2,300 such producers of one app with 12 partitions, and 840 with any number. The hashes of [NEW-KAFKA-15](bug-new-kafka-15.md) can take half of that.
->>>>>>> refs/team/runs
 
 **Tests.** `KafkajsRetryTest#anAppHasRoomForManyAnswersThatMayBeLostAndTheNextGatewayKnowsThemAll` and `MovedRetriesTest#aClientThatPausesLeavesNoMoreMarksThanThereArePartitions` fail without the fix.
 The first replaces a test which asked that such a producer leave a single mark, as only a fix that could double records would. `MarkWritesTest` has the writes, also across a recovery.
