@@ -15,7 +15,7 @@ The tester's script then showed that `tally status` exited 0 for the halted grou
   A question now names the recovery that the asker's copy states. A child that has passed a later recovery's height gets that checkpoint, and no stamp (`GovernanceBranch`).
 - The groups below such a group never heard of the loss. A node that has found its copy lost now gives its children the rival, and nothing else.
 
-**What remains.** A group that cannot hear its parent learns none of this ([NEW-CORE-40](bug-new-core-40.md)), and a restart forgets it ([NEW-CORE-64](bug-new-core-64.md)). The tester also saw rebuilt nodes fail to rejoin, which is now [NEW-CORE-60](bug-new-core-60.md).
+**What remains.** A group that cannot hear its parent learns none of this ([NEW-CORE-40](bug-new-core-40.md)). A restart made a node forget it, until [NEW-CORE-64](bug-new-core-64.md). The tester also saw rebuilt nodes fail to rejoin, which is now [NEW-CORE-60](bug-new-core-60.md).
 
 **Tests.** `FollowerOnALostBranchTest`: a lost branch that is shorter, as long and longer, a leader that ignores the loss, a group two steps down, and a retention. Three more cases show that a sound node goes on, that two parents stop nobody, and that a rebuild ends the halt.
 

@@ -168,7 +168,8 @@ public final class Replica {
                 new HeardStatus(),
                 new CoreEvents());
         partitions = core.partitions();
-        lostGovernance = new LostGovernance(seat, partitions.catalog());
+        lostGovernance =
+                new LostGovernance(seat, partitions.catalog(), core.recovery().governanceLostIn());
 
         sendInterval = new SendInterval(tuning.paceMicros());
         disk = new DiskState(seat.size(), core.groupCommit());
@@ -358,6 +359,9 @@ public final class Replica {
         if (inspected.message() instanceof HistoryReply reply) {
             boolean wasShown = lostGovernance.isShown();
             lostGovernance.onParentsReply(inspected.sender(), reply);
+            if (lostGovernance.shownRecovery() > core.recovery().governanceLostIn()) {
+                core.onGovernanceLostIn(lostGovernance.shownRecovery());
+            }
             if (!wasShown && lostGovernance.isShown()) {
                 requests.dropAll();
                 env.effects()

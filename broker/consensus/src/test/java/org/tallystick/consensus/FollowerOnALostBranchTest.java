@@ -145,7 +145,6 @@ class FollowerOnALostBranchTest {
     }
 
     @Test
-    @KnownBug("NEW-CORE-64")
     void theyStayHaltedAfterARestartWhileTheirParentIsOutOfReach() {
         lose(1);
         decide(new Revoke("member-0", "desk", null));

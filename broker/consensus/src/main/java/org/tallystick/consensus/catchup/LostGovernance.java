@@ -29,7 +29,9 @@ public final class LostGovernance {
 
     private @Nullable CertifiedRange lastRival;
 
-    public LostGovernance(Seat seat, Catalog catalog) {
+    /** @param shownRecovery as it was stored before this start */
+    public LostGovernance(Seat seat, Catalog catalog, long shownRecovery) {
+        this.shownRecovery = shownRecovery;
         this.catalog = catalog;
         maxFaulty = seat.maxFaulty();
         rivalRecoveries = new long[seat.size()];
@@ -44,7 +46,7 @@ public final class LostGovernance {
                 rivalRecoveries[member] = Math.max(rivalRecoveries[member], recovery);
                 long[] sorted = rivalRecoveries.clone();
                 Arrays.sort(sorted);
-                shownRecovery = sorted[sorted.length - 1 - maxFaulty];
+                shownRecovery = Math.max(shownRecovery, sorted[sorted.length - 1 - maxFaulty]);
             }
         }
     }
@@ -59,6 +61,10 @@ public final class LostGovernance {
     private boolean statesLaterRecovery(Batch batch) {
         Checkpoint checkpoint = batch.checkpoint();
         return checkpoint != null && checkpoint.recovery() > catalog.recovery();
+    }
+
+    public long shownRecovery() {
+        return shownRecovery;
     }
 
     /** It ends if a still later recovery goes back to this node's branch. */

@@ -198,6 +198,12 @@ public final class Core {
         }
     }
 
+    /** It is stored, so that a start while the parent group is out of reach does not bring the lost rules back. */
+    public void onGovernanceLostIn(long recovery) {
+        shared.eligibility().onGovernanceLostIn(recovery);
+        groupCommit().record(recovery());
+    }
+
     /** A replica that has itself forgotten does not know what it has asked for, so it notes no nonce (P7). */
     public void onRejoin(int member, long itsBoot, Partition partition) {
         if (partition.maySpeak()) {

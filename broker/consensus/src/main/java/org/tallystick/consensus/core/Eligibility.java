@@ -48,6 +48,11 @@ final class Eligibility {
         return recovery;
     }
 
+    void onGovernanceLostIn(long number) {
+        recovery = new JournalRecord.RecoveryStatus(
+                recovery.reportedFor(), recovery.reportCounter(), recovery.enacted(), number);
+    }
+
     void onEnacted(RecoveryBases later) {
         recovery = recovery.withEnacted(later);
     }

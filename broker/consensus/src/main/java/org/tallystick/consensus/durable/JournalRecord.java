@@ -114,10 +114,15 @@ public sealed interface JournalRecord {
      *
      * @param reportedFor the number of the last recovery for which it signed a report, or 0
      * @param reportCounter the counter in that report
+     * @param governanceLostIn in a following group, the recovery of group 0 that is known to have lost part of this node's governance log, or 0
      */
-    record RecoveryStatus(int reportedFor, long reportCounter, RecoveryBases enacted)
+    record RecoveryStatus(int reportedFor, long reportCounter, RecoveryBases enacted, long governanceLostIn)
             implements JournalRecord, Encodable {
         public static final RecoveryStatus NONE = new RecoveryStatus(0, 0, RecoveryBases.NONE);
+
+        public RecoveryStatus(int reportedFor, long reportCounter, RecoveryBases enacted) {
+            this(reportedFor, reportCounter, enacted, 0);
+        }
 
         /** True from a report until that recovery, or a later one, is enacted. */
         public boolean isHalted() {
@@ -125,16 +130,16 @@ public sealed interface JournalRecord {
         }
 
         public RecoveryStatus withEnacted(RecoveryBases later) {
-            return new RecoveryStatus(reportedFor, reportCounter, later);
+            return new RecoveryStatus(reportedFor, reportCounter, later, governanceLostIn);
         }
 
         public static RecoveryStatus read(ByteReader in) {
-            return new RecoveryStatus(in.u32(), in.u64(), RecoveryBases.read(in));
+            return new RecoveryStatus(in.u32(), in.u64(), RecoveryBases.read(in), in.u64());
         }
 
         @Override
         public void write(ByteWriter out) {
-            out.u32(reportedFor).i64(reportCounter).put(enacted);
+            out.u32(reportedFor).i64(reportCounter).put(enacted).i64(governanceLostIn);
         }
     }
 }

@@ -97,7 +97,8 @@ public final class StoppedReplica {
                 .map(this::claimOf)
                 .toList();
         PlacementProof lastPlaced = seat.ordersGovernance() ? lastPlaced() : null;
-        journal.appendAndSync(List.of(new JournalRecord.RecoveryStatus(number, reportCounter, status.enacted())));
+        journal.appendAndSync(List.of(
+                new JournalRecord.RecoveryStatus(number, reportCounter, status.enacted(), status.governanceLostIn())));
         return new NodeReport(
                         seat.groupId(),
                         seat.member(),

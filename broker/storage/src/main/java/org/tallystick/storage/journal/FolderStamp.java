@@ -20,7 +20,7 @@ import org.tallystick.storage.device.StorageException;
  */
 public record FolderStamp(Digest exchange, int group, int member, long salt) {
     public static final String FILE = "stamp";
-    private static final int VERSION = 10;
+    private static final int VERSION = 11;
     private static final long MAGIC = 0x54414c4c5953544bL; // "TALLYSTK"
     private static final int COPY_BYTES = 4096;
     private static final int USED_BYTES = 128;

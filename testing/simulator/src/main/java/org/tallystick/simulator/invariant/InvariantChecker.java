@@ -159,7 +159,8 @@ public final class InvariantChecker {
 
     /** A recovery excuses what was forgotten, and may give up whole partitions. */
     private void auditAmnesia(int member, JournalRecord record) {
-        hasHadARecovery |= record instanceof JournalRecord.RecoveryStatus
+        hasHadARecovery |= (record instanceof JournalRecord.RecoveryStatus status
+                        && (status.reportedFor() > 0 || status.enacted().number() > 0))
                 || (record instanceof JournalRecord.View view && LeaderSchedule.recoveryOf(view.view()) > 0);
         if (record instanceof JournalRecord.Amnesia(boolean isPresent) && !hasHadARecovery) {
             votes.forEach((era, audit) -> {
