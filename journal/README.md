@@ -289,6 +289,8 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-client-50](bug-new-client-50.md) | NEW-CLIENT-50: a resend that was denied was logged after a loss, though its publisher had known the number to be taken |
 | [bug-new-client-51](bug-new-client-51.md) | NEW-CLIENT-51: after a loss and a count, `replace` still overwrote a write that its caller had never seen |
 | [bug-new-client-52](bug-new-client-52.md) | NEW-CLIENT-52: after a loss, a reader that had saved a time skipped new messages in silence |
+| [bug-new-client-53](bug-new-client-53.md) | NEW-CLIENT-53: after a loss and a resend, a new message was lost with `RECEIPT_EXPIRED`, or fenced its own publisher |
+| [bug-new-client-54](bug-new-client-54.md) | NEW-CLIENT-54: after a loss, a later message overtook the resend before it, and took its number |
 | [bug-new-commands-1](bug-new-commands-1.md) | NEW-COMMANDS-1: a node started with a heap that two liars could fill |
 | [bug-new-commands-2](bug-new-commands-2.md) | NEW-COMMANDS-2: small faults of the commands and the node's process |
 | [bug-new-core-1](bug-new-core-1.md) | NEW-CORE-1: in a following group, a restored backup made another member vote twice |
@@ -335,6 +337,7 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-core-60](bug-new-core-60.md) | NEW-CORE-60: nodes on a lost branch of the governance log cannot be rebuilt once a topic has been created (open) |
 | [bug-new-core-61](bug-new-core-61.md) | NEW-CORE-61: a recovery that a later one has undone stops a subscriber with `DIVERGED` (open) |
 | [bug-new-core-62](bug-new-core-62.md) | NEW-CORE-62: after a power cut, group 0 logged messages of an app whose revocation had been confirmed |
+| [bug-new-core-63](bug-new-core-63.md) | NEW-CORE-63: a trickle of old decisions ended a node's doubt, and group 0 trimmed under the old retention |
 | [bug-new-disks-1](bug-new-disks-1.md) | NEW-DISKS-1: two failed reads at a start made a node forget its last votes, and not know it |
 | [bug-new-disks-2](bug-new-disks-2.md) | NEW-DISKS-2: two failed reads made an archive pass or a move destroy a good copy |
 | [bug-new-disks-4](bug-new-disks-4.md) | NEW-DISKS-4: the scrub skipped the journal's frames |
@@ -429,6 +432,7 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-operator-20](bug-new-operator-20.md) | NEW-OPERATOR-20: after the office's disk had been full, no credential could be revoked |
 | [bug-new-operator-21](bug-new-operator-21.md) | NEW-OPERATOR-21: `tally keys encrypt` left a linked key in the clear, and closed a service's key to it |
 | [bug-new-operator-22](bug-new-operator-22.md) | NEW-OPERATOR-22: the guide gave an old version of the data folder |
+| [bug-new-operator-23](bug-new-operator-23.md) | NEW-OPERATOR-23: a lone node on a lost branch of the governance log said that it was catching up |
 | [bug-new-progress-1](bug-new-progress-1.md) | NEW-PROGRESS-1: a leader with a slow line kept its partitions for good |
 | [bug-new-progress-2](bug-new-progress-2.md) | NEW-PROGRESS-2: one liar could push records out of a topic with a size limit, with no right to publish there |
 | [bug-new-progress-3](bug-new-progress-3.md) | NEW-PROGRESS-3: one app could stretch honest nodes' timeouts to seconds |
