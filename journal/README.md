@@ -534,3 +534,4 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [the-sixth-reading-of-the-core](the-sixth-reading-of-the-core.md) | The sixth reading of the safety core |
 | [the-seventh-reading-of-the-core](the-seventh-reading-of-the-core.md) | The seventh reading of the safety core |
 | [the-third-promise-check](the-third-promise-check.md) | The third promise check |
+| [the-eighth-reading-of-the-core](the-eighth-reading-of-the-core.md) | The eighth reading of the safety core |

@@ -7,6 +7,6 @@ The same befell the first of four disks to fill, after the members had shortened
 
 **Fix.** It takes a range that frees at least twice its own size, either by a checkpoint in it or by a jump to the peer's trim point. Both are certified, so a liar cannot use the reserve up with them.
 
-**Test.** `FullDisksTest#aNodeThatIsFullAloneFreesWhatHasExpired` and `#oneThatIsFarBehindDoesSoOnceAllThatItHoldsHasExpired`. Both failed before.
+**Test.** `FullDisksTest#aNodeThatIsFullAloneFreesWhatHasExpired` and `#oneThatIsFarBehindDoesSoOnceAllThatItHoldsHasExpired`. Both failed before. The tester's two scripts pass on real full disks now.
 
 **Cost.** The range is written before the space is freed. It is at most 2 MiB from each peer at a time, unless one batch is larger. A node that has missed much still waits long: see [NEW-DISKS-41](bug-new-disks-41.md).

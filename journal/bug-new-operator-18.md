@@ -8,4 +8,6 @@
 
 **Tests.** `HaltedGroupTest#twoLiarsNeitherFeignAHaltNorHideOneInWhichProposalsAreLost`, which is unchanged and fails without the fix, and `MaintenanceTextTest#aRecoveryThatOnlyLiarsNameIsNotMentioned`.
 
+The calls in `ConversionsTest` and `MaintenanceTextTest` gained the new arguments. A tester has read them, and found them as strict as before.
+
 **Cost.** One more counter, `recovery.enacted`.

@@ -13,4 +13,6 @@ All three seeds passed every check in a copy of the simulator whose limit was te
 **Test.** `EventLimitTest` shows that a flood ends a run at these limits. The three seeds are no test of it, since the fix of [NEW-SIM-15](bug-new-sim-15.md) changed their course, and none of them reaches the old limit now.
 Two pass, and 13200065 shows [NEW-PROGRESS-15](bug-new-progress-15.md).
 
+Someone else checked this change. On 0a2f7f10 the two seeds that had not been traced pass with 6.3 and 5.6 million events, at a steady rate.
+
 **Cost.** A flood among 30 nodes is caught half as late again.

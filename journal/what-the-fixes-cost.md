@@ -42,11 +42,16 @@ in one run that shared its cores. With cores of its own the longest wait was 56 
 - A node needs 6.4 GB of heap unless it is told otherwise ([NEW-DISKS-14](bug-new-disks-14.md)), and a report for a recovery needs a mark beside the configuration ([NEW-OPERATOR-4](bug-new-operator-4.md)).
 - A look-up of a topic connects to all of group 0 ([NEW-CLIENT-3](bug-new-client-3.md)), and an export without a quorum exits 1 ([NEW-OPERATOR-9](bug-new-operator-9.md)).
 - A following group trims nothing while its parent is out of reach, so its disks fill ([NEW-CORE-39](bug-new-core-39.md)). One that is left with a stranded decision can stand still for up to 160 s ([NEW-CORE-29](bug-new-core-29.md)).
-- kafkajs's records without a key take two round trips, and some such sends fail where they might have been doubled ([NEW-KAFKA-20](bug-new-kafka-20.md)). So do running producers whose gateway is replaced across a recovery ([NEW-KAFKA-46](bug-new-kafka-46.md)).
+- kafkajs's records without a key take two round trips, and some such sends fail where they might have been doubled ([NEW-KAFKA-20](bug-new-kafka-20.md)). One that is sent twice in a row on purpose takes a further try ([NEW-KAFKA-30](bug-new-kafka-30.md)).
+- After any recovery, running Kafka producers can have some batches fail ([NEW-KAFKA-44](bug-new-kafka-44.md), [NEW-KAFKA-46](bug-new-kafka-46.md)), and kafkajs's can fail for 15 minutes ([NEW-KAFKA-50](bug-new-kafka-50.md)).
+- In a topic that trims soon, each batch of a kafkajs producer takes two round trips ([NEW-KAFKA-15](bug-new-kafka-15.md)).
+- A following group on a lost branch of the governance log halts until it is rebuilt ([NEW-OPERATOR-17](bug-new-operator-17.md)). Group 0's topics wait for a decision that was attested before an outage, or has lacked its certificate for 10 s ([NEW-CORE-62](bug-new-core-62.md)).
+- A recovery of group 0 needs copies of the governance log from up to four groups ([NEW-OPERATOR-24](bug-new-operator-24.md)).
 
 ## Formats
 
 The data folder, slices, checkpoints and so receipts, the question between groups, heartbeats, recovery reports, three answers to clients, saved positions and the gateway's claim have all changed, and clients have one more question. Nothing that e44506e5 wrote can be read, and old and new nodes cannot run together.
+The data folder, the question between groups, the recovery folder and the gateway's claim and marks have changed again since ab5d054f.
 
 ## Seeds
 
@@ -74,4 +79,4 @@ On 0a2f7f10, after which only the benchmark's code changed, 7,000 fresh seeds ra
 | 13400000 | 3,000 | | none |
 | 13500000 | 600 | `--losses --rosters` | none |
 
-On the commits just before it, other seeds found [NEW-SIM-13](bug-new-sim-13.md), [NEW-SIM-14](bug-new-sim-14.md) and [NEW-CORE-35](bug-new-core-35.md), and two bugs that are still open: [NEW-SIM-15](bug-new-sim-15.md), and very likely [NEW-CLIENT-42](bug-new-client-42.md).
+On the commits just before it, other seeds found [NEW-SIM-13](bug-new-sim-13.md), [NEW-SIM-14](bug-new-sim-14.md), [NEW-CORE-35](bug-new-core-35.md), [NEW-SIM-15](bug-new-sim-15.md), and very likely [NEW-CLIENT-42](bug-new-client-42.md).
