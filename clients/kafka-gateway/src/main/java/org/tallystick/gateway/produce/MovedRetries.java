@@ -317,7 +317,8 @@ public final class MovedRetries {
     private void removeMarkIfAnswered(Request earlier, Request next) {
         boolean isProven = next.numbersOnFrom(earlier);
         keepsItsNumbers |= isProven && earlier.isOvertaken;
-        if (isProven && earlier.hasMark && earlier.key == next.key) {
+        // P4: a repeat that was only asked to come here is in time as it is, so its pauses must still count.
+        if (isProven && earlier.hasMark && earlier.key == next.key && earlier.askedLayout == null) {
             repeated = next.key;
         }
         if (earlier.hasMark && (isProven || seemsAnswered(earlier, next))) {
