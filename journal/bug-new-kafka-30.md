@@ -8,7 +8,7 @@ or records that the app has been repeating on purpose. The retry goes to another
 **Cause.** The gateway sees just what it sees when an app sends the same record twice: the same bytes, the next partition and its next number.
 
 **What was fixed.** It need not log both or refuse both, as this page once said: it can ask. If the same records come in the very next turn, over a second later, it refuses them once and [leads the client](bug-new-kafka-29.md) to the earlier request's partitions.
-There the sequence numbers tell a retry from a repeat. A client that has heard the refusal and does not come is taken where it is, so no send fails for this. The pause is also read from the records' timestamps, which shows a request that was itself held up.
+There the sequence numbers tell a retry from a repeat. A client that has heard the refusal and does not come is taken where it is, so no send fails for being asked. The pause is also read from the records' timestamps, which shows a request that was itself held up.
 
 **What is left.** The double still comes if another send lies between the try and its retry, if the list of partitions cannot be turned ([NEW-KAFKA-60](bug-new-kafka-60.md)), or if the client tries again within a second.
 Other sends take the turn that is meant for the retry, so each record that an app had lately sent anywhere would have to be refused until it came round by chance. With no fault, that would fail apps that send few different values.
@@ -18,4 +18,6 @@ For a partitioner of the app's own [no fix is possible](bug-new-kafka-48.md) but
 `soIsOneThatSendsSomethingElseBeforeItsRetry` is marked as expected to fail. The first and third cases were also run with kafkajs on real processes.
 
 **Cost.** With no fault, a record without a key that is sent twice in a row, over a second apart, takes one more try: about 0.3 s, and an error in kafkajs's log. So a heartbeat stays in one partition.
-A send that the app has begun meanwhile can overtake it, as kafkajs itself lets sends do that are not awaited. An app's own timestamps that are 27 s apart, and within a minute of the present, count as such a pause as in [NEW-KAFKA-48](bug-new-kafka-48.md).
+A send that the app has begun meanwhile can overtake it, as kafkajs itself lets sends do that are not awaited. An app's own timestamps that are 27 s apart, and within a minute of the present, count as a pause, and so can fail a send: [NEW-KAFKA-72](bug-new-kafka-72.md).
+
+**What followed.** The fix also caused [NEW-KAFKA-71](bug-new-kafka-71.md), which is fixed, and [NEW-KAFKA-73](bug-new-kafka-73.md), which is open.

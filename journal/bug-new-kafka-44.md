@@ -8,7 +8,7 @@ The first gateway came back, found its own claim, and logged the producer's retr
 **Cause.** The first gateway took itself for one that has lived through the recovery and knows every run. To it, this looks like any other outage.
 
 **Fix.** A gateway that lives through a recovery now assumes that it may have been replaced meanwhile. For 15 minutes from the end of its last time without a look at its claim, it doubts the producers that have their IDs from before then.
-The doubt is narrower than that of a gateway which takes over, so that most busy producers notice nothing.
+The doubt is narrower than that of a gateway which takes over, and spares a producer whose run is still open. Being busy is not enough for that: see [NEW-KAFKA-70](bug-new-kafka-70.md).
 
 - A lost successor went on under the runs that were open. It could end one only after the ID had expired, or after it had logged a slice there, which fences the first gateway. So only a batch that begins a run under another ID is in doubt.
   Such a run is stored first, and that write shows the recovery before anything is sent. The claim is not written for any other reason.
@@ -23,7 +23,7 @@ To search the partition for a successor's slices would spare more producers. It 
 **Tests.** In `LostRunsTest`: `norDoesAGatewayLogARetryIfItsSuccessorsTakeoverIsLostToo`, `norDoesTheGatewayAfterThatOne` and `norIsThatRetryTakenInAnotherPartition`, which fail without the fix, and `aProducerGoesOnUnharmedIfItsGatewayLivesThroughAShortRecovery`.
 Two tests in `GatewayAfterALossTest` made up the ID of a producer that begins after the recovery. They now ask the gateway for it, as clients do.
 
-**Cost.** After any recovery of the claim's group, even one that lost nothing, a running producer that needs a new run first has six epochs' batches fail in that partition, and a kafkajs producer has [all of them fail](bug-new-kafka-50.md).
+**Cost.** It breaks the promise that running producers go on unaided, which is open as [NEW-KAFKA-70](bug-new-kafka-70.md). After any recovery of the claim's group, even one that lost nothing, a running producer that needs a new run first has six epochs' batches fail in that partition, and a kafkajs producer has [all of them fail](bug-new-kafka-50.md).
 It needs one if it is new to the partition, if its ID has passed to another producer, or if the ID is too old, as it is after every outage of 15 minutes. Without a quorum a producer gets its ID 5 s later. The claim has one more note.
 Its format has no version, so a gateway cannot read a claim from before this change, and serves that app's groups and idempotent producers only once the claim has expired. An exchange that is upgraded in place must give such apps new credentials.
 

@@ -17,7 +17,7 @@ and gives the number 0 to the oldest that is left. So the fifth further batch th
 To take a later epoch at once would double a renumbered batch, as in [CHK-7](bug-chk-7.md). To take records that are stamped after the takeover would double a retry whose app sets its own timestamps.
 To doubt only after a recovery that lost something needs proof that it lost nothing, and a loss need not be recorded.
 
-**What it does not cover.** kafkajs never raises its epoch: [NEW-KAFKA-50](bug-new-kafka-50.md).
+**What it does not cover.** kafkajs never raises its epoch: [NEW-KAFKA-50](bug-new-kafka-50.md). The failures that remain for the others are open as [NEW-KAFKA-70](bug-new-kafka-70.md).
 
 **Tests.** `LostRunsTest#aJavaProducerGoesOnIfItsGatewayIsReplacedAcrossARecovery`, which fails without the fix, and `DoubtedBatchesTest`.
 Six real Java and librdkafka producers were also run through a recovery that lost 30 unacknowledged records, with a new gateway and 5% of its answers lost. None of the 30 was logged again, and all six went on.

@@ -5,10 +5,13 @@ They stay, because they replaced doubles, while here nothing is lost or doubled,
 
 **How it shows.** After a recovery, even one that lost nothing, an idempotent kafkajs producer's sends fail with `UNKNOWN_SERVER_ERROR` for 15 minutes, unless it is restarted. If its gateway was restarted or replaced across the recovery, all do.
 If the gateway lived through it, those do that need a new run, and those with records without a key for a topic of several partitions.
+Since the fix of [NEW-KAFKA-51](bug-new-kafka-51.md), the last can also come long after the recovery, once for each app. It takes an outage of over 4 s in the 15 minutes before the gateway first uses the marks.
+A tester of the gateway saw that on real processes, with a pause of 6 s and an app that was made after the recovery.
 
 **Cause.** Other clients have at most five batches unsettled, and show by their epochs which is the oldest. kafkajs keeps its epoch, gives each send the numbers of the one that failed before it, and lets any number of sends wait to be tried again.
 So any batch could be the one that is logged under a lost run.
 
 **What was weighed.** Nothing was built. To end the doubt after kafkajs's longest default pause would double a retry of an app that has set a longer one, or that was frozen. To search the partition for the batch needs the right to read, and misses a slice that a liar still holds.
+A recovery from before the gateway held its claim cannot have lost a successor, and need not count. But only a write of the claim shows that there has been no other since, so the first use of the marks would have to wait for one.
 
 **Test.** `LostRunsTest#soDoesAProducerThatNeverRaisesItsEpoch`, which is marked as expected to fail.

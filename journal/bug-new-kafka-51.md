@@ -10,4 +10,4 @@ A tester of the gateway found it on real processes, while attacking the fix of [
 
 **Test.** `LostRunsTest#norIsItIfTheMarksAreNewToThatGatewayAndANewProducerIsServed`.
 
-**Cost.** [NEW-KAFKA-50](bug-new-kafka-50.md) can also follow an outage shortly before an app's first use of the marks since a recovery.
+**Cost.** [NEW-KAFKA-50](bug-new-kafka-50.md) can also follow an outage shortly before an app's first use of the marks since a recovery, however long ago that was. A pause of 6 s was enough. The fix stays, because it replaced a double.

@@ -218,16 +218,34 @@ class MovedRetriesTest implements MovedRetries.Store {
     void theOrderOfATopicIsLeftAloneForAClientThatUsesKeysInIt() {
         attempt(deal(List.of("a")));
         connection = connect();
-        MovedRetries.Request keyed = connection.begin(TIMEOUT_MILLIS);
-        var content = new Content(new byte[1], new byte[1], List.of(), nowMillis);
-        var _ = keyed.add(
-                new TopicPartition(TOPIC.name(), 3),
-                new IncomingBatch(1, (short) 0, 0, List.of(content), 1),
-                CompletableFuture.completedFuture(TOPIC));
-        connection.end(keyed);
+        takesAKeyIn(3);
 
         assertThat(tryOnce(List.of("a"))).isEqualTo(Verdict.AGAIN);
         assertThat(listed).isSorted();
+    }
+
+    /** The app's own partitioner takes the fourth entry of the list for this key. */
+    @KnownBug("NEW-KAFKA-73")
+    @Test
+    void norDoesAnEarlierTurnMoveItsFirstKey() {
+        ping(3, 2_000);
+
+        if (!takesAKeyIn(listed.get(3))) {
+            askForPartitions();
+        }
+
+        assertThat(listed.get(3)).isEqualTo(3);
+    }
+
+    private boolean takesAKeyIn(int partition) {
+        MovedRetries.Request keyed = connection.begin(TIMEOUT_MILLIS);
+        var content = new Content(new byte[1], new byte[1], List.of(), nowMillis);
+        CompletableFuture<Topic> taken = keyed.add(
+                new TopicPartition(TOPIC.name(), partition),
+                new IncomingBatch(1, (short) 0, sequences[partition], List.of(content), 1),
+                CompletableFuture.completedFuture(TOPIC));
+        connection.end(keyed);
+        return !taken.isCompletedExceptionally();
     }
 
     @Test
@@ -263,6 +281,40 @@ class MovedRetriesTest implements MovedRetries.Store {
         send(List.of("a"));
 
         assertThat(log.values()).containsExactly("a");
+    }
+
+    /** The list of partitions cannot be turned for it, so only the timestamps keep the retry out. */
+    @Test
+    void alsoIfThatClientUsesKeys() {
+        takesAKeyIn(3);
+
+        aRequestThatArrivesJustAsItsClientGivesUpIsLoggedOnce();
+    }
+
+    /** The gateway sees what it sees of a request that arrives just as its client gives up. */
+    @KnownBug("NEW-KAFKA-72")
+    @Test
+    void suchAClientMaySendEqualRecordsWhoseOwnTimestampsAreFarApart() {
+        takesAKeyIn(3);
+        delayMillis = TIMEOUT_MILLIS;
+        acknowledge(Map.of(0, List.of("reading")));
+        delayMillis = 0;
+
+        assertThat(IntStream.range(0, 6).mapToObj(_ -> attempt(Map.of(1, List.of("reading"))).verdict))
+                .contains(Verdict.SENT);
+    }
+
+    @Test
+    void aQuickHeartbeatWhoseAnswerIsHeldUpWhileAnotherSendWaitsIsLoggedOnce() {
+        ping(3, 2_000);
+        send(List.of("a"));
+        attempt(deal(List.of("ping"))).request.onAnswered(false);
+        nowMillis += TIMEOUT_MILLIS;
+
+        send(List.of("b"));
+        send(List.of("ping"));
+
+        assertThat(log.values()).containsExactlyInAnyOrder("ping", "ping", "ping", "a", "ping", "b");
     }
 
     @ParameterizedTest
@@ -366,7 +418,11 @@ class MovedRetriesTest implements MovedRetries.Store {
     }
 
     private void pingSlowly() {
-        for (int n = 0; n < 20; n++, nowMillis += TIMEOUT_MILLIS) {
+        ping(20, TIMEOUT_MILLIS);
+    }
+
+    private void ping(int count, long pauseMillis) {
+        for (int n = 0; n < count; n++, nowMillis += pauseMillis) {
             send(List.of("ping"));
         }
     }

@@ -17,8 +17,12 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.acceptance.client.NarrowLink;
+import org.tallystick.config.ClientProfile;
+import org.tallystick.config.RosterFile;
 import org.tallystick.faults.ActiveFault;
 import org.tallystick.faults.control.Fault;
+import org.tallystick.knownbugs.KnownBug;
 
 /** As with Kafka, the end of a partition lies beyond every offset that has been acknowledged. It is a race, so this tries often. */
 @SuppressWarnings("NullAway.Init")
@@ -117,6 +121,35 @@ class FreshOffsetsTest {
                 assertThat(end).isNotZero();
                 return end == 1;
             });
+        }
+    }
+
+    /** This allows an end to be five seconds old. */
+    @KnownBug("NEW-KAFKA-74")
+    @Test
+    void norWhileItIsCutOffFromTheMembers() throws Exception {
+        String topic = gatewayRig.topic(2);
+        int port = GatewayRig.freePort();
+        Path profile = folder.resolve("far-behind-its-line.profile");
+        Path roster = folder.resolve("far-roster.json");
+        try (var line = new NarrowLink(1 << 30);
+                var producer = gatewayRig.producer()) {
+            ClientProfile far = line.behind(ClientProfile.read(gatewayRig.newProfile(0, "far")));
+            RosterFile.write(roster, far.roster());
+            far.write(profile, roster);
+            try (var _ = gatewayRig.startGateway(port, profile).awaitOutput("ready:");
+                    var client = new RawKafkaClient(port)) {
+                GatewayRig.until("a fetch gave the end", () -> endOfSecondPartition(client, topic) == 0);
+                line.cut();
+                producer.send(new ProducerRecord<>(topic, 1, null, "unseen")).get();
+
+                for (int n = 0; n < 25; n++) {
+                    endOfSecondPartition(client, topic);
+                    Thread.sleep(200);
+                }
+
+                assertThat(endOfSecondPartition(client, topic)).as("the end").isNotZero();
+            }
         }
     }
 

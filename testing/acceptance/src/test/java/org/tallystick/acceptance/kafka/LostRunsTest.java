@@ -141,19 +141,30 @@ class LostRunsTest {
             Path app = gatewayRig.newProfile(OWNER, "app");
             try (TallyProcess first = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
                 String topic = gatewayRig.topic(2);
-                assertThat(produce(port, topic, 0, keyed(1, 0, "first"))).isEqualTo("0");
-                assertThat(produce(port, topic, 1, keyed(1, 0, "second"))).isEqualTo("0");
+                assertThat(produce(port, topic, 0, keyed(1, 0, "takes the claim")))
+                        .isEqualTo("0");
+                // An ID that the gateway has not given out under its claim would be in doubt anyway.
+                long producer = RawKafkaClient.newProducerId(port);
+                assertThat(produce(port, topic, 0, keyed(producer, 0, "first"))).isEqualTo("1");
+                assertThat(produce(port, topic, 1, keyed(producer, 0, "second")))
+                        .isEqualTo("0");
                 loseATakeover(
                         gatewayRig,
                         first,
                         app,
-                        other -> produce(other, topic, 1, RawKafkaClient.records(Compression.NONE, 1, 0, 1, "a")));
+                        other -> produce(
+                                other, topic, 1, RawKafkaClient.records(Compression.NONE, producer, 0, 1, "a")));
+                String marks =
+                        Register.briefTopicOf(gatewayRig.exchange.roster().memberName(OWNER));
 
-                produceAs(1, topic, 1, "a");
+                assertThat(produceAs(producer, topic, 1, "a")).isEqualTo("UNKNOWN_SERVER_ERROR");
+                assertThat(gatewayRig.client.topic(marks).join().groups()).containsExactly(1);
                 assertThat(produce(port, topic, 1, keyed(RawKafkaClient.newProducerId(port), 0, "new")))
                         .isEqualTo("2");
 
-                assertThat(gatewayRig.log(topic)).map(Message::text).containsExactly("first", "second", "a", "new");
+                assertThat(gatewayRig.log(topic))
+                        .map(Message::text)
+                        .containsExactly("takes the claim", "first", "second", "a", "new");
             }
         }
     }
@@ -233,6 +244,16 @@ class LostRunsTest {
     /** Nothing is lost here, and no batch is under way. A fix may fail as many as could have been, which is five. */
     @Test
     void aJavaProducerGoesOnIfItsGatewayIsReplacedAcrossARecovery() throws Exception {
+        assertThatAJavaProducerGoesOnAfter(5);
+    }
+
+    @KnownBug("NEW-KAFKA-70")
+    @Test
+    void andNoneOfItsRecordsFails() throws Exception {
+        assertThatAJavaProducerGoesOnAfter(0);
+    }
+
+    private void assertThatAJavaProducerGoesOnAfter(int batchesThatMayFail) throws Exception {
         Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
         try (var gatewayRig = new GatewayRig(folder);
                 var producer = gatewayRig.producer("bootstrap.servers=127.0.0.1:" + port)) {
@@ -246,7 +267,7 @@ class LostRunsTest {
             restoreAndRecover(gatewayRig);
 
             try (var _ = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
-                for (int n = 0; n < 5; n++) {
+                for (int n = 0; n < batchesThatMayFail; n++) {
                     var _ = producer.send(new ProducerRecord<>(topic, "in doubt " + n));
                     producer.flush();
                 }
