@@ -18,6 +18,6 @@ been sent under its numbers. It is certified before each send, so a mark that ex
 
 If another batch was sent under the same numbers, nothing can show which the log took, and the answer stays a timeout.
 
-**Tests.** In `KafkajsRetryTest`: `theNextGatewayAcknowledgesThatRetryToo` and `soDoesTheOneAfterItForTheNextBatch`, which fail without the fix, and `noGatewayAcknowledgesATrimmedBatchOnceAnotherHasBeenSentUnderItsNumbers`. `TriesTest`.
+**Tests.** In `KafkajsRetryTest`: `theNextGatewayAcknowledgesThatRetryToo` and `soDoesTheOneAfterItForTheNextBatch`, which fail without the fix (the first was marked as expected to fail before it, and the second was seen to fail with the inherited marks ignored), and `noGatewayAcknowledgesATrimmedBatchOnceAnotherHasBeenSentUnderItsNumbers`. `TriesTest`.
 
 **Cost.** In a topic that is limited by bytes, or keeps 45 minutes or less, each batch of an idempotent kafkajs producer takes one more round trip, and waits while the group of `MEMBER.brief-registers` has no quorum. A stored run has one more byte.

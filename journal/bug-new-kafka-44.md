@@ -20,7 +20,7 @@ The doubt is narrower than that of a gateway which takes over, and spares a prod
 
 To search the partition for a successor's slices would spare more producers. It needs the right to read, and misses a slice that a liar still holds.
 
-**Tests.** In `LostRunsTest`: `norDoesAGatewayLogARetryIfItsSuccessorsTakeoverIsLostToo`, `norDoesTheGatewayAfterThatOne` and `norIsThatRetryTakenInAnotherPartition`, which fail without the fix, and `aProducerGoesOnUnharmedIfItsGatewayLivesThroughAShortRecovery`.
+**Tests.** In `LostRunsTest`: `norDoesAGatewayLogARetryIfItsSuccessorsTakeoverIsLostToo`, `norDoesTheGatewayAfterThatOne` and `norIsThatRetryTakenInAnotherPartition`, each of which was seen to log the retry again with the doubt after a lapse switched off, and `aProducerGoesOnUnharmedIfItsGatewayLivesThroughAShortRecovery`.
 Two tests in `GatewayAfterALossTest` made up the ID of a producer that begins after the recovery. They now ask the gateway for it, as clients do.
 
 **Cost.** It breaks the promise that running producers go on unaided, which is open as [NEW-KAFKA-70](bug-new-kafka-70.md). After any recovery of the claim's group, even one that lost nothing, a running producer that needs a new run first has six epochs' batches fail in that partition, and a kafkajs producer has [all of them fail](bug-new-kafka-50.md).

@@ -8,6 +8,6 @@ A tester of the gateway found it on real processes, while attacking the fix of [
 
 **Fix.** That doubt begins at the end of its last time without a look at the claim, if it has had one.
 
-**Test.** `LostRunsTest#norIsItIfTheMarksAreNewToThatGatewayAndANewProducerIsServed`.
+**Test.** `LostRunsTest#norIsItIfTheMarksAreNewToThatGatewayAndANewProducerIsServed`. As first written it passed without the fix, because it made up a producer ID, which is in doubt anyway. It now asks the gateway for one, and with the fix taken out the retry was seen to be logged again.
 
 **Cost.** [NEW-KAFKA-50](bug-new-kafka-50.md) can also follow an outage shortly before an app's first use of the marks since a recovery, however long ago that was. A pause of 6 s was enough. The fix stays, because it replaced a double.

@@ -8,6 +8,6 @@ A tester of the gateway found it on real processes, while attacking the fix of [
 
 **Fix.** It is also kept back if the log has more, or if it is fenced. The run then takes another.
 
-**Test.** `LostRunsTest#norIsItIfTheMarksAreNewToThatGatewayAndANewProducerIsServed`.
+**Test.** `LostRunsTest#norIsItIfTheMarksAreNewToThatGatewayAndANewProducerIsServed`. With the fix taken out, the new producer was seen to get `OUT_OF_ORDER_SEQUENCE_NUMBER`.
 
 **Cost.** None.
