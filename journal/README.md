@@ -415,6 +415,11 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-kafka-61](bug-new-kafka-61.md) | NEW-KAFKA-61: a failover to a second gateway doubled a busy kafkajs producer's records |
 | [bug-new-kafka-62](bug-new-kafka-62.md) | NEW-KAFKA-62: a consumer that was behind in one partition was told a false end of the others |
 | [bug-new-kafka-63](bug-new-kafka-63.md) | NEW-KAFKA-63: a fetch of receipts ignored its size limit |
+| [bug-new-kafka-70](bug-new-kafka-70.md) | NEW-KAFKA-70: after a recovery, some records of running Java producers fail |
+| [bug-new-kafka-71](bug-new-kafka-71.md) | NEW-KAFKA-71: a kafkajs heartbeat whose answer was held up was logged twice |
+| [bug-new-kafka-72](bug-new-kafka-72.md) | NEW-KAFKA-72: a kafkajs send fails if an equal record had a timestamp 27 s older |
+| [bug-new-kafka-73](bug-new-kafka-73.md) | NEW-KAFKA-73: a heartbeat turns the list of partitions, and an app's own partitioner then misplaces a key |
+| [bug-new-kafka-74](bug-new-kafka-74.md) | NEW-KAFKA-74: a gateway that is cut off gives a running consumer an old end |
 | [bug-new-library-1](bug-new-library-1.md) | NEW-LIBRARY-1: `Register.replace` could overwrite a value that `latest` had not shown |
 | [bug-new-library-2](bug-new-library-2.md) | NEW-LIBRARY-2: `proveExtension` called the start of a log expired |
 | [bug-new-library-3](bug-new-library-3.md) | NEW-LIBRARY-3: one member could make an export or an audit last for weeks |
