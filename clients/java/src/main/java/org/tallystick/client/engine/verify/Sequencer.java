@@ -147,6 +147,12 @@ public final class Sequencer<M extends OutgoingRecord> {
     /** The session of the slice that ends at {@link #provenNextSequence}. */
     private long sessionBeforeNext;
 
+    /**
+     * True from when resends are cut again after a loss, until the next acknowledgement. Members may still refuse their first slices,
+     * and a refusal names only a number, so it says nothing of the new ones.
+     */
+    private boolean expectsLateRefusals;
+
     private int renumberings;
 
     public Sequencer(int partition, TrustedRoster trusted, Ids ids, Results<M> results, Listener<M> listener) {
@@ -274,7 +280,8 @@ public final class Sequencer<M extends OutgoingRecord> {
      */
     public void onAskedAbout(M message, @Nullable ProvenLastSlice latest, int recovery) {
         ClientException conflict = message.conflict();
-        if (conflict != null && latest != null) {
+        // Without the log's number the slice would count as one that may skip, and late refusals would end it.
+        if ((conflict != null || expectsLateRefusals) && latest != null) {
             onLatest(latest, recovery);
         }
         if (!message.equals(queue.peek())) {
@@ -475,6 +482,7 @@ public final class Sequencer<M extends OutgoingRecord> {
     private void acknowledge(InFlightSlice<M> slice) {
         SliceProof proof = Objects.requireNonNull(slice.proof());
         hasLooseSlices &= slice.header.session() != session;
+        expectsLateRefusals = false;
         ownsNumbers = true;
         nextSequence = Math.max(nextSequence, slice.header.nextSequence());
         MerkleTree tree = slice.messages.size() == 1 ? null : new MerkleTree(slice.records.hashes());
@@ -686,11 +694,12 @@ public final class Sequencer<M extends OutgoingRecord> {
     /**
      * That member says that the slice skips numbers. If a quorum does, the recovery has lost them, and the slices that are out would wait
      * for ever. A liar may yet have the lost ones logged again, and these after them, so they fail and are not renumbered (P4).
+     * While refusals may be late ones, a further loss is left for {@link #onLatest} to show.
      *
      * @return whether the slice has ended
      */
     public boolean onGapAfterRecovery(InFlightSlice<M> slice, int member) {
-        if (slice.countRefusal(member, Refusal.SEQUENCE_GAP) < trusted.members.quorum()) {
+        if (expectsLateRefusals || slice.countRefusal(member, Refusal.SEQUENCE_GAP) < trusted.members.quorum()) {
             return false;
         }
         requeueResends();
@@ -700,6 +709,7 @@ public final class Sequencer<M extends OutgoingRecord> {
 
     /** No log can take a resend as it was signed. After a loss its number may be free, so it is cut again. */
     private void requeueResends() {
+        expectsLateRefusals |= !resends.isEmpty();
         resends.sort(Comparator.comparingLong(resend -> -resend.header.firstSequence()));
         for (InFlightSlice<M> resend : resends) {
             requeueFrom(0, resend);
