@@ -6,6 +6,6 @@
 
 **Fix.** After a count, and while one is under way, `replace` checks that version too.
 
-**Test.** `GatewayAfterALossTest#aRegistersLostVersionReplacesNothingThoughTheCountIsRight`, which is the tester's story. That failed before the fix, and passes with it.
+**Test.** `GatewayAfterALossTest#aRegistersLostVersionReplacesNothingThoughTheCountIsRight`, which is the tester's story. With the fix taken out it fails, because the `replace` succeeds.
 
 **Cost.** The first `replace` after a count takes a read from a quorum more. A gateway pays that for the first write of its claim after each look at it, and for the first commit after a group has fetched its offsets.

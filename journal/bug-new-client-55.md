@@ -7,5 +7,6 @@
 **Fix.** It is saved as the position of the trim point, like the other landmarks, so such a loss gives `DIVERGED`. The time 0 is saved as a time.
 
 **Tests.** `SavedPositionsTest#theOldestMessageIsNotSavedAsABareOffset` checks what is saved, and `SavedTimeTest#theTrimPointAsAStartShowsALossAndNothingElse` what a reader makes of it.
+Both cases of the first fail without the fix. The second does not use `SavedPositions`, so it does not test the fix.
 
 **Cost.** The bookmark holds a chain head.

@@ -11,4 +11,6 @@ The subscriber reaches only a member that serves the log of recovery 1, and stop
 But a subscriber whose position really is lost, and that reaches one honest member, then waited in silence, which was [KN-10](bug-kn-10.md). It would also have gone on to members that serve the lost messages.
 To the subscriber the two cases look the same until a quorum answers, and the second takes only one recovery and no liar. So the change was taken out.
 
+**What is left to try.** The subscriber could wait for a quorum only for a bounded time, delivering nothing meanwhile, and then report `DIVERGED`. That would leave the bug only while no quorum answers. It is untried.
+
 **Tests.** `KeptPositionAndALostBranchTest#norByARecoveryThatALaterOneHasUndone`, marked as expected to fail, and `#oneHonestMemberIsEnoughToShowThatAPositionIsLost`, which the change broke.

@@ -6,6 +6,6 @@
 
 **Fix.** The lost branch comes first.
 
-**Test.** `HealthSamplerTest#aNodeOnALostBranchIsNotSaidToBeCatchingUp`.
+**Test.** `HealthSamplerTest#aNodeOnALostBranchIsNotSaidToBeCatchingUp`. It fails with "It is catching up." when the two checks are put back in their old order.
 
 **Cost.** None.
