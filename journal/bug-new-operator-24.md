@@ -9,4 +9,4 @@ and every member supplied its copy of the governance log from group 1. `sign` re
 
 **Test.** `RecoverySignKnowsOfAddedGroupsTest#oneGroupsCopiesDoNotStandForAnothers`. It fails if the copies of all groups are counted together, as they were. With the tester's script, `sign` now refuses group 1's copies alone, and with group 2's the topic and its message are kept.
 
-**Cost.** A member supplies up to four copies, and not one. The files' names and one byte of the report have changed. A liar's report can name children that do not exist, as it could before in an exchange of one group. `sign` then names them, and needs `--without-other-groups`.
+**Cost.** A member supplies up to four copies, and not one. The files' names and one byte of the report have changed. A liar's report can name children that do not exist, as it could before in an exchange of one group. `sign` then names them, and needs `--without-other-groups`, which also waives the check for the real ones. So make sure first that it names no real group.
