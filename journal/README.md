@@ -465,6 +465,7 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-progress-16](bug-new-progress-16.md) | NEW-PROGRESS-16: a censor of a new topic's first slices was never measured by them |
 | [bug-new-progress-17](bug-new-progress-17.md) | NEW-PROGRESS-17: after an outage that outlasted its ID, a message in an idle partition waited 100 s |
 | [bug-new-progress-20](bug-new-progress-20.md) | NEW-PROGRESS-20: a large survey was sent again and again, and pushed out the votes behind it |
+| [bug-new-progress-21](bug-new-progress-21.md) | NEW-PROGRESS-21: a leader that awaits the certificate of a decision is accused of being slow |
 | [bug-new-publishing-1](bug-new-publishing-1.md) | NEW-PUBLISHING-1: two governance commands of one client could share a slice |
 | [bug-new-sim-1](bug-new-sim-1.md) | NEW-SIM-1: a recovery did not excuse a node whose clock had been ahead |
 | [bug-new-sim-2](bug-new-sim-2.md) | NEW-SIM-2: recoveries could trim the governance log, and every empty node then crashed |
