@@ -273,6 +273,10 @@ class MovedRetriesTest implements MovedRetries.Store {
 
     @Test
     void aRequestThatArrivesJustAsItsClientGivesUpIsLoggedOnce() {
+        assertThatALateRequestIsLoggedOnce();
+    }
+
+    private void assertThatALateRequestIsLoggedOnce() {
         delayMillis = TIMEOUT_MILLIS;
         attempt(deal(List.of("a"))).request.onAnswered(false);
         delayMillis = 0;
@@ -288,7 +292,7 @@ class MovedRetriesTest implements MovedRetries.Store {
     void alsoIfThatClientUsesKeys() {
         takesAKeyIn(3);
 
-        aRequestThatArrivesJustAsItsClientGivesUpIsLoggedOnce();
+        assertThatALateRequestIsLoggedOnce();
     }
 
     /** The gateway sees what it sees of a request that arrives just as its client gives up. */
