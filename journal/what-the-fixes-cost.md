@@ -80,3 +80,16 @@ On 0a2f7f10, after which only the benchmark's code changed, 7,000 fresh seeds ra
 | 13500000 | 600 | `--losses --rosters` | none |
 
 On the commits just before it, other seeds found [NEW-SIM-13](bug-new-sim-13.md), [NEW-SIM-14](bug-new-sim-14.md), [NEW-CORE-35](bug-new-core-35.md), [NEW-SIM-15](bug-new-sim-15.md), and very likely [NEW-CLIENT-42](bug-new-client-42.md).
+
+The last fixes had 9,200 fresh seeds, of which one failed, and none broke a check of safety. That is short of the 20,000 that were wanted. Four sweeps side by side used up the machine's memory, and were stopped, so give each a heap limit with `TALLY_JAVA_OPTS`.
+After c0499e15 only the gateway and the library's resends changed.
+
+| Commit | First seed | Seeds | Options | Failures |
+|---|---|---|---|---|
+| 9d812662 | 14000000 | 1,500 | `--losses --rosters --expiring-ids --registers` | none |
+| 9d812662 | 14100000 | 600 | `--groups 2 --losses` | none |
+| 9d812662 | 14200000 | 2,000 | `--politics --rosters --amnesia` | none |
+| c0499e15 | 14300000 | 3,600 | | none |
+| c0499e15 | 14400000 | 300 | `--groups 2 --losses --expiring-ids --registers` | none |
+| c0499e15 | 14600000 | 600 | `--politics --rosters` | none |
+| c0499e15 | 14700000 | 600 | `--losses --rosters --expiring-ids --registers` | [NEW-PROGRESS-21](bug-new-progress-21.md) |
