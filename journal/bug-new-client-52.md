@@ -8,4 +8,6 @@
 
 **Tests.** `SavedTimeTest#messagesThatTakeLostOffsetsAreDelivered` and `#orLieInTheGapOnceTheyHaveExpired`, which fail without the fix.
 
+The tester's script was run again on real processes, and passes.
+
 **Cost.** In a group that has been recovered, such a reader's gap can begin earlier than what it missed, as it does for a time that was not saved.

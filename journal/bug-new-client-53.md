@@ -9,4 +9,6 @@ A's next message then failed with `FENCED`. If number 1 had been trimmed, it was
 
 **Test.** `ResentRunAfterALossTest#andALostMessageOfAnotherProcess`, which fails without the fix.
 
+The tester's script was run again on real processes, and passes.
+
 **Cost.** None beyond that fix's.
