@@ -468,7 +468,9 @@ public final class Replica {
         return owedDecisions == null
                 ? !lostGovernance.isShown()
                 : partition.id == Catalog.GOVERNANCE_PARTITION
-                        || governanceHeight >= owedDecisions.heightFromBeforeAbsence();
+                        || governanceHeight
+                                >= owedDecisions.heightFromBeforeAbsence(
+                                        core.recovery().enacted());
     }
 
     private boolean mayProposeTrims() {

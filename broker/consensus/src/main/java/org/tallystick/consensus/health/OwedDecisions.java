@@ -4,6 +4,7 @@ import org.tallystick.consensus.core.Partition;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Environment;
 import org.tallystick.consensus.env.Timings;
+import org.tallystick.consensus.message.RecoveryBases;
 import org.tallystick.consensus.rules.PublishRights;
 
 /**
@@ -51,14 +52,16 @@ public final class OwedDecisions {
     /**
      * The governance height that new records must be judged under, with no grace: that of all which this node had attested before a
      * start, a pause or a cut-off. It may have revoked an app long ago. Later debts count only once they are overdue, or a lying
-     * leader of the governance log could hold up every topic (P8). A node that may have forgotten what it attested counts towards f, and insists on nothing.
+     * leader of the governance log could hold up every topic (P8). It is never below the last recovery's base, which stands for
+     * all that the recovery excused this node from remembering.
      */
-    public long heightFromBeforeAbsence() {
+    public long heightFromBeforeAbsence(RecoveryBases recovery) {
+        long base = recovery.of(governance.id).height();
         long owed = governance.heightOwed();
         if (owed == Long.MAX_VALUE) {
-            return 0;
+            return base;
         }
-        return wasAway() ? owed : Math.min(owed, owedWhenBack);
+        return wasAway() ? owed : Math.max(base, Math.min(owed, owedWhenBack));
     }
 
     private boolean wasAway() {
