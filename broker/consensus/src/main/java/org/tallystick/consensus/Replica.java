@@ -473,6 +473,12 @@ public final class Replica {
                                         core.recovery().enacted());
     }
 
+    /** A node that has forgotten decisions still passes its clients' slices on, since those who vote judge them again. */
+    private boolean mayPrepareRecords(Partition partition, long governanceHeight) {
+        return mayJudgeRecords(partition, governanceHeight)
+                && (owedDecisions == null || !owedDecisions.mayBeForgotten());
+    }
+
     private boolean mayProposeTrims() {
         return governanceFetcher == null
                 ? !owesADecision()
@@ -682,7 +688,7 @@ public final class Replica {
             }
             return disk.space().mayPrepare(batch)
                     && (checkpoint != null
-                            || mayJudgeRecords(partition, batch.header().governanceHeight()))
+                            || mayPrepareRecords(partition, batch.header().governanceHeight()))
                     && diskShares.mayPrepare(batch)
                     && (leader == env.self() || uncertifiedBytes.admitsBatch(partition, leader, clock.now));
         }

@@ -10,6 +10,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.MemoryExchange.Node;
 import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.RecoveryBases;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.governance.Catalog;
@@ -55,6 +57,28 @@ class ForgottenRevocationTest {
         HOLDERS.forEach(member -> enact(member, node(member).journal(), bases));
         assertThat(isLoggedWhileOffered("desk")).isTrue();
         assertThat(isLoggedWhileOffered("clerk")).isFalse();
+    }
+
+    /** Members 5 and 6 were down. Member 2 attested the revocation, and the holders' words let it rejoin only the topic. */
+    @Test
+    void aWipedNodeVotesForNoRecordsUntilItHasRejoinedTheGovernanceLog() {
+        List.of(5, 6).forEach(member -> node(member).isUp = false);
+        revokeTheClerk();
+        exchange.network = (from, _, sent) ->
+                !HOLDERS.contains(from.member) || sent instanceof Heartbeat || sent instanceof Envelope;
+        LIARS.forEach(member -> exchange.startLiar(0, member, backups.get(member)));
+        List.of(5, 6).forEach(member -> exchange.start(0, member, node(member).journal()));
+        exchange.start(0, 2, List.of());
+        exchange.runUntil(() -> node(2).replica.heightOwed(PARTITION) == 0
+                && node(2).replica.views().containsKey(PARTITION));
+        assertThat(node(2).replica.heightOwed(LOG)).isEqualTo(Long.MAX_VALUE);
+
+        assertThat(isLoggedWhileOffered("clerk")).isFalse();
+
+        exchange.network = (_, _, _) -> true;
+        exchange.runUntil(node(2)::votesEverywhere);
+        LIARS.forEach(member -> node(member).isUp = false);
+        assertThat(isLoggedWhileOffered("desk")).isTrue();
     }
 
     private void revokeTheClerk() {

@@ -35,7 +35,7 @@ public final class OwedDecisions {
     private long steppedAt = Clock.NEVER;
     private long steppedAtMillis;
 
-    /** What it owed when it could first tell, after it was last away or overdue. */
+    /** What it owed when it could first tell, after it was last away, overdue or forgetful. */
     private long owedWhenBack = Long.MAX_VALUE;
 
     public OwedDecisions(Environment env, Partition governance) {
@@ -64,6 +64,14 @@ public final class OwedDecisions {
         return wasAway() ? owed : Math.max(base, Math.min(owed, owedWhenBack));
     }
 
+    /**
+     * A node that has lost its disk may have attested a revocation that the rest of a quorum lacks or denies. So it prepares no records
+     * until it has rejoined the governance log. Progress is owed without such a node (P8).
+     */
+    public boolean mayBeForgotten() {
+        return governance.hasForgotten();
+    }
+
     private boolean wasAway() {
         return env.since(steppedAt) > Math.max(LATE_MICROS, 4 * env.tuning().heartbeatMicros()) || wasSuspended();
     }
@@ -90,7 +98,7 @@ public final class OwedDecisions {
             awaitedAt = env.now();
         }
         boolean isOverdue = height < awaitedHeight && env.since(awaitedAt) > OVERDUE_MICROS;
-        owedWhenBack = isCutOff || isOverdue || wasAway() ? owed : Math.min(owed, owedWhenBack);
+        owedWhenBack = isCutOff || isOverdue || wasAway() || mayBeForgotten() ? owed : Math.min(owed, owedWhenBack);
         steppedAt = env.now();
         steppedAtMillis = env.wallMillis();
     }
