@@ -19,6 +19,7 @@ public final class ClientException extends RuntimeException {
     private final Failure failure;
     private final transient @Nullable Object proof;
     private @Nullable Failure refusal;
+    private boolean possiblyStale;
     private transient @Nullable List<Digest> recordHashes;
 
     public ClientException(Failure failure, String message) {
@@ -53,6 +54,21 @@ public final class ClientException extends RuntimeException {
     public static ClientException refusedWithoutProof(Failure refusal, String message) {
         var error = new ClientException(Failure.OUTCOME_UNKNOWN, message);
         error.refusal = refusal;
+        return error;
+    }
+
+    /** What a client can say of a contradicted position while too few members answer to rule out a later recovery. */
+    public static ClientException divergedWithoutAQuorum(Position position) {
+        var error = new ClientException(
+                Failure.DIVERGED,
+                "The log of " + position.topicPartition()
+                        + ", as far as the members within reach show it, does not hold"
+                        + " the chain hash pinned at offset " + position.nextOffset() + ". Most likely a recovery gave"
+                        + " those messages up, or the position is damaged. But too few members answered to rule out a later"
+                        + " recovery that has brought them back. Nothing after it was read. Keep the position, and try it"
+                        + " again once a quorum answers (see `tally status` and `tally recover list`).",
+                position);
+        error.possiblyStale = true;
         return error;
     }
 
@@ -107,6 +123,11 @@ public final class ClientException extends RuntimeException {
     /** For {@link Failure#DIVERGED}, the position that the log does not hold. */
     public Optional<Position> position() {
         return proof instanceof Position position ? Optional.of(position) : Optional.empty();
+    }
+
+    /** For {@link Failure#DIVERGED}, true if too few members answered to rule out a later recovery that has brought the position back. */
+    public boolean possiblyStale() {
+        return possiblyStale;
     }
 
     public Optional<Gap> gap() {

@@ -51,7 +51,10 @@ public enum Failure {
     NOT_AUTHENTIC,
     /** The only member that the client may use served data that fails verification. None of it was delivered. */
     BAD_DATA,
-    /** The certified log does not hold the chain hash that a saved position pins. */
+    /**
+     * The certified log does not hold the chain hash that a saved position pins. If no quorum has confirmed that, the error is
+     * {@linkplain ClientException#possiblyStale possibly stale}.
+     */
     DIVERGED,
     /** Messages expired before they were read. The exception carries the {@link Gap}, and reading goes on after it. */
     GAP,

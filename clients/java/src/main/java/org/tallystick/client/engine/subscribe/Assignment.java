@@ -23,6 +23,9 @@ final class Assignment {
     /** Whether it has ended with an error. */
     boolean isStopped;
 
+    /** The error with which it ends unless a later recovery has kept its position, while the members are asked about that. */
+    RecoveryCheck.@Nullable Divergence divergence;
+
     /** The subscription that the member's deliveries must belong to, once it has confirmed it. */
     long subscriptionId;
 

@@ -391,7 +391,7 @@ final class Fetcher implements RouteUser {
             catchUp.onDelivered(range, scheduler.now());
         } catch (ClientException diverged) {
             forks.investigate(route, range.first().height(), range);
-            subscriber.stop(assignment, diverged);
+            recoveryCheck.confirm(assignment, diverged);
             return;
         } catch (InvalidProofException e) {
             if (range.first().height() == assignment.cursor.height() + 1) {
@@ -409,7 +409,7 @@ final class Fetcher implements RouteUser {
         try {
             enqueue(assignment, assignment.cursor.onFetched(range, source), bytes);
         } catch (ClientException diverged) {
-            subscriber.stop(assignment, diverged);
+            recoveryCheck.confirm(assignment, diverged);
         }
     }
 
@@ -432,7 +432,7 @@ final class Fetcher implements RouteUser {
                 recoveryCheck.start(assignment);
             }
         } catch (ClientException diverged) {
-            subscriber.stop(assignment, diverged);
+            recoveryCheck.confirm(assignment, diverged);
         }
     }
 

@@ -1,5 +1,7 @@
 package org.tallystick.client.engine.subscribe;
 
+import static org.tallystick.client.engine.time.ClientTimings.CONFIRMATION_MICROS;
+import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
 
 import java.util.ArrayList;
@@ -18,9 +20,11 @@ import org.tallystick.ledger.wire.ToNode;
 /**
  * Asks all members of a group about its last recovery before a partition is read, because a lost batch keeps its certificate.
  * If too few answer, reading starts anyway, marked as possibly stale (P5). It asks again for as long as that lasts, and
- * whenever a member that the subscriber is connected to names a later recovery.
+ * whenever a member that the subscriber is connected to names a later recovery. It also asks before a partition stops as diverged.
  */
 final class RecoveryCheck {
+    record Divergence(ClientException error, Scheduler.Alarm askAgain, Scheduler.Alarm giveUp) {}
+
     final KnownRecovery known;
 
     private final Scheduler scheduler;
@@ -57,6 +61,36 @@ final class RecoveryCheck {
             start(assignment);
         } else {
             learnKept(assignment);
+        }
+    }
+
+    /**
+     * P6: a position that one recovery has lost, a later one may have brought back, and no proof rules that out. So the partition
+     * delivers nothing until a quorum has named the last recovery. One honest member must be enough to end the silence (P5), so after
+     * a bounded time it stops anyway, with an error that claims no more than is known.
+     */
+    void confirm(Assignment assignment, ClientException diverged) {
+        var divergence = new Divergence(diverged, scheduler.alarm(() -> start(assignment)), scheduler.alarm(() -> {
+            endWait(assignment);
+            if (assignment.isActive() && !assignment.isStopped) {
+                subscriber.stop(
+                        assignment,
+                        ClientException.divergedWithoutAQuorum(
+                                diverged.position().orElseThrow()));
+            }
+        }));
+        assignment.divergence = divergence;
+        divergence.giveUp.setIn(CONFIRMATION_MICROS);
+        fetcher.remove(assignment);
+        start(assignment);
+    }
+
+    private static void endWait(Assignment assignment) {
+        Divergence divergence = assignment.divergence;
+        if (divergence != null) {
+            divergence.askAgain.cancel();
+            divergence.giveUp.cancel();
+            assignment.divergence = null;
         }
     }
 
@@ -115,10 +149,26 @@ final class RecoveryCheck {
         if (!assignment.isActive() || assignment.isStopped) {
             return;
         }
+        Divergence divergence = assignment.divergence;
+        if (divergence == null) {
+            read(assignment);
+        } else if (assignment.cursor.isDivergenceOutdated()) {
+            endWait(assignment);
+            assignment.isStartChecked = false;
+            read(assignment);
+        } else if (assignment.cursor.isDivergenceConfirmed()) {
+            endWait(assignment);
+            subscriber.stop(assignment, divergence.error);
+        } else {
+            divergence.askAgain.setIn(scheduler.jittered(RETRY_MICROS / 2));
+        }
+    }
+
+    private void read(Assignment assignment) {
         try {
             assignment.cursor.checkNothingReadIsLost();
         } catch (ClientException diverged) {
-            subscriber.stop(assignment, diverged);
+            confirm(assignment, diverged);
             return;
         }
         if (!fetcher.holds(assignment)) {
@@ -156,7 +206,7 @@ final class RecoveryCheck {
                     assignment.cursor.checkPositionIsNotOvertakenBy(end);
                 }
             } catch (ClientException diverged) {
-                subscriber.stop(assignment, diverged);
+                confirm(assignment, diverged);
             }
         });
     }

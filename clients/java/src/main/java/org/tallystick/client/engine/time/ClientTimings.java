@@ -35,6 +35,9 @@ public final class ClientTimings {
     /** The patience grows to this while hedges do not help. It bounds how long a client bears one slow member in an overload. */
     public static final long MAX_PATIENCE_MICROS = 4 * SECONDS;
 
+    /** How long a subscriber whose position is contradicted waits for a quorum to name the last recovery. It delivers nothing meanwhile. */
+    public static final long CONFIRMATION_MICROS = 5 * SECONDS;
+
     /** No connection, question or hedge is waited for longer, and an outage or an unused link is remembered no longer. */
     public static final long TIMEOUT_MICROS = 10 * SECONDS;
 

@@ -74,6 +74,9 @@ public final class Cursor {
     /** The number of the group's latest recovery, as far as the certificates that it has verified show. */
     private long lastRecovery;
 
+    /** The recovery whose log it has last found to lack what was read or saved. */
+    private long divergedInRecovery;
+
     /** @throws ClientException if the start is a position that cannot be in this partition */
     public Cursor(TrustedRoster trusted, TopicPartition name, int partition, Start start, KnownRecovery known) {
         this.trusted = trusted;
@@ -217,7 +220,7 @@ public final class Cursor {
                 && !head.isFollowedBy(first.header())) {
             // The server is right, so another member would be no help.
             trusted.verifier().verify(range);
-            throw diverged(positionAfter(head));
+            throw divergedIn(recovery, positionAfter(head));
         }
         if (head == null) {
             verifyFirst(range);
@@ -240,7 +243,7 @@ public final class Cursor {
         checkJumps();
         // The head goes by its own proof. A lost batch can follow a kept one that was shown with a later recovery's.
         if (head != null && isLost(LeaderSchedule.recoveryOf(view), head)) {
-            throw diverged(positionAfter(head));
+            throw divergedIn(keptRecovery(), positionAfter(head));
         }
     }
 
@@ -267,7 +270,7 @@ public final class Cursor {
             if (jump.isReportedAsGap
                     ? isLost(LeaderSchedule.recoveryOf(from.view()), left)
                     : kept.mayGiveUp(from.view(), left.height(), left.hash())) {
-                throw diverged(from);
+                throw divergedIn(kept.recovery(), from);
             }
         }
         uncheckedJumps.removeIf(jump -> jump.toRecovery <= kept.recovery());
@@ -302,7 +305,7 @@ public final class Cursor {
         if (mayAwaitALostBatch()
                 && start instanceof Position position
                 && end.head().height() < position.batch().height()) {
-            throw diverged(position);
+            throw divergedIn(end.recovery(), position);
         }
     }
 
@@ -313,7 +316,7 @@ public final class Cursor {
                 && end.recovery() >= known.number()
                 && end.head().height() < position.batch().height()
                 && end.head().timeMillis() > position.batch().timeMillis()) {
-            throw diverged(position);
+            throw divergedIn(end.recovery(), position);
         }
     }
 
@@ -342,7 +345,7 @@ public final class Cursor {
             throw InvalidProofException.outdated(
                     "it serves batches that recovery " + recovery + " seems to have given up");
         }
-        return diverged(position);
+        return divergedIn(LeaderSchedule.recoveryOf(byView), position);
     }
 
     /** True if its proof is from before the recovery of the last batch verified. So if it does not join on, it may be the lost one. */
@@ -358,24 +361,30 @@ public final class Cursor {
      */
     public @Nullable MessageIterator onFetched(VerifiedRange range, Message.Source source) {
         require(head != null);
-        MessageIterator wanted = advance(range.batches(), range.view(), source);
         // A recovery may have become known since the range arrived.
         checkNothingReadIsLost();
-        return wanted;
+        ChainHead last = range.batches().get(range.batches().size() - 1).head();
+        if (last.height() > height && isLost(LeaderSchedule.recoveryOf(range.view()), last)) {
+            throw divergedIn(keptRecovery(), Position.after(name, last, earliestViewOf(range.view(), last.height())));
+        }
+        return advance(range.batches(), range.view(), source);
     }
 
     private @Nullable MessageIterator advance(List<Batch> batches, long certifiedInView, Message.Source source) {
-        lastRecovery = Math.max(lastRecovery, LeaderSchedule.recoveryOf(certifiedInView));
+        long recovery = LeaderSchedule.recoveryOf(certifiedInView);
         int next = 0;
         while (next < batches.size() && batches.get(next).height() <= height) {
             next++;
         }
+        // P2: each batch names the hash of the one before, so offsets have no gaps and all subscribers see one history.
+        if (next < batches.size()
+                && head != null
+                && !head.isFollowedBy(batches.get(next).header())) {
+            throw divergedIn(recovery, positionAfter(head));
+        }
+        lastRecovery = Math.max(lastRecovery, recovery);
         if (next == batches.size()) {
             return null;
-        }
-        // P2: each batch names the hash of the one before, so offsets have no gaps and all subscribers see one history.
-        if (head != null && !head.isFollowedBy(batches.get(next).header())) {
-            throw diverged(positionAfter(head));
         }
         // Offsets and times never fall, so all that follows the first wanted batch is wanted too.
         while (next < batches.size() && wantsNothingUpTo(batches.get(next).head())) {
@@ -416,7 +425,7 @@ public final class Cursor {
         long recovery = LeaderSchedule.recoveryOf(checkpointView);
         InvalidProofException.check(recovery >= lastRecovery, "its checkpoint is one that a recovery has given up");
         if (head != null && recovery > lastRecovery && contradicts(trim, head)) {
-            throw diverged(positionAfter(head));
+            throw divergedIn(recovery, positionAfter(head));
         }
         if (head == null && start instanceof Position position && contradicts(trim, position.batch())) {
             throw contradicted(position, checkpointView);
@@ -448,6 +457,27 @@ public final class Cursor {
         if (!isAllowed) {
             throw new IllegalStateException("The cursor of " + name + " cannot take this step at height " + height);
         }
+    }
+
+    private long keptRecovery() {
+        KeptHead kept = known.keptOf(partition);
+        return kept == null ? 0 : kept.recovery();
+    }
+
+    /** Call it before the cursor moves, because reading goes on from here if a later recovery turns out to have kept the position. */
+    private ClientException divergedIn(long recovery, Position position) {
+        divergedInRecovery = Math.max(recovery, keptRecovery());
+        return diverged(position);
+    }
+
+    /** True if a quorum names no recovery after the one whose log has contradicted it. */
+    public boolean isDivergenceConfirmed() {
+        return known.isLast(divergedInRecovery);
+    }
+
+    /** True if it has since learnt what a later recovery kept. That may have brought the position back, so it must be checked anew. */
+    public boolean isDivergenceOutdated() {
+        return keptRecovery() > divergedInRecovery;
     }
 
     static ClientException diverged(Position position) {

@@ -72,6 +72,10 @@ public final class KnownRecovery {
         return isConfirmed && !lacksKept(partition);
     }
 
+    boolean isLast(long recovery) {
+        return isConfirmed && number == recovery;
+    }
+
     @Nullable
     KeptHead keptOf(int partition) {
         return number == 0 ? null : keptByPartition.get(partition);

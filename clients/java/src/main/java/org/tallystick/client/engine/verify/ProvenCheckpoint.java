@@ -149,7 +149,10 @@ public final class ProvenCheckpoint implements Inquiry {
         if (extension != null) {
             result.complete(extension);
         } else if (contradictions > trusted.members.maxFaulty() || isLost(position)) {
-            result.completeExceptionally(Cursor.diverged(position));
+            result.completeExceptionally(
+                    answers >= trusted.members.quorum()
+                            ? Cursor.diverged(position)
+                            : ClientException.divergedWithoutAQuorum(position));
         } else if (newest != null && newest.checkpoint().start().height() >= height) {
             result.completeExceptionally(new ClientException(
                     Failure.POSITION_EXPIRED,

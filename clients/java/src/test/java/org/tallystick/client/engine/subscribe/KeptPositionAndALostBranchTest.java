@@ -57,7 +57,10 @@ class KeptPositionAndALostBranchTest {
         assertThat(app.texts()).containsExactly("next");
     }
 
-    /** The first recovery loses the position's batch, and the second brings it back. */
+    /**
+     * The first recovery loses the position's batch, and the second brings it back. No quorum answers for as long as
+     * {@link #oneHonestMemberIsEnoughToShowThatAPositionIsLost} lets a subscriber wait.
+     */
     @Test
     @KnownBug("NEW-CORE-61")
     void norByARecoveryThatALaterOneHasUndone() {
