@@ -168,7 +168,7 @@ final class StripedReader {
             }
         }
         Fetched next = first.fetched.poll();
-        if (next != null && reading.cursor.isOfAnEarlierRecovery(next.range)) {
+        if (next != null && reading.cursor.mayBeLost(next.range)) {
             end(COOL_OFF_MICROS);
         } else if (next != null) {
             heldBytes -= next.bytes;

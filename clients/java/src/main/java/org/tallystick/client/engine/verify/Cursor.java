@@ -348,9 +348,15 @@ public final class Cursor {
         return divergedIn(LeaderSchedule.recoveryOf(byView), position);
     }
 
-    /** True if its proof is from before the recovery of the last batch verified. So if it does not join on, it may be the lost one. */
-    public boolean isOfAnEarlierRecovery(VerifiedRange range) {
-        return LeaderSchedule.recoveryOf(range.view()) < LeaderSchedule.recoveryOf(view);
+    /**
+     * True if a recovery that has become known since the range arrived gives it up, or if its proof is from before the recovery of the
+     * last batch verified. Such a range says nothing against what has been read (P6), so the caller drops it.
+     */
+    public boolean mayBeLost(VerifiedRange range) {
+        long recovery = LeaderSchedule.recoveryOf(range.view());
+        List<Batch> batches = range.batches();
+        return recovery < LeaderSchedule.recoveryOf(view)
+                || isLost(recovery, batches.get(batches.size() - 1).head());
     }
 
     /**
@@ -360,13 +366,8 @@ public final class Cursor {
      * @throws ClientException if it does not join on, which takes a loss or more liars than the exchange tolerates
      */
     public @Nullable MessageIterator onFetched(VerifiedRange range, Message.Source source) {
-        require(head != null);
-        // A recovery may have become known since the range arrived.
+        require(head != null && !mayBeLost(range));
         checkNothingReadIsLost();
-        ChainHead last = range.batches().get(range.batches().size() - 1).head();
-        if (last.height() > height && isLost(LeaderSchedule.recoveryOf(range.view()), last)) {
-            throw divergedIn(keptRecovery(), Position.after(name, last, earliestViewOf(range.view(), last.height())));
-        }
         return advance(range.batches(), range.view(), source);
     }
 

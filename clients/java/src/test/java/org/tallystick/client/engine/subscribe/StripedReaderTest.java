@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.tallystick.client.engine.ScriptedExchange;
 import org.tallystick.client.engine.ScriptedExchange.App;
 import org.tallystick.client.engine.ScriptedNode;
+import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Gap;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.MessageHandler;
@@ -28,6 +29,7 @@ class StripedReaderTest {
     private final App app = exchange.app();
     private final List<Long> offsets = new ArrayList<>();
     private final List<Gap> gaps = new ArrayList<>();
+    private final List<ClientException> errors = new ArrayList<>();
     private final SubscriberEngine subscriber = app.engine.newSubscriber(new MessageHandler() {
         @Override
         public void onMessage(Message message) {
@@ -37,6 +39,11 @@ class StripedReaderTest {
         @Override
         public void onGap(Gap gap) {
             gaps.add(gap);
+        }
+
+        @Override
+        public void onError(ClientException error) {
+            errors.add(error);
         }
     });
     private final List<ScriptedNode> witnesses = new ArrayList<>();
@@ -105,6 +112,23 @@ class StripedReaderTest {
 
         subscriber.resumeAll();
         assertReadsAllThenTails();
+    }
+
+    @Test
+    void stripesThatARecoveryHasLostAreDroppedIfAllThatWasReadIsKept() {
+        exchange.runUntil(() -> fetches() > 0);
+        subscriber.pauseAll();
+        int read = offsets.size();
+        exchange.runFor(1_000);
+        exchange.log.recover(FIRST_ID, read);
+        exchange.runFor(4_000);
+
+        subscriber.resumeAll();
+        exchange.write(FIRST_ID, "new");
+        exchange.runFor(5_000);
+
+        assertThat(errors).isEmpty();
+        assertThat(offsets).isEqualTo(LongStream.rangeClosed(0, read).boxed().toList());
     }
 
     @Test
