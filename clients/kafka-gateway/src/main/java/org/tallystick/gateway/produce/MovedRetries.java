@@ -97,6 +97,9 @@ public final class MovedRetries {
 
         private boolean hasMark;
 
+        /** Whether that mark was there before, so that another send with the same records may have yet to retry. */
+        private boolean sharesMark;
+
         /** Of its last record without a key, if that may be the time at which the client sent it. */
         private @Nullable Long stampMillis;
 
@@ -105,6 +108,9 @@ public final class MovedRetries {
 
         /** Whether it has an answer that asks for no retry. */
         private volatile boolean isSettled;
+
+        /** Whether that answer is a final error. */
+        private volatile boolean hasFailed;
 
         /** Whether the next request came before that. */
         private volatile boolean isOvertaken;
@@ -143,6 +149,12 @@ public final class MovedRetries {
                 isLate = true;
             }
             isSettled = !asksForARetry;
+        }
+
+        /** Call it in place of {@link #onAnswered} if the answer has errors, and all are final. */
+        void onFailed() {
+            hasFailed = true;
+            onAnswered(false);
         }
 
         /** An answer that is held up on its way shows only in the pause, which is as long as the client's timeout. */
@@ -269,6 +281,7 @@ public final class MovedRetries {
                     new NotEnoughReplicasException(
                             "These records may have been logged in other partitions. Send them there again."));
         }
+        request.sharesMark = mark != null;
         return setMark(request, new Mark(request.deal.layout(), 0));
     }
 
@@ -310,6 +323,10 @@ public final class MovedRetries {
 
     /** The time that asking takes does not count. */
     private boolean seemsAnswered(Request earlier, Request next) {
+        if (earlier.sharesMark && earlier.hasFailed) {
+            // P4: its failure says nothing of the send that set the mark, whose retry must still be kept in its places.
+            return false;
+        }
         boolean isInTime = next.followsWithin(earlier.timeoutMillis * 9L / 10, earlier) || earlier.key == repeated;
         return earlier.askedLayout != null || (earlier.isSettled && !earlier.isOvertaken && isInTime);
     }

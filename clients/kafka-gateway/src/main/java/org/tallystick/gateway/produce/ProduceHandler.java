@@ -111,9 +111,17 @@ public final class ProduceHandler {
                                 new TopicProduceResponse().setName(topic.name()).setPartitionResponses(parts)));
         caller.movedRetries().end(whole);
         return answers.thenApply(topics -> {
-            whole.onAnswered(topics.stream()
+            List<Errors> errors = topics.stream()
                     .flatMap(topic -> topic.partitionResponses().stream())
-                    .anyMatch(part -> Errors.forCode(part.errorCode()).exception() instanceof RetriableException));
+                    .map(part -> Errors.forCode(part.errorCode()))
+                    .filter(error -> error != Errors.NONE)
+                    .toList();
+            boolean asksForARetry = errors.stream().anyMatch(error -> error.exception() instanceof RetriableException);
+            if (errors.isEmpty() || asksForARetry) {
+                whole.onAnswered(asksForARetry);
+            } else {
+                whole.onFailed();
+            }
             return new ProduceResponseData().setResponses(new TopicProduceResponseCollection(topics));
         });
     }

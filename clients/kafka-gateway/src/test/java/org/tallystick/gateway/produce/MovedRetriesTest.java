@@ -410,6 +410,24 @@ class MovedRetriesTest implements MovedRetries.Store {
         assertThat(attempt(Map.of(2, List.of("a"))).verdict).isEqualTo(Verdict.AGAIN);
     }
 
+    /** The second differs in the app's own timestamp, so it is in conflict with the first. */
+    @Test
+    void norDoesTheFailureOfAnotherSendWithTheSameRecords() {
+        attempt(Map.of(0, List.of("a")));
+        connection = connect();
+        attempt(Map.of(0, List.of("a"))).request.onFailed();
+        acknowledge(Map.of(1, List.of("b")));
+
+        assertThat(attempt(Map.of(2, List.of("a"))).verdict).isEqualTo(Verdict.AGAIN);
+    }
+
+    @Test
+    void aSendThatFailsWithAMarkOfItsOwnLeavesNone() {
+        attempt(Map.of(0, List.of("a"))).request.onFailed();
+
+        assertThat(attempt(Map.of(1, List.of("a"))).verdict).isEqualTo(Verdict.SENT);
+    }
+
     private void acknowledge(Map<Integer, List<String>> layout) {
         attempt(layout).request.onAnswered(false);
         layout.forEach((partition, own) -> sequences[partition] += own.size());

@@ -113,6 +113,28 @@ class KafkajsRetryTest {
         assertThat(gatewayRig.log(topic)).map(Message::text).containsExactlyInAnyOrder("a", "b", "c");
     }
 
+    /** The two events differ only in the app's own timestamps, so they share a mark. */
+    @Test
+    void anEqualRecordThatFailsInItsPlaceDoesNotLetARetryMove() throws IOException {
+        String topic = gatewayRig.topic(3);
+        assertThat(produceStamped(topic, 0, 1_000, "open")).isEqualTo("0");
+
+        try (var client = new RawKafkaClient(gatewayRig.port)) {
+            client.sendBatch(topic, 0, firstBatchOf(topic, 2_000, "open"));
+            assertThat(client.receiveOutcome()).isEqualTo("OUT_OF_ORDER_SEQUENCE_NUMBER");
+            client.sendBatch(topic, 1, firstBatchOf(topic, 1_000, "open"));
+            assertThat(client.receiveOutcome()).isEqualTo("NOT_ENOUGH_REPLICAS");
+            client.sendBatch(topic, 0, firstBatchOf(topic, 1_000, "open"));
+            assertThat(client.receiveOutcome()).isEqualTo("0");
+        }
+        assertThat(gatewayRig.log(topic)).map(Message::text).containsExactly("open");
+    }
+
+    private static MemoryRecords firstBatchOf(String topic, long timestamp, String value) {
+        var record = new SimpleRecord(timestamp, value.getBytes(StandardCharsets.UTF_8));
+        return MemoryRecords.withIdempotentRecords(Compression.NONE, producerOf(topic), (short) 0, 0, record);
+    }
+
     /**
      * As many as 900 producers leave that pause between sends to 12 partitions. Here a timeout of 1 ms stands in for the pauses, and
      * a number that is out of order keeps the records from being logged, which takes far less time.
