@@ -55,12 +55,12 @@ public final class MovedRetries {
         }
     }
 
-    /** These records were most likely sent twice on purpose, and no try of them has been sent to this partition. */
+    /** No try of these records is known to have been sent to this partition, and the next may go to another. */
     static final class AskedOnce extends NotEnoughReplicasException {
         private static final long serialVersionUID = 1;
 
         AskedOnce() {
-            super("These records have just been logged in other partitions. Send them again.");
+            super("These records may belong in other partitions. Ask for the list of those, and send them again.");
         }
     }
 
@@ -94,6 +94,8 @@ public final class MovedRetries {
 
         /** A hash of the producer and its records that have no key, whatever their partitions and timestamps. */
         private long key;
+
+        private long producerId;
 
         private boolean hasMark;
 
@@ -137,6 +139,7 @@ public final class MovedRetries {
                         .mapToLong(content -> hashOf(batch.producerId(), partition.topic(), content))
                         .sum();
                 key += sum;
+                producerId = batch.producerId();
                 Long stamp = keyless.getLast().timestampMillis();
                 stampMillis = PinnedBatch.isFresh(stamp, arrivedAtMillis) ? stamp : null;
                 deal.add(partition, allowed, keyless.size(), sum);
@@ -177,6 +180,7 @@ public final class MovedRetries {
     }
 
     private final Store store;
+    private final LateRequests.Connection lateRequests;
     private final Executor thread;
     private final long maxRefusedMillis;
     private final LongSupplier clockMillis;
@@ -202,8 +206,9 @@ public final class MovedRetries {
     private long repeated;
 
     /** @param idle a batch that is sent again is recognised for this long */
-    MovedRetries(Store store, Executor thread, Duration idle, LongSupplier clockMillis) {
+    MovedRetries(Store store, LateRequests lateRequests, Executor thread, Duration idle, LongSupplier clockMillis) {
         this.store = store;
+        this.lateRequests = lateRequests.connect();
         this.thread = thread;
         this.maxRefusedMillis = idle.toMillis() * 2 / 3;
         this.clockMillis = clockMillis;
@@ -246,16 +251,26 @@ public final class MovedRetries {
     }
 
     private CompletableFuture<Void> admit(Request request) {
+        boolean mayBeLate = canMove(request)
+                && lateRequests.mayBeLate(
+                        request.producerId, request.stampMillis, request.arrivedAtMillis, partitionOrder.listings());
+        // P4: its retry may have come and gone on another connection. If that has left a mark, the mark decides.
+        if (mayBeLate && store.mark(request.key) == null) {
+            return CompletableFuture.failedFuture(new AskedOnce());
+        }
         boolean followsItself = request.key == latestKey;
         latestKey = request.key;
         if (last != null && mustAsk(last, request) && partitionOrder.aim(request.deal, last.deal.layout())) {
             last.askedLayout = request.deal.layout();
             return CompletableFuture.failedFuture(new AskedOnce());
         }
-        if (last != null) {
-            removeMarkIfAnswered(last, request);
+        // P4: the marks of this connection's earlier requests may by now be those of equal records on another.
+        if (!mayBeLate) {
+            if (last != null) {
+                removeMarkIfAnswered(last, request);
+            }
+            removeMarksNumberedOnFrom(request);
         }
-        removeMarksNumberedOnFrom(request);
         if (!canMove(request)) {
             last = request;
             return DONE;
@@ -288,6 +303,7 @@ public final class MovedRetries {
     private CompletableFuture<Void> setMark(Request request, Mark mark) {
         CompletableFuture<Void> stored = store.setMark(request.key, mark.encode());
         request.hasMark = true;
+        lateRequests.onTaken(request.producerId, request.stampMillis);
         // P4: the mark is now this request's, so the answer to an earlier one with the same records must not remove it.
         forgetBatchesOf(request.key);
         request.firstSequences.forEach(

@@ -23,7 +23,14 @@ public final class PartitionOrder {
     /** P2: an app's own partitioner might place keys by position in the list. */
     private final Set<String> topicsWithKeys = new HashSet<>();
 
+    private long listings;
+
     PartitionOrder() {}
+
+    /** How often a topic has been described to the client. */
+    synchronized long listings() {
+        return listings;
+    }
 
     synchronized void neverTurn(String topic) {
         topicsWithKeys.add(topic);
@@ -47,6 +54,7 @@ public final class PartitionOrder {
 
     /** Call it once for each time that the topic is described to the client. */
     public synchronized <T> List<T> tell(String topic, List<T> partitions) {
+        listings++;
         Integer wanted = wantedTurns.remove(topic);
         if (wanted == null || partitions.isEmpty()) {
             toldTurns.remove(topic);

@@ -63,6 +63,7 @@ public final class ProduceHandler {
     private final ServingClaim claim;
     private final Executor thread;
     private final Duration producerIdle;
+    private final LateRequests lateRequests = new LateRequests();
     private @Nullable Publisher plain;
 
     /** @param thread the claim's */
@@ -76,7 +77,7 @@ public final class ProduceHandler {
 
     /** Each connection has its own. */
     public MovedRetries newMovedRetries() {
-        return new MovedRetries(idempotent, thread, producerIdle, System::currentTimeMillis);
+        return new MovedRetries(idempotent, lateRequests, thread, producerIdle, System::currentTimeMillis);
     }
 
     public static ApiException noTransactions() {

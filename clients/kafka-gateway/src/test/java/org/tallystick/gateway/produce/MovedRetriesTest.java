@@ -64,6 +64,7 @@ class MovedRetriesTest implements MovedRetries.Store {
     private final Map<Long, byte[]> marks = new HashMap<>();
     private final Map<String, String> log = new HashMap<>();
     private final int[] sequences = new int[PARTITIONS];
+    private final LateRequests lateRequests = new LateRequests();
     private long nowMillis = 1;
     private long delayMillis;
     private boolean isClaimValid = true;
@@ -428,6 +429,95 @@ class MovedRetriesTest implements MovedRetries.Store {
         assertThat(attempt(Map.of(1, List.of("a"))).verdict).isEqualTo(Verdict.SENT);
     }
 
+    /** The client has given up two tries on the connection that it has left. */
+    @Test
+    void triesThatArriveAfterTheirRetryAreNotLogged() {
+        send(List.of("first"));
+        MovedRetries left = connection;
+        var tries = List.of(deal(List.of("a")), deal(List.of("a")));
+        connection = connect();
+        send(List.of("a"));
+        send(List.of("b"));
+
+        connection = left;
+        tries.forEach(this::attempt);
+
+        assertThat(log.values()).containsExactlyInAnyOrder("first", "a", "b");
+    }
+
+    @Test
+    void norIsOneWhoseConnectionOpensThatLate() {
+        var first = deal(List.of("a"));
+        nowMillis += 300;
+        send(List.of("a"));
+        send(List.of("b"));
+
+        connection = connect();
+        delayMillis = 300;
+        attempt(first);
+
+        assertThat(log.values()).containsExactlyInAnyOrder("a", "b");
+    }
+
+    /** Its timestamps are the app's own, so it looks like a record that the app sends again on a new connection. */
+    @KnownBug("NEW-KAFKA-92")
+    @Test
+    void evenIfItsTimestampsDoNotShowThat() {
+        delayMillis = IDLE.toMillis();
+        var first = deal(List.of("a"));
+        send(List.of("a"));
+        send(List.of("b"));
+
+        connection = connect();
+        attempt(first);
+
+        assertThat(log.values()).containsExactlyInAnyOrder("a", "b");
+    }
+
+    @Test
+    void aLateTryDoesNotRemoveTheMarkOfItsRetry() {
+        send(List.of("ping"));
+        MovedRetries left = connection;
+        var late = deal(List.of("ping"));
+        connection = connect();
+        attempt(Map.of(0, List.of("ping")));
+
+        connection = left;
+        attempt(late);
+        connection = connect();
+        send(List.of("ping"));
+
+        assertThat(log).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aClientThatGoesBackToAnOlderConnectionIsRefusedOnce(boolean asksForPartitionsThere) {
+        MovedRetries older = connection;
+        connection = connect();
+        send(List.of("a"));
+
+        connection = older;
+        assertThat(attempt(deal(List.of("b"))).verdict).isEqualTo(Verdict.AGAIN);
+        if (asksForPartitionsThere) {
+            askForPartitions();
+        } else {
+            nowMillis += 1_001;
+        }
+
+        assertThat(List.of("b", "c")).allMatch(value -> tryOnce(List.of(value)) == Verdict.SENT);
+    }
+
+    @Test
+    void aClientThatConnectsAnewForEachSendIsNotRefused() {
+        for (int n = 0; n < 10; n++, nowMillis++) {
+            connection = connect();
+            send(List.of("record " + n));
+        }
+
+        assertThat(refusals).isZero();
+    }
+
     private void acknowledge(Map<Integer, List<String>> layout) {
         attempt(layout).request.onAnswered(false);
         layout.forEach((partition, own) -> sequences[partition] += own.size());
@@ -450,7 +540,7 @@ class MovedRetriesTest implements MovedRetries.Store {
     }
 
     private MovedRetries connect() {
-        return new MovedRetries(this, Runnable::run, IDLE, () -> nowMillis);
+        return new MovedRetries(this, lateRequests, Runnable::run, IDLE, () -> nowMillis);
     }
 
     private Map<Integer, List<String>> deal(List<String> values) {

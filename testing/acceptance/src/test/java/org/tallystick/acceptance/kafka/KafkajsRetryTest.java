@@ -130,6 +130,22 @@ class KafkajsRetryTest {
         assertThat(gatewayRig.log(topic)).map(Message::text).containsExactly("open");
     }
 
+    @Test
+    void aFirstTryThatArrivesAfterItsRetryIsNotLogged() throws IOException {
+        String topic = gatewayRig.topic(3);
+        try (var left = new RawKafkaClient(gatewayRig.port);
+                var next = new RawKafkaClient(gatewayRig.port)) {
+            assertThat(left.produce(topic, batchOf(topic, 0, "first"))).isEqualTo("0");
+            next.sendBatch(topic, 1, batchOf(topic, 0, "pay"));
+            assertThat(next.receiveOutcome()).isEqualTo("0");
+            next.sendBatch(topic, 1, batchOf(topic, 1, "next"));
+            assertThat(next.receiveOutcome()).isEqualTo("1");
+
+            assertThat(left.produce(topic, batchOf(topic, 1, "pay"))).isEqualTo("NOT_ENOUGH_REPLICAS");
+        }
+        assertThat(gatewayRig.log(topic)).map(Message::text).containsExactlyInAnyOrder("first", "pay", "next");
+    }
+
     private static MemoryRecords firstBatchOf(String topic, long timestamp, String value) {
         var record = new SimpleRecord(timestamp, value.getBytes(StandardCharsets.UTF_8));
         return MemoryRecords.withIdempotentRecords(Compression.NONE, producerOf(topic), (short) 0, 0, record);

@@ -1,0 +1,21 @@
+# NEW-KAFKA-92: a kafkajs try that arrived after its retry was logged too
+
+This bug is open, and was narrowed. A tester of the gateway found it on real processes.
+
+**How it showed.** A proxy closed the connection of an idempotent kafkajs producer on its defaults, and passed its last request on 2 s later. The record had no key.
+By then its retry had been acknowledged in another partition, and the app had sent one more record. The late try was logged too.
+
+**Cause.** The [marks](bug-new-kafka-20.md) took for granted that a first try arrives before its retry. Here the retry set the mark, the next send removed it, and the first try found none.
+
+**What was fixed.** `LateRequests` notes each producer's latest request with records that can move. A connection falls under suspicion if that came on another one since this was last in use.
+For a connection's first request only the timestamps can show that. Such a request is taken only where a mark says, and it removes no mark.
+
+kafkajs can have two connections and go back to the older, so the suspicion ends when the client next asks for the partitions there, as kafkajs does after a refusal. For other clients it ends after a second.
+
+**What is left.** A late try is still logged if it is its connection's first request and has the app's own timestamps, or if it follows another late try by over a second.
+To refuse the first would hold up every such producer that connects anew, and to refuse the second could lock out a client that asks for partitions elsewhere.
+
+**Tests.** `KafkajsRetryTest#aFirstTryThatArrivesAfterItsRetryIsNotLogged`, and in `MovedRetriesTest` `triesThatArriveAfterTheirRetryAreNotLogged`, `norIsOneWhoseConnectionOpensThatLate` and `aLateTryDoesNotRemoveTheMarkOfItsRetry`, fail without the fix.
+`evenIfItsTimestampsDoNotShowThat` is marked as expected to fail. The tester's case was run again with kafkajs on real processes.
+
+**Cost.** A producer that goes back to an older connection takes one more try. The gateway keeps about 100 bytes for each of an app's last 28,000 such producers.
