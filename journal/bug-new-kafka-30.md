@@ -12,7 +12,7 @@ There the sequence numbers tell a retry from a repeat. A client that has heard t
 
 **What is left.** The double still comes if another send lies between the try and its retry, if the list of partitions cannot be turned ([NEW-KAFKA-60](bug-new-kafka-60.md)), or if the client tries again within a second.
 Other sends take the turn that is meant for the retry, so each record that an app had lately sent anywhere would have to be refused until it came round by chance. With no fault, that would fail apps that send few different values.
-For a partitioner of the app's own [no fix is possible](bug-new-kafka-48.md) but to fail every app that sends one value to two partitions. Records with a key are not affected.
+For a partitioner of the app's own [no fix is possible](bug-new-kafka-48.md) but to fail every app that sends one value to two partitions. Records with a key are affected only by such a partitioner: [NEW-KAFKA-91](bug-new-kafka-91.md).
 
 **Tests.** In `MovedRetriesTest`, `aClientThatGivesUpEarlyOnAnAnswerThatIsHeldUpIsLoggedOnce`, `aRequestThatArrivesJustAsItsClientGivesUpIsLoggedOnce` and `soIsARecordThatTheAppHasBeenRepeating` fail without the fix.
 `soIsOneThatSendsSomethingElseBeforeItsRetry` is marked as expected to fail. The first and third cases were also run with kafkajs on real processes.

@@ -33,6 +33,8 @@ import org.tallystick.ledger.log.Records;
  * <p>An app may well send the same records twice, so the mark goes once a later request on the connection shows that the answer has arrived.
  * If that request could itself be the retry, it is first asked to come to the same places.
  *
+ * <p>Records with a key move only under a partitioner of the app's own, and {@link MovedKeys} holds those back.
+ *
  * <p>This is one connection's part. Its thread begins and fills a {@link Request}, and the claim's does all else.
  */
 public final class MovedRetries {
@@ -97,6 +99,12 @@ public final class MovedRetries {
 
         private long producerId;
 
+        /** Null if no record has a key. */
+        private MovedKeys.@Nullable Placing keyed;
+
+        /** Whether another send with the same keyed records may have yet to retry. */
+        private boolean sharesPlacing;
+
         private boolean hasMark;
 
         /** Whether that mark was there before, so that another send with the same records may have yet to retry. */
@@ -133,6 +141,7 @@ public final class MovedRetries {
                     .toList();
             if (keyless.size() < batch.contents().size()) {
                 var _ = allowed.thenRun(() -> partitionOrder.neverTurn(partition.topic()));
+                addKeyed(partition, batch);
             }
             if (!keyless.isEmpty()) {
                 long sum = keyless.stream()
@@ -145,6 +154,26 @@ public final class MovedRetries {
                 deal.add(partition, allowed, keyless.size(), sum);
             }
             return allowed.thenCompose(topic -> admitted.thenApply(_ -> topic));
+        }
+
+        private void addKeyed(TopicPartition partition, IncomingBatch batch) {
+            long sum = batch.contents().stream()
+                    .filter(content -> content.key() != null)
+                    .mapToLong(content -> hashOf(batch.producerId(), partition.topic(), content))
+                    .sum();
+            long layout = hashOf(out -> out.i64(sum).u32(partition.partition()));
+            keyed = keyed == null
+                    ? new MovedKeys.Placing(sum, layout, arrivedAtMillis)
+                    : new MovedKeys.Placing(keyed.records() + sum, keyed.layout() + layout, arrivedAtMillis);
+        }
+
+        /** P8: a pause or a slow answer does not count against it, or apps with no fault would be held up. */
+        private boolean leavesNoRetry() {
+            boolean isUnsent = topics.stream().allMatch(CompletableFuture::isCompletedExceptionally);
+            if (isUnsent) {
+                return !sharesPlacing;
+            }
+            return isSettled && !isOvertaken && !(hasFailed && sharesPlacing);
         }
 
         void onAnswered(boolean asksForARetry) {
@@ -181,6 +210,7 @@ public final class MovedRetries {
 
     private final Store store;
     private final LateRequests.Connection lateRequests;
+    private final MovedKeys movedKeys;
     private final Executor thread;
     private final long maxRefusedMillis;
     private final LongSupplier clockMillis;
@@ -206,9 +236,16 @@ public final class MovedRetries {
     private long repeated;
 
     /** @param idle a batch that is sent again is recognised for this long */
-    MovedRetries(Store store, LateRequests lateRequests, Executor thread, Duration idle, LongSupplier clockMillis) {
+    MovedRetries(
+            Store store,
+            LateRequests lateRequests,
+            MovedKeys movedKeys,
+            Executor thread,
+            Duration idle,
+            LongSupplier clockMillis) {
         this.store = store;
         this.lateRequests = lateRequests.connect();
+        this.movedKeys = movedKeys;
         this.thread = thread;
         this.maxRefusedMillis = idle.toMillis() * 2 / 3;
         this.clockMillis = clockMillis;
@@ -251,6 +288,12 @@ public final class MovedRetries {
     }
 
     private CompletableFuture<Void> admit(Request request) {
+        if (last != null && last.keyed != null && last.leavesNoRetry()) {
+            movedKeys.onAnswered(last.keyed);
+        }
+        if (request.keyed != null && !keepsItsNumbers && movedKeys.refuses(request.keyed)) {
+            return CompletableFuture.failedFuture(mayBeElsewhere());
+        }
         boolean mayBeLate = canMove(request)
                 && lateRequests.mayBeLate(
                         request.producerId, request.stampMillis, request.arrivedAtMillis, partitionOrder.listings());
@@ -272,7 +315,7 @@ public final class MovedRetries {
             removeMarksNumberedOnFrom(request);
         }
         if (!canMove(request)) {
-            last = request;
+            take(request);
             return DONE;
         }
         long nowMillis = clockMillis.getAsLong();
@@ -291,10 +334,7 @@ public final class MovedRetries {
                 partitionOrder.aim(request.deal, mark.layout);
             }
             long sinceMillis = mark.refusedSinceMillis > 0 ? mark.refusedSinceMillis : nowMillis;
-            return failing(
-                    store.setMark(request.key, new Mark(mark.layout, sinceMillis).encode()),
-                    new NotEnoughReplicasException(
-                            "These records may have been logged in other partitions. Send them there again."));
+            return failing(store.setMark(request.key, new Mark(mark.layout, sinceMillis).encode()), mayBeElsewhere());
         }
         request.sharesMark = mark != null;
         return setMark(request, new Mark(request.deal.layout(), 0));
@@ -308,8 +348,18 @@ public final class MovedRetries {
         forgetBatchesOf(request.key);
         request.firstSequences.forEach(
                 (partition, sequence) -> marked.put(partition, new MarkedBatch(request.key, sequence)));
-        last = request;
+        take(request);
         return stored;
+    }
+
+    private void take(Request request) {
+        last = request;
+        request.sharesPlacing = request.keyed != null && !keepsItsNumbers && movedKeys.onSent(request.keyed);
+    }
+
+    private static ApiException mayBeElsewhere() {
+        return new NotEnoughReplicasException(
+                "These records may have been logged in other partitions. Send them there again.");
     }
 
     private static CompletableFuture<Void> failing(CompletableFuture<Void> stored, ApiException error) {
@@ -387,6 +437,9 @@ public final class MovedRetries {
     private static long hashOf(long producerId, String topic, Content content) {
         return hashOf(out -> {
             write(content.value(), out.i64(producerId).string(topic));
+            if (content.key() != null) {
+                write(content.key(), out);
+            }
             content.headers().forEach(header -> {
                 write(header.name().getBytes(StandardCharsets.UTF_8), out);
                 write(header.value(), out);

@@ -64,6 +64,7 @@ public final class ProduceHandler {
     private final Executor thread;
     private final Duration producerIdle;
     private final LateRequests lateRequests = new LateRequests();
+    private final MovedKeys movedKeys;
     private @Nullable Publisher plain;
 
     /** @param thread the claim's */
@@ -73,11 +74,12 @@ public final class ProduceHandler {
         this.claim = claim;
         this.thread = thread;
         this.producerIdle = producerIdle;
+        this.movedKeys = new MovedKeys(producerIdle);
     }
 
     /** Each connection has its own. */
     public MovedRetries newMovedRetries() {
-        return new MovedRetries(idempotent, lateRequests, thread, producerIdle, System::currentTimeMillis);
+        return new MovedRetries(idempotent, lateRequests, movedKeys, thread, producerIdle, System::currentTimeMillis);
     }
 
     public static ApiException noTransactions() {

@@ -65,6 +65,8 @@ class MovedRetriesTest implements MovedRetries.Store {
     private final Map<String, String> log = new HashMap<>();
     private final int[] sequences = new int[PARTITIONS];
     private final LateRequests lateRequests = new LateRequests();
+    private final MovedKeys movedKeys = new MovedKeys(IDLE);
+    private byte @Nullable [] keyOfRecords;
     private long nowMillis = 1;
     private long delayMillis;
     private boolean isClaimValid = true;
@@ -76,6 +78,10 @@ class MovedRetriesTest implements MovedRetries.Store {
     @ParameterizedTest
     @EnumSource
     void aRequestWhoseAnswerIsLostIsLoggedOnce(Loss loss) {
+        assertThatRequestsAreLoggedOnceDespite(loss);
+    }
+
+    private void assertThatRequestsAreLoggedOnceDespite(Loss loss) {
         var sent = new ArrayList<String>();
         for (int count = 1; count <= 2 * PARTITIONS; count++) {
             List<String> values = IntStream.range(sent.size(), sent.size() + count)
@@ -414,6 +420,10 @@ class MovedRetriesTest implements MovedRetries.Store {
     /** The second differs in the app's own timestamp, so it is in conflict with the first. */
     @Test
     void norDoesTheFailureOfAnotherSendWithTheSameRecords() {
+        assertThatAnotherSendsFailureLetsNoRetryMove();
+    }
+
+    private void assertThatAnotherSendsFailureLetsNoRetryMove() {
         attempt(Map.of(0, List.of("a")));
         connection = connect();
         attempt(Map.of(0, List.of("a"))).request.onFailed();
@@ -518,6 +528,73 @@ class MovedRetriesTest implements MovedRetries.Store {
         assertThat(refusals).isZero();
     }
 
+    /** The app's own partitioner deals them out like any other. */
+    @ParameterizedTest
+    @EnumSource(names = {"CONNECTION_BREAKS", "ANSWER_IS_A_TIMEOUT", "RETRY_OVERTAKES_THE_ANSWER"})
+    void recordsWithAKeyWhoseAnswerIsLostAreLoggedOnce(Loss loss) {
+        keyOfRecords = new byte[1];
+
+        assertThatRequestsAreLoggedOnceDespite(loss);
+    }
+
+    /** The gateway sees what it sees of an app that names its partitions, and sends the record to another after a pause. */
+    @KnownBug("NEW-KAFKA-91")
+    @Test
+    void alsoIfTheirAnswerIsHeldUpOnItsWay() {
+        keyOfRecords = new byte[1];
+
+        assertThatRequestsAreLoggedOnceDespite(Loss.ANSWER_IS_HELD_UP_ON_ITS_WAY);
+    }
+
+    @Test
+    void alsoIfAnEqualRecordWithThatKeyFailsInTheirPlace() {
+        keyOfRecords = new byte[1];
+
+        assertThatAnotherSendsFailureLetsNoRetryMove();
+    }
+
+    @Test
+    void withNoFaultARecordWithAKeyMayBeSentAgainToAnyPartitionAtAnyTime() {
+        keyOfRecords = new byte[1];
+
+        pingSlowly();
+
+        assertThat(log).hasSize(20);
+        assertThat(refusals).isZero();
+        assertThat(marks).isEmpty();
+    }
+
+    @Test
+    void onANewConnectionItIsTakenInThePartitionsThatTheAppNamesAtTheFourthTry() {
+        keyOfRecords = new byte[1];
+        acknowledge(Map.of(0, List.of("a")));
+        connection = connect();
+
+        for (int tries = 0; tries < 3; tries++) {
+            attempt(Map.of(1, List.of("a")));
+            attempt(Map.of(2, List.of("a")));
+        }
+        acknowledge(Map.of(1, List.of("a")));
+        acknowledge(Map.of(2, List.of("a")));
+
+        assertThat(log).containsOnlyKeys("0/0", "1/0", "2/0");
+    }
+
+    @Test
+    void aRecordWithAKeyThatWasNotSentMayGoAnywhere() {
+        keyOfRecords = new byte[1];
+        MovedRetries.Request refused = connection.begin(TIMEOUT_MILLIS);
+        var content = new Content(keyOfRecords, "a".getBytes(StandardCharsets.UTF_8), List.of(), nowMillis);
+        var _ = refused.add(
+                new TopicPartition(TOPIC.name(), 0),
+                new IncomingBatch(1, (short) 0, 0, List.of(content), 1),
+                CompletableFuture.failedFuture(new IllegalStateException("There is no room for it.")));
+        connection.end(refused);
+        refused.onAnswered(true);
+
+        assertThat(attempt(Map.of(1, List.of("a"))).verdict).isEqualTo(Verdict.SENT);
+    }
+
     private void acknowledge(Map<Integer, List<String>> layout) {
         attempt(layout).request.onAnswered(false);
         layout.forEach((partition, own) -> sequences[partition] += own.size());
@@ -540,7 +617,7 @@ class MovedRetriesTest implements MovedRetries.Store {
     }
 
     private MovedRetries connect() {
-        return new MovedRetries(this, lateRequests, Runnable::run, IDLE, () -> nowMillis);
+        return new MovedRetries(this, lateRequests, movedKeys, Runnable::run, IDLE, () -> nowMillis);
     }
 
     private Map<Integer, List<String>> deal(List<String> values) {
@@ -583,7 +660,7 @@ class MovedRetriesTest implements MovedRetries.Store {
         layout.forEach((partition, values) -> {
             List<Content> contents = values.stream()
                     .map(value -> new Content(
-                            null, value.getBytes(StandardCharsets.UTF_8), List.of(), nowMillis - delayMillis))
+                            keyOfRecords, value.getBytes(StandardCharsets.UTF_8), List.of(), nowMillis - delayMillis))
                     .toList();
             parts.add(request.add(
                             new TopicPartition(TOPIC.name(), partition),

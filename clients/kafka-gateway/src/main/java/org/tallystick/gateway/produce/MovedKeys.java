@@ -1,0 +1,64 @@
+package org.tallystick.gateway.produce;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import org.tallystick.gateway.claim.Marks;
+
+/**
+ * P4: where those requests with keys went whose answers may have been lost. kafkajs asks the partitioner again at each try, and one of
+ * the app's own need not go by the key.
+ *
+ * <p>An app has one, which only the claim's thread uses. Unlike the {@link Marks} it is not stored, as every request with a key would
+ * then take two round trips.
+ */
+final class MovedKeys {
+    /** P8: a partition that the app has named never changes, so its send must be taken within kafkajs's five retries. */
+    private static final int MAX_REFUSALS = 3;
+
+    /**
+     * @param records a hash of the producer and its records with keys, whatever their partitions and timestamps
+     * @param layout a hash of which of them go to which partition
+     */
+    record Placing(long records, long layout, long atMillis) {}
+
+    private record Move(Placing from, long toLayout) {}
+
+    private final SequencedMap<Long, Placing> unanswered = new LinkedHashMap<>();
+    private final SequencedMap<Move, Integer> refusals = new LinkedHashMap<>();
+    private final long idleMillis;
+
+    /** @param idle a batch that is sent again is recognised for this long */
+    MovedKeys(Duration idle) {
+        this.idleMillis = idle.toMillis();
+    }
+
+    /** Whether the same records may be logged in other partitions, unless they have come to these too often to be a retry. */
+    boolean refuses(Placing next) {
+        while (!unanswered.isEmpty() && next.atMillis - unanswered.firstEntry().getValue().atMillis > idleMillis) {
+            unanswered.pollFirstEntry();
+        }
+        Placing earlier = unanswered.get(next.records);
+        if (earlier == null || earlier.layout == next.layout) {
+            return false;
+        }
+        int times = refusals.merge(new Move(earlier, next.layout), 1, Integer::sum);
+        if (refusals.size() > Marks.MAX_MARKS) {
+            refusals.pollFirstEntry();
+        }
+        return times <= MAX_REFUSALS;
+    }
+
+    /** Returns whether the same records were there already. */
+    boolean onSent(Placing placing) {
+        Placing earlier = unanswered.putLast(placing.records, placing);
+        if (unanswered.size() > Marks.MAX_MARKS) {
+            unanswered.pollFirstEntry();
+        }
+        return earlier != null;
+    }
+
+    void onAnswered(Placing placing) {
+        unanswered.remove(placing.records, placing);
+    }
+}
