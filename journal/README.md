@@ -423,7 +423,7 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-kafka-71](bug-new-kafka-71.md) | NEW-KAFKA-71: a kafkajs heartbeat whose answer was held up was logged twice |
 | [bug-new-kafka-72](bug-new-kafka-72.md) | NEW-KAFKA-72: a kafkajs send fails if an equal record had a timestamp 27 s older |
 | [bug-new-kafka-73](bug-new-kafka-73.md) | NEW-KAFKA-73: a heartbeat turns the list of partitions, and an app's own partitioner then misplaces a key |
-| [bug-new-kafka-74](bug-new-kafka-74.md) | NEW-KAFKA-74: a gateway that is cut off gives a running consumer an old end |
+| [bug-new-kafka-74](bug-new-kafka-74.md) | NEW-KAFKA-74: a gateway that was cut off gave a running consumer an old end |
 | [bug-new-kafka-90](bug-new-kafka-90.md) | NEW-KAFKA-90: an equal record that failed let a kafkajs retry into another partition |
 | [bug-new-kafka-91](bug-new-kafka-91.md) | NEW-KAFKA-91: a kafkajs record with a key was doubled if the app's partitioner did not go by the key |
 | [bug-new-kafka-92](bug-new-kafka-92.md) | NEW-KAFKA-92: a kafkajs try that arrived after its retry was logged too |

@@ -7,7 +7,7 @@ Nothing was lost, but an app that reads up to the end would have stopped early.
 
 **Fix.** If reading has been paused over a second after the end was asked for, the gateway asks again. Until the answer, a fetch that would reach the old end gives the high watermark −1, as in [NEW-KAFKA-42](bug-new-kafka-42.md).
 
-**What is left.** A gateway that is cut off from the members goes on giving a running consumer the last end that it knew: [NEW-KAFKA-74](bug-new-kafka-74.md).
+**What was left.** A gateway that was cut off from the members went on giving a running consumer the last end that it knew: [NEW-KAFKA-74](bug-new-kafka-74.md).
 
 **Test.** `FreshOffsetsTest#norDoesItGiveAnOldEndWhileTheConsumerIsBehindInAnotherPartition`, which fails without the fix.
 

@@ -1,12 +1,17 @@
-# NEW-KAFKA-74: a gateway that is cut off gives a running consumer an old end
+# NEW-KAFKA-74: a gateway that was cut off gave a running consumer an old end
 
-This bug is open. It is what is left of [NEW-KAFKA-62](bug-new-kafka-62.md), and the author of that fix found it by reading.
+It was what was left of [NEW-KAFKA-62](bug-new-kafka-62.md), and the author of that fix found it by reading.
 
-**How it shows.** A gateway hears from no member, and others go on publishing. Its running consumers' fetches still give the last high watermark that it knew. An app that reads up to that end stops early. Nothing is lost, and `endOffsets` is not affected, as it needs a quorum.
+**How it showed.** A gateway heard from no member, and others went on publishing. Its running consumers' fetches still gave the last high watermark that it knew, so an app that reads up to that end stopped early. Nothing was lost, and `endOffsets` was not affected, as it needs a quorum.
 
-**Cause.** Once a quorum has shown the end, the gateway takes what its subscriber has read for all that has come since. It does not tell a silent line from an idle partition.
+**Cause.** Once a quorum had shown the end, the gateway took what its subscriber had read for all that had come since. It did not tell a silent line from an idle partition.
 
-**What was weighed.** Nothing was built. To let every end lapse after a second, as those of a paused connection do, costs each connection up to 200 queries of a quorum a second. With no fault, a consumer of 6,000 partitions would then be told "unknown" for 29 s in 30.
-A better fix would ask only whether the subscriber still hears from the members.
+**Fix.** While an app has consumers, the gateway asks each group that they read for one partition's end every second. If no quorum has answered for 3 s, `QuorumContact` has lapsed, and that counts like a pause in reading:
+a fetch that would reach the old end gives the high watermark −1. After the lapse each end is asked for again, since the subscriber may not have caught up yet.
 
-**Test.** `FreshOffsetsTest#norWhileItIsCutOffFromTheMembers`, which is marked as expected to fail.
+To ask only whether the subscriber hears from a member would miss a gateway that is cut off together with some members. To let every end lapse after a second would take a query for each partition.
+
+**Tests.** `FreshOffsetsTest#norWhileItIsCutOffFromTheMembers` and `#aRunningConsumerIsToldNoEndWithoutAQuorumAndIsToldItAgainAfterwards`, on real processes, which fail without the fix. `QuorumContactTest` has the timing.
+
+**Cost.** One or two queries of a quorum a second, for each app and group with a consumer. An end can still be 3 s old when a line is cut. In an outage a running consumer that is to stop at the end waits, as a new one does.
+After a lapse a connection asks for at most 200 ends a second on average, so with 6,000 partitions it may wait 30 s for one.

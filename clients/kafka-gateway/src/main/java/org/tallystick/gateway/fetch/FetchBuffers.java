@@ -1,11 +1,14 @@
 package org.tallystick.gateway.fetch;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -24,6 +27,7 @@ import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.MemoryShare;
+import org.tallystick.gateway.wire.QuorumContact;
 import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.log.Limits;
 
@@ -59,6 +63,8 @@ final class FetchBuffers implements MessageHandler {
 
     private final AtomicBoolean isDrainDue = new AtomicBoolean();
     private @Nullable Subscriber subscriber;
+    private @Nullable Future<?> contactTimer;
+    private int contactRounds;
     private long bytes;
     private long chargedBytes;
     private boolean isPaused;
@@ -94,12 +100,13 @@ final class FetchBuffers implements MessageHandler {
         boolean isStale = buffer.span.possiblyStale();
         boolean isDue =
                 buffer.isSpanOutdated() && System.nanoTime() - buffer.spanAtNanos > buffers.size() * NANOS_PER_RENEWAL;
-        if (!isStale && !isDue) {
+        // While no quorum answers, the contact's one question stands for those of all partitions.
+        if (!isStale && (!isDue || (buffer.contact != null && buffer.contact.hasLapsed()))) {
             return;
         }
         buffer.isAskingForSpan = true;
         long sinceNanos = System.nanoTime() + (isStale ? TimeUnit.MILLISECONDS.toNanos(SECOND_LOOK_MILLIS) : 0);
-        var _ = (isStale ? spanAfterAPause(partition) : app.client().span(partition))
+        var _ = (isStale ? spanAfterAPause(partition, buffer) : span(partition, buffer))
                 .whenCompleteAsync(
                         (span, error) -> {
                             buffer.isAskingForSpan = false;
@@ -111,24 +118,54 @@ final class FetchBuffers implements MessageHandler {
                         thread);
     }
 
-    private CompletableFuture<LogSpan> spanAfterAPause(TopicPartition partition) {
+    /** A timer does this, because a fetch may wait for longer than a contact lasts. Partitions take turns, as one may be refused. */
+    private void keepUpContacts() {
+        var partitions = new HashMap<QuorumContact, List<Map.Entry<TopicPartition, PartitionBuffer>>>();
+        for (var entry : buffers.entrySet()) {
+            PartitionBuffer buffer = entry.getValue();
+            if (buffer.contact != null && buffer.error == null) {
+                partitions
+                        .computeIfAbsent(buffer.contact, _ -> new ArrayList<>())
+                        .add(entry);
+            }
+        }
+        contactRounds++;
+        partitions.forEach((contact, its) -> {
+            var next = its.get(Math.floorMod(contactRounds, its.size()));
+            contact.keepUp(() -> span(next.getKey(), next.getValue()));
+        });
+    }
+
+    private CompletableFuture<LogSpan> span(TopicPartition partition, PartitionBuffer buffer) {
+        QuorumContact contact = Objects.requireNonNull(buffer.contact);
+        return app.client().span(partition).thenApply(span -> {
+            if (!span.possiblyStale()) {
+                contact.onQuorumHeard();
+            }
+            return span;
+        });
+    }
+
+    private CompletableFuture<LogSpan> spanAfterAPause(TopicPartition partition, PartitionBuffer buffer) {
         return CompletableFuture.supplyAsync(
                         () -> partition, CompletableFuture.delayedExecutor(SECOND_LOOK_MILLIS, TimeUnit.MILLISECONDS))
-                .thenCompose(app.client()::span);
+                .thenCompose(_ -> span(partition, buffer));
     }
 
     private void start(TopicPartition partition, PartitionBuffer buffer) {
         long offset = buffer.nextOffset();
         app.partition(partition.topic(), partition.partition(), Right.READ)
+                .thenCompose(_ -> app.topic(partition.topic()))
                 .thenComposeAsync(
-                        _ -> {
+                        topic -> {
+                            buffer.contact = app.contactWith(topic.groupOf(partition.partition()));
                             if (offset >>> 61 != 0) {
                                 throw new OffsetOutOfRangeException(offset + " is not an offset.");
                             }
                             if (buffer.equals(buffers.get(partition))) {
                                 subscriber().seek(partition, Start.offset(offset));
                             }
-                            return spanReaching(partition, offset);
+                            return spanReaching(partition, buffer, offset);
                         },
                         thread)
                 .whenCompleteAsync(
@@ -143,14 +180,14 @@ final class FetchBuffers implements MessageHandler {
                         thread);
     }
 
-    private CompletableFuture<LogSpan> spanReaching(TopicPartition partition, long offset) {
-        return app.client().span(partition).thenCompose(span -> {
+    private CompletableFuture<LogSpan> spanReaching(TopicPartition partition, PartitionBuffer buffer, long offset) {
+        return span(partition, buffer).thenCompose(span -> {
             if (offset < span.start().nextOffset()) {
                 throw new OffsetOutOfRangeException("Offset " + offset + " of " + partition + " has expired.");
             }
             return offset <= span.end().nextOffset()
                     ? CompletableFuture.completedFuture(span)
-                    : spanAfterAPause(partition).thenApply(again -> requireReached(again, offset));
+                    : spanAfterAPause(partition, buffer).thenApply(again -> requireReached(again, offset));
         });
     }
 
@@ -170,6 +207,7 @@ final class FetchBuffers implements MessageHandler {
                 throw new ReplicaNotAvailableException(memory.describeLack());
             }
             subscriber = app.client().newSubscriber(this);
+            contactTimer = thread.scheduleWithFixedDelay(this::keepUpContacts, 1, 1, TimeUnit.SECONDS);
         }
         return subscriber;
     }
@@ -227,6 +265,7 @@ final class FetchBuffers implements MessageHandler {
     private void closeSubscriber() {
         if (subscriber != null) {
             subscriber.close();
+            Objects.requireNonNull(contactTimer).cancel(false);
         }
         subscriber = null;
         pauseEndedAtNanos = System.nanoTime();

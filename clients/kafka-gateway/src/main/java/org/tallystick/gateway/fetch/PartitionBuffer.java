@@ -10,6 +10,7 @@ import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.LogSpan;
 import org.tallystick.client.model.Message;
+import org.tallystick.gateway.wire.QuorumContact;
 
 /** The verified messages of one partition that lie ahead of a Kafka consumer. Its connection's thread owns it. */
 final class PartitionBuffer {
@@ -31,6 +32,10 @@ final class PartitionBuffer {
 
     /** When it was asked for. */
     long spanAtNanos = System.nanoTime();
+
+    /** With the partition's group. Null until that is known. */
+    @Nullable
+    QuorumContact contact;
 
     /** For the consumer, once it has taken the messages before it. */
     @Nullable
@@ -56,9 +61,10 @@ final class PartitionBuffer {
         return new LogSpan(span.start(), span.end(), true);
     }
 
-    /** What has been read shows how the log has grown since the span, but not while the subscriber is paused. */
+    /** What has been read shows how the log has grown since the span, but not while the subscriber is paused or may be cut off. */
     boolean isSpanOutdated() {
-        return lastPausedAtNanos.getAsLong() - spanAtNanos > SPAN_LASTS_NANOS;
+        return lastPausedAtNanos.getAsLong() - spanAtNanos > SPAN_LASTS_NANOS
+                || (contact != null && contact.lastLapsedAtNanos() - spanAtNanos > SPAN_LASTS_NANOS);
     }
 
     long nextOffset() {

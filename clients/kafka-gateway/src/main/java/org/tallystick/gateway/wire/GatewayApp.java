@@ -28,6 +28,8 @@ public final class GatewayApp {
     /** The client keeps a topic as it first found it, while members may change its access or delete it. */
     private final Map<String, Topic> latest = new ConcurrentHashMap<>();
 
+    private final Map<Integer, QuorumContact> contactsByGroup = new ConcurrentHashMap<>();
+
     private volatile long refreshedAtNanos = System.nanoTime();
     private CompletableFuture<?> refreshing = CompletableFuture.completedFuture(null);
 
@@ -50,6 +52,10 @@ public final class GatewayApp {
 
     public AppId id() {
         return id;
+    }
+
+    public QuorumContact contactWith(int group) {
+        return contactsByGroup.computeIfAbsent(group, _ -> new QuorumContact(System::nanoTime));
     }
 
     /** Completes if the governance log shows that the credential is revoked, which is for good. */

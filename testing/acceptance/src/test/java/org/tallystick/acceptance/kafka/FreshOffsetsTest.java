@@ -22,7 +22,6 @@ import org.tallystick.config.ClientProfile;
 import org.tallystick.config.RosterFile;
 import org.tallystick.faults.ActiveFault;
 import org.tallystick.faults.control.Fault;
-import org.tallystick.knownbugs.KnownBug;
 
 /** As with Kafka, the end of a partition lies beyond every offset that has been acknowledged. It is a race, so this tries often. */
 @SuppressWarnings("NullAway.Init")
@@ -125,7 +124,6 @@ class FreshOffsetsTest {
     }
 
     /** This allows an end to be five seconds old. */
-    @KnownBug("NEW-KAFKA-74")
     @Test
     void norWhileItIsCutOffFromTheMembers() throws Exception {
         String topic = gatewayRig.topic(2);
@@ -151,6 +149,23 @@ class FreshOffsetsTest {
                 assertThat(endOfSecondPartition(client, topic)).as("the end").isNotZero();
             }
         }
+    }
+
+    @Test
+    void aRunningConsumerIsToldNoEndWithoutAQuorumAndIsToldItAgainAfterwards() throws IOException {
+        String topic = gatewayRig.topic(2);
+        try (var client = new RawKafkaClient(gatewayRig.port)) {
+            GatewayRig.until("a fetch gave the end", () -> endOfSecondPartition(client, topic) == 0);
+            ActiveFault outage = gatewayRig.exchange.begin(Fault.PAUSE, 4, 5, 6);
+            try {
+                GatewayRig.until("a fetch gave no end", () -> endOfSecondPartition(client, topic) == -1);
+            } finally {
+                outage.end();
+            }
+
+            GatewayRig.until("a fetch gave the end again", () -> endOfSecondPartition(client, topic) == 0);
+        }
+        gatewayRig.exchange.awaitCurrent();
     }
 
     private static long endOfSecondPartition(RawKafkaClient client, String topic) {
