@@ -22,4 +22,4 @@ To doubt only after a recovery that lost something needs proof that it lost noth
 **Tests.** `LostRunsTest#aJavaProducerGoesOnIfItsGatewayIsReplacedAcrossARecovery`, which fails without the fix, and `DoubtedBatchesTest`.
 Six real Java and librdkafka producers were also run through a recovery that lost 30 unacknowledged records, with a new gateway and 5% of its answers lost. None of the 30 was logged again, and all six went on.
 
-**Cost.** In each partition the first batches of five epochs still fail, with those that were in flight behind them, and one more if it came before the gateway had its claim. What piles up in an outage makes large batches, so in that run each producer had between 15 and 973 records fail. The count is not stored, so a restart within the 15 minutes begins it again.
+**Cost.** In each partition the first batches of five epochs still fail, with those that were in flight behind them, and one more if it came before the gateway had its claim. What piles up in an outage makes large batches, so in that run each producer had between 15 and 973 records fail. A restart in the middle of the count begins it again. That it is over [is now stored](bug-new-kafka-70.md).

@@ -1,18 +1,31 @@
 # NEW-KAFKA-70: after a recovery, some records of running Java producers fail
 
-This bug is open. The check of the promises found it on real processes (`recovery`, seed 99848). The fixes of [NEW-KAFKA-24](bug-new-kafka-24.md) and [NEW-KAFKA-44](bug-new-kafka-44.md) cause it, and it is what [NEW-KAFKA-46](bug-new-kafka-46.md) left.
+This bug is open, and was narrowed. The check of the promises found it on real processes (`recovery`, seed 99848). The fixes of [NEW-KAFKA-24](bug-new-kafka-24.md) and [NEW-KAFKA-44](bug-new-kafka-44.md) cause it, and it is what [NEW-KAFKA-46](bug-new-kafka-46.md) left.
 They stay, because they replaced doubles. Here nothing is lost or doubled, and the producers go on. But the promise is that they notice nothing.
 
-**How it shows.** After an outage of 37 s and a recovery that lost nothing, a gateway that had run throughout failed 418 records of two Java producers with `UNKNOWN_SERVER_ERROR`. One had been busy in every partition, and was willing to wait for ten minutes.
+**How it showed.** After an outage of 37 s and a recovery that lost nothing, a gateway that had run throughout failed 418 records of two Java producers with `UNKNOWN_SERVER_ERROR`. One had been busy in every partition, and was willing to wait for ten minutes.
 Each of five later restarts of the gateway failed another 100 to 270. librdkafka's producers are treated in the same way, and kafkajs's [fare worse](bug-new-kafka-50.md).
 
-**Cause.** No gateway can tell that a recovery has lost nothing. So for 15 minutes it fails each batch that could be logged under a lost run, which are those of five or six epochs in each partition. The count is not stored, so a restart begins it again.
-A gateway that has lived through the recovery does so only where a producer needs a new run. Why the busy producer needed one was not established. Most likely its shared ID had passed to the other.
+**Cause.** No gateway can tell that a recovery has lost nothing. So for 15 minutes it fails each batch that could be logged under a lost run, which are those of five or six epochs in each partition.
+A gateway that has lived through the recovery does so only where a producer needs a new run. Two things made that far more than it had to be.
 
-**What was weighed.** Nothing was built.
+- The Java client has one epoch for all its partitions. One failure anywhere raises it, so the producer needs a new run in every partition, and what it had shown there under the old epoch no longer counted. That is how a busy producer failed everywhere.
+- Nothing stored that a producer was past the doubt, so each restart began the count again.
 
-- To spare a producer whose run had ended would bring the double back, since a lost successor would have begun a new run for it too.
-- To search the partition for the batch needs the right to read, and misses a slice that a liar still holds.
-- To store the count would spare only the later restarts, and changes the claim's format.
+The seed was run again with a trace, on starved cores. There the patient producer had no run yet when the outage began. In the second recovery it had open ones, and none of its records failed. What set off the first failure of the original run is not known.
 
-**Test.** `LostRunsTest#andNoneOfItsRecordsFails`, which is marked as expected to fail. Its gateway is restarted across the recovery. No test shows the busy producer's case.
+**What was fixed.** A producer that gives its name is past the doubt in a partition, for all later epochs, once the gateway has logged 15 new batches of one epoch there. It has at most five unsettled, so by then it has settled all that a lost gateway can have seen.
+And each new run says which doubt its producer was past, so the next gateway takes that over. A further recovery is another doubt.
+
+**What is left.** A producer still has five or six batches fail in a partition if it needs a new run there before that, as it does if it has given up on a record during the outage. So does every producer if the gateway was replaced across the recovery, but now only once.
+
+**What else was weighed.**
+
+- To go on under an open run that a new gateway has inherited would bring the double back. Lost writes may have passed that run's ID on, and begun another run for the batch. If a liar holds that slice, the gateway and the honest members see just what they see when nothing was lost. So a search of the partition does not help either.
+- IDs that are never passed on would close that gap for a few producers in each partition. But every start of a gateway would then take more of its app's budget, with no recovery at all.
+- To take an ID that is not fenced as proof that no lost gateway went on, or to let a new epoch contest its numbers, misses slices of that gateway which a liar holds. Their session is the later one, so nothing fences them.
+
+**Tests.** In `LostRunsTest`, `aFailureInOnePartitionDoesNotSpreadToOneInWhichTheProducerHasBeenBusySince` and `norDoesItFailAgainWhenThatGatewayIsRestartedInTurn` fail without the fix, and `butAFurtherRecoveryPutsItInDoubtAgain` guards against the double.
+`andNoneOfItsRecordsFails` is still marked as expected to fail.
+
+**Cost.** Each run takes 8 more bytes in the claim. That changes its format, as [NEW-KAFKA-44](bug-new-kafka-44.md) did, so a gateway cannot take over from one that was built before this change.

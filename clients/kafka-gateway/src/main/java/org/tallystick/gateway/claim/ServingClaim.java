@@ -453,7 +453,14 @@ public final class ServingClaim {
         long takeoverMillis = doubtedSince(Note.LOST_TAKEOVER, producerId, recognisedFor);
         return holderMillis == 0 && takeoverMillis == 0
                 ? null
-                : new RecoveryDoubt(Math.max(holderMillis, takeoverMillis), holderMillis > 0, takeoverMillis > 0);
+                : new RecoveryDoubt(
+                        Math.max(holderMillis, takeoverMillis), holderMillis > 0, takeoverMillis > 0, idOfTheDoubt());
+    }
+
+    /** The later of the two times would not do, as they may come from different clocks. */
+    private long idOfTheDoubt() {
+        return 31 * LostRuns.decode(handover.note(Note.RECOVERY)).doubtedSinceMillis()
+                + LostRuns.decode(handover.note(Note.LOST_TAKEOVER)).doubtedSinceMillis();
     }
 
     /** The same for its {@link Marks}, once those are inherited. Another group may hold them, which has its own recoveries. */

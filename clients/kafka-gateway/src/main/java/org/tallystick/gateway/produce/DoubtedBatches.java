@@ -2,6 +2,7 @@ package org.tallystick.gateway.produce;
 
 import org.apache.kafka.common.errors.UnknownServerException;
 import org.tallystick.gateway.claim.RecoveryDoubt;
+import org.tallystick.gateway.wire.ClientSoftware;
 
 /**
  * P4, P8: fails one producer's batches in one partition for as long as they may be logged under a run that a recovery has lost.
@@ -10,10 +11,19 @@ import org.tallystick.gateway.claim.RecoveryDoubt;
  * each failure it raises its epoch, and gives the number 0 to the oldest that is left. So the fifth further batch that begins an epoch is
  * new, and so is all that follows it. That holds whichever answers are lost, since a batch that comes again counts once.
  *
+ * <p>A producer that goes on under an open run gets past the doubt with no failure, by the same bound. Either way its next run records
+ * that, so the next gateway does not begin again.
+ *
  * <p>A client that never raises its epoch has no such bound, and its batches fail until the doubt has passed. The error is final, or one
  * that tries for ever would have its batch logged then. The producer's thread does all.
  */
 final class DoubtedBatches {
+    /**
+     * Five may be old requests that a frozen gateway finds in its socket. The lost gateway may have seen the next five too, and the five
+     * after those show that the producer has settled them.
+     */
+    private static final int LOGGED_IN_A_ROW = 3 * RecentBatches.IN_FLIGHT;
+
     final RecoveryDoubt doubt;
 
     private final RecentBatches counted = new RecentBatches();
@@ -22,11 +32,26 @@ final class DoubtedBatches {
     /** A gateway that has been frozen first reads requests from before another took over. */
     private boolean mayBeStale;
 
+    private short loggedEpoch = -1;
+    private int logged;
+
     private boolean isOver;
 
     DoubtedBatches(RecoveryDoubt doubt) {
         this.doubt = doubt;
         this.mayBeStale = doubt.mayHaveLostTakeover();
+    }
+
+    /** Whether all that the producer sends from now on is new to a lost gateway, in this epoch and in later ones. */
+    boolean isOver() {
+        return isOver;
+    }
+
+    /** Call it once for each batch that this process has first sent since the recovery, and has logged itself. */
+    void onLoggedAsNew(IncomingBatch batch) {
+        logged = batch.epoch() == loggedEpoch ? logged + 1 : 1;
+        loggedEpoch = batch.epoch();
+        isOver |= logged >= LOGGED_IN_A_ROW && batch.sender() != ClientSoftware.UNNAMED;
     }
 
     /** It must not be of an earlier epoch than the batch before. */

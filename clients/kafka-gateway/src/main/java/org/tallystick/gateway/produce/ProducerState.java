@@ -82,6 +82,9 @@ final class ProducerState {
 
     private @Nullable DoubtedBatches doubted;
 
+    /** See {@link SequenceRun#passedDoubt}. */
+    private long passedDoubt;
+
     /** Until this process has logged a slice of it. */
     private boolean isInherited;
 
@@ -153,6 +156,7 @@ final class ProducerState {
         nextPosition = -1;
         mustAskTheLog = true;
         isInherited = true;
+        passedDoubt = run.passedDoubt;
         largestBatchBytes = IncomingBatch.MAX_UNPACKED_BYTES;
         add(run);
     }
@@ -250,12 +254,17 @@ final class ProducerState {
 
     private @Nullable DoubtedBatches inDoubt() {
         RecoveryDoubt doubt = stored.doubtAbout(producerId);
-        if (doubt == null) {
+        if (doubt == null || doubt.id() == passedDoubt) {
             doubted = null;
-        } else if (doubted == null || doubted.doubt.sinceMillis() != doubt.sinceMillis()) {
+        } else if (doubted == null || doubted.doubt.id() != doubt.id()) {
             doubted = new DoubtedBatches(doubt);
         }
         return doubted;
+    }
+
+    private CompletableFuture<Void> storeNew(SequenceRun run) {
+        run.passedDoubt = doubted != null && doubted.isOver() ? doubted.doubt.id() : passedDoubt;
+        return stored.store(this, run, 0);
     }
 
     /**
@@ -432,7 +441,7 @@ final class ProducerState {
                             earlierEpoch = null;
                             return beginRun(position, batch, index);
                         }
-                        return stored.store(this, sequel.get(), 0).thenCompose(_ -> {
+                        return storeNew(sequel.get()).thenCompose(_ -> {
                             add(sequel.get());
                             return sendFrom(position, batch, index);
                         });
@@ -443,7 +452,7 @@ final class ProducerState {
             run.tries.isMarked = batch.sender() == ClientSoftware.UNNAMED && mayTrimSoon;
             int end = batch.contents().size();
             long hash = hashOf(run, position, batch, index, end);
-            CompletableFuture<Void> begun = stored.store(this, run, 0);
+            CompletableFuture<Void> begun = storeNew(run);
             CompletableFuture<Void> marked = markTry(run, position, end - index, hash);
             return (marked == null ? begun : CompletableFuture.allOf(begun, marked)).thenApply(_ -> {
                 // That write may be the first to show the recovery.
@@ -522,6 +531,9 @@ final class ProducerState {
                             run.onOwnSliceLogged();
                             isInherited = false;
                             loggedAsNewAtMillis = Math.max(loggedAsNewAtMillis, newAtMillis);
+                            if (doubted != null && from == 0 && newAtMillis > doubted.doubt.sinceMillis()) {
+                                doubted.onLoggedAsNew(batch);
+                            }
                         }
                         boolean isTrimmed = outcome.receipts().size() < outcome.logged();
                         // P1: no fence stops numbers that are used, even if a lost successor has used them.

@@ -20,6 +20,9 @@ final class SequenceRun {
     final long firstSequence;
     final Tries tries;
 
+    /** The ID of the last doubt after a recovery that its producer was past when it began, or 0. See {@link DoubtedBatches}. */
+    long passedDoubt;
+
     private long endPosition = OPEN;
     private long sentUpTo;
 

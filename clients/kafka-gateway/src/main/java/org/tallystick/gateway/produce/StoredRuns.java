@@ -129,7 +129,8 @@ final class StoredRuns {
                 .i64(run.firstSequence)
                 .i64(lateUpTo)
                 .bool(run.isContested())
-                .bool(run.tries.isMarked);
+                .bool(run.tries.isMarked)
+                .i64(run.passedDoubt);
     }
 
     /** Goes on from earlier gateways' entries. Returns their producers, and first the one that was mentioned the longest ago. */
@@ -150,6 +151,7 @@ final class StoredRuns {
                 long lateUpTo = in.i64();
                 run.setContested(in.bool());
                 run.tries.isMarked = in.bool();
+                run.passedDoubt = in.i64();
                 var place = new Place(run.id, key.partition);
                 if (isRestatement) {
                     run.endAt(in.i64());

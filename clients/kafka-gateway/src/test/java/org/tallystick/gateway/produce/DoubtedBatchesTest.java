@@ -8,12 +8,13 @@ import org.apache.kafka.common.errors.UnknownServerException;
 import org.junit.jupiter.api.Test;
 import org.tallystick.client.model.Content;
 import org.tallystick.gateway.claim.RecoveryDoubt;
+import org.tallystick.gateway.wire.ClientSoftware;
 
 /** Batches 1 to 5 were in flight at the recovery, and may be logged. */
 class DoubtedBatchesTest {
     private static final long SINCE_MILLIS = 1000;
 
-    private DoubtedBatches doubted = new DoubtedBatches(new RecoveryDoubt(SINCE_MILLIS, true, false));
+    private DoubtedBatches doubted = new DoubtedBatches(new RecoveryDoubt(SINCE_MILLIS, true, false, 1));
     private long nowMillis = SINCE_MILLIS;
     private int epoch;
 
@@ -77,8 +78,33 @@ class DoubtedBatchesTest {
 
     @Test
     void norDoesOneThatAFrozenGatewayFindsInItsSocket() {
-        doubted = new DoubtedBatches(new RecoveryDoubt(SINCE_MILLIS, false, true));
+        doubted = new DoubtedBatches(new RecoveryDoubt(SINCE_MILLIS, false, true, 1));
 
         assertThat(takenOf(0, 1, 2, 3, 4, 5, 6)).containsExactly(6);
+    }
+
+    @Test
+    void theDoubtAlsoEndsOnceFifteenNewBatchesOfOneEpochAreLogged() {
+        log(14, ClientSoftware.JAVA);
+        epoch++;
+        log(14, ClientSoftware.JAVA);
+        assertThat(doubted.isOver()).isFalse();
+
+        log(1, ClientSoftware.JAVA);
+
+        assertThat(takenOf(1)).containsExactly(1);
+    }
+
+    @Test
+    void butNotForAClientThatMayHaveAnyNumberUnsettled() {
+        log(100, ClientSoftware.UNNAMED);
+
+        assertThat(doubted.isOver()).isFalse();
+    }
+
+    private void log(int batches, ClientSoftware sender) {
+        for (int n = 0; n < batches; n++) {
+            doubted.onLoggedAsNew(new IncomingBatch(7, (short) epoch, n, List.of(), 1, sender, null));
+        }
     }
 }

@@ -87,6 +87,19 @@ class StoredRunsTest {
     }
 
     @Test
+    void aRunSaysWhichDoubtItsProducerWasPastAlsoOnceItIsRestated() {
+        var run = new SequenceRun(SHARED, 10, 0, true);
+        run.passedDoubt = 4711;
+        store(QUIET, run, 0);
+        assertThat(restart().getFirst().runs().getFirst().passedDoubt).isEqualTo(4711);
+        log.clear();
+
+        stored.restateAll();
+
+        assertThat(restart().getFirst().runs().getFirst().passedDoubt).isEqualTo(4711);
+    }
+
+    @Test
     void aFullTableOfQuietProducersIsKeptForAtMostTwoMoreEntriesARun() {
         int quiet = HandoverLog.MAX_ENTRIES / 2 - 1;
         storeQuietProducers(quiet);

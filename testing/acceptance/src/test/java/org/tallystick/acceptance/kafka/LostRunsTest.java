@@ -277,6 +277,93 @@ class LostRunsTest {
         }
     }
 
+    @Test
+    void norDoesItFailAgainWhenThatGatewayIsRestartedInTurn() throws Exception {
+        Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
+        try (var gatewayRig = new GatewayRig(folder);
+                var producer = gatewayRig.producer("bootstrap.servers=127.0.0.1:" + port)) {
+            Path app = gatewayRig.newProfile(OWNER, "app");
+            String topic;
+            try (var _ = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
+                topic = gatewayRig.topic(1);
+                producer.send(new ProducerRecord<>(topic, "before")).get();
+            }
+            backUp(gatewayRig);
+            restoreAndRecover(gatewayRig);
+            try (var _ = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
+                for (int n = 0; n < 5; n++) {
+                    var _ = producer.send(new ProducerRecord<>(topic, "in doubt " + n));
+                    producer.flush();
+                }
+                producer.send(new ProducerRecord<>(topic, "after")).get();
+            }
+
+            try (var _ = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
+                assertThat(producer.send(new ProducerRecord<>(topic, "after the restart")))
+                        .succeedsWithin(GatewayRig.PATIENCE);
+            }
+        }
+    }
+
+    /** The producer is past the first recovery's doubt, and its run says so. The second loses the run of its last batch. */
+    @Test
+    void butAFurtherRecoveryPutsItInDoubtAgain() throws Exception {
+        Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
+        try (var gatewayRig = new GatewayRig(folder)) {
+            Path app = gatewayRig.newProfile(OWNER, "app");
+            String topic;
+            try (var _ = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
+                topic = gatewayRig.topic(1);
+            }
+            backUp(gatewayRig);
+            restoreAndRecover(gatewayRig, 1);
+            try (var _ = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
+                for (int epoch = 0; epoch < 5; epoch++) {
+                    assertThat(beginEpoch(topic, epoch)).isEqualTo("UNKNOWN_SERVER_ERROR");
+                }
+                assertThat(beginEpoch(topic, 5)).isEqualTo("0");
+                backUp(gatewayRig);
+                assertThat(beginEpoch(topic, 6)).isEqualTo("1");
+            }
+            restoreAndRecover(gatewayRig, 2);
+
+            try (var _ = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
+                assertThat(beginEpoch(topic, 6)).isEqualTo("UNKNOWN_SERVER_ERROR");
+            }
+            assertThat(gatewayRig.log(topic)).map(Message::text).containsExactly("epoch 5", "epoch 6");
+        }
+    }
+
+    private String beginEpoch(String topic, int epoch) throws IOException {
+        return produce(port, topic, 0, RawKafkaClient.records(Compression.NONE, 1, epoch, 0, "epoch " + epoch));
+    }
+
+    /** The Java client has one epoch for all its partitions, so after a failure in one it needs a new run in each. */
+    @Test
+    void aFailureInOnePartitionDoesNotSpreadToOneInWhichTheProducerHasBeenBusySince() throws Exception {
+        Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
+        try (var gatewayRig = new GatewayRig(folder);
+                var _ = gatewayRig
+                        .startGateway(port, gatewayRig.newProfile(OWNER, "app"))
+                        .awaitOutput("ready:");
+                var producer = gatewayRig.producer("bootstrap.servers=127.0.0.1:" + port)) {
+            String topic = gatewayRig.topic(3);
+            producer.send(new ProducerRecord<>(topic, 0, null, "before")).get();
+            backUp(gatewayRig);
+            restoreAndRecover(gatewayRig);
+            assertThat(produce(port, topic, 2, keyed(RawKafkaClient.newProducerId(port), 0, "shows the recovery")))
+                    .isEqualTo("0");
+            for (int n = 0; n < 15; n++) {
+                producer.send(new ProducerRecord<>(topic, 0, null, "busy " + n)).get();
+            }
+            var _ = producer.send(new ProducerRecord<>(topic, 1, null, "in doubt"));
+            producer.flush();
+
+            assertThat(producer.send(new ProducerRecord<>(topic, 0, null, "after")))
+                    .succeedsWithin(GatewayRig.PATIENCE);
+        }
+    }
+
     /** Like kafkajs, it passes the numbers of a batch that has failed to its next one. */
     @KnownBug("NEW-KAFKA-50")
     @Test
@@ -403,17 +490,23 @@ class LostRunsTest {
     }
 
     private void restoreAndRecover(GatewayRig gatewayRig) throws IOException {
+        restoreAndRecover(gatewayRig, 1);
+    }
+
+    private void restoreAndRecover(GatewayRig gatewayRig, int number) throws IOException {
+        String plan = "plan-" + number;
         ExchangeFolder files = gatewayRig.exchange.folder();
         kill(gatewayRig);
         for (int member : ALL) {
-            Files.move(files.dataFolder(member, 1), folder.resolve("lost-" + member));
+            Files.move(files.dataFolder(member, 1), folder.resolve("lost-" + number + "-" + member));
             Files.move(folder.resolve("backup-" + member), files.dataFolder(member, 1));
         }
         List<IntFunction<String>> steps = List.of(
-                member -> "report " + files.configFile(member, 1) + " plan --number 1",
-                member -> "supply " + files.configFile(member, 1) + " plan",
-                member -> "sign plan --roster " + files.rosterFile() + " --authority " + files.authorityFile(member),
-                member -> "enact " + files.configFile(member, 1) + " plan");
+                member -> "report " + files.configFile(member, 1) + " " + plan + " --number " + number,
+                member -> "supply " + files.configFile(member, 1) + " " + plan,
+                member -> "sign " + plan + " --roster " + files.rosterFile() + " --authority "
+                        + files.authorityFile(member),
+                member -> "enact " + files.configFile(member, 1) + " " + plan);
         steps.forEach(step -> GatewayAfterALossTest.recover(gatewayRig, ALL, step));
         gatewayRig.exchange.local().startAll();
     }
