@@ -427,6 +427,7 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-kafka-90](bug-new-kafka-90.md) | NEW-KAFKA-90: an equal record that failed let a kafkajs retry into another partition |
 | [bug-new-kafka-91](bug-new-kafka-91.md) | NEW-KAFKA-91: a kafkajs record with a key was doubled if the app's partitioner did not go by the key |
 | [bug-new-kafka-92](bug-new-kafka-92.md) | NEW-KAFKA-92: a kafkajs try that arrived after its retry was logged too |
+| [bug-new-kafka-80](bug-new-kafka-80.md) | NEW-KAFKA-80: a confirmed commit was undone by an earlier one that arrived late |
 | [bug-new-library-1](bug-new-library-1.md) | NEW-LIBRARY-1: `Register.replace` could overwrite a value that `latest` had not shown |
 | [bug-new-library-2](bug-new-library-2.md) | NEW-LIBRARY-2: `proveExtension` called the start of a log expired |
 | [bug-new-library-3](bug-new-library-3.md) | NEW-LIBRARY-3: one member could make an export or an audit last for weeks |

@@ -6,6 +6,8 @@
 
 **Fix.** All of an app's requests about groups take their turns in the order in which they came. So no commit, read, join or leave overtakes another.
 
+**What was left.** A request that arrives late: [NEW-KAFKA-80](bug-new-kafka-80.md).
+
 **Test.** `CommitUnderWayTest#aCommitDoesNotUndoOneThatItsConsumerHasMadeOnItsNextConnection`, which fails without the fix.
 
 **Cost.** A commit that waits for a topic to be looked up holds up the app's other groups meanwhile, for at most 5 s.

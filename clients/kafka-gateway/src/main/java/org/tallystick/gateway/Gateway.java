@@ -18,6 +18,7 @@ import org.tallystick.gateway.admin.ClusterMetadata;
 import org.tallystick.gateway.claim.ServingClaim;
 import org.tallystick.gateway.groups.GroupCoordinator;
 import org.tallystick.gateway.produce.ProduceHandler;
+import org.tallystick.gateway.wire.ConnectionHandle;
 import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.gateway.wire.KafkaListener;
@@ -103,8 +104,8 @@ public final class Gateway implements AutoCloseable {
 
         @Override
         public RequestHandler open(
-                ClientProfile profile, MemoryShare memory, ScheduledExecutorService thread, String clientHost) {
-            return new RequestRouter(sharedBy(profile), cluster, memory, thread, clientHost);
+                ClientProfile profile, MemoryShare memory, ScheduledExecutorService thread, String clientHost, ConnectionHandle connection) {
+            return new RequestRouter(sharedBy(profile), cluster, memory, thread, clientHost, connection);
         }
     }
 

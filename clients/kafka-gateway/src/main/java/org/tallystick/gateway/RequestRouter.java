@@ -29,6 +29,7 @@ import org.tallystick.gateway.groups.GroupCoordinator;
 import org.tallystick.gateway.produce.MovedRetries;
 import org.tallystick.gateway.produce.ProduceHandler;
 import org.tallystick.gateway.wire.ClientSoftware;
+import org.tallystick.gateway.wire.ConnectionHandle;
 import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.MemoryShare;
 import org.tallystick.gateway.wire.RequestHandler;
@@ -43,6 +44,7 @@ final class RequestRouter implements RequestHandler {
     private final Shared shared;
     private final ClusterMetadata cluster;
     private final String clientHost;
+    private final ConnectionHandle connection;
 
     private final FetchHandler fetchHandler;
     private final MemoryShare memory;
@@ -54,10 +56,11 @@ final class RequestRouter implements RequestHandler {
             ClusterMetadata cluster,
             MemoryShare memory,
             ScheduledExecutorService thread,
-            String clientHost) {
+            String clientHost, ConnectionHandle connection) {
         this.shared = shared;
         this.cluster = cluster;
         this.clientHost = clientHost;
+        this.connection = connection;
         this.memory = memory;
         this.movedRetries = shared.produce.newMovedRetries();
         this.fetchHandler = new FetchHandler(shared.app, memory, thread);
@@ -91,7 +94,7 @@ final class RequestRouter implements RequestHandler {
                 shared.coordinator.answer(
                         request,
                         new GroupCoordinator.Caller(
-                                Objects.requireNonNullElse(header.clientId(), ""), clientHost, memory));
+                                Objects.requireNonNullElse(header.clientId(), ""), clientHost, memory, connection));
         };
     }
 

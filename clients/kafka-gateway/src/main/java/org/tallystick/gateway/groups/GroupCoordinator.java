@@ -46,6 +46,7 @@ import org.tallystick.gateway.claim.HandoverLog.Note;
 import org.tallystick.gateway.claim.ServingClaim;
 import org.tallystick.gateway.fetch.ReceiptTopics;
 import org.tallystick.gateway.groups.OffsetMessages.Commit;
+import org.tallystick.gateway.wire.ConnectionHandle;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.KafkaErrors;
@@ -63,7 +64,7 @@ public final class GroupCoordinator {
     private static final int MAX_TRACES = Note.CONSUMERS.maxBytes / ConsumerTrace.BYTES;
 
     /** Who sent a request. */
-    public record Caller(String clientId, String host, MemoryShare memory) {}
+    public record Caller(String clientId, String host, MemoryShare memory, ConnectionHandle connection) {}
 
     /** What a request would commit or clear, and why not in its other partitions. */
     private record Offsets(Map<TopicPartition, Optional<Bookmark>> bookmarks, Map<TopicPartition, Errors> objections) {}
@@ -79,6 +80,7 @@ public final class GroupCoordinator {
     /** Of all connections' requests, or a commit that has waited could undo one that its consumer has made on its next connection. */
     private final StepQueue order;
 
+    private final CommitOrder commitOrder = new CommitOrder();
     private final OffsetStore offsetStore;
     private final Future<?> ticks;
     private boolean hasInherited;
@@ -202,7 +204,7 @@ public final class GroupCoordinator {
                                 .heartbeat(beat.memberId(), beat.groupInstanceId(), beat.generationId(), now())
                                 .code()));
             case LeaveGroupRequestData _ -> onceStored(leave((LeaveGroupRequest) request));
-            case OffsetCommitRequestData commit -> commit(commit, offsets);
+            case OffsetCommitRequestData commit -> commit(commit, caller, offsets);
             case OffsetFetchRequestData _ -> fetch((OffsetFetchRequest) request);
             case DescribeGroupsRequestData names ->
                 Futures.forEach(names.groups(), this::describe).thenApply(new DescribeGroupsResponseData()::setGroups);
@@ -239,10 +241,15 @@ public final class GroupCoordinator {
         return new LeaveGroupResponse(outcomes, Errors.NONE, 0, request.version()).data();
     }
 
-    private CompletableFuture<OffsetCommitResponseData> commit(OffsetCommitRequestData request, Offsets offsets) {
+    private CompletableFuture<OffsetCommitResponseData> commit(OffsetCommitRequestData request, Caller caller, Offsets offsets) {
         Errors objection = group(request.groupId()).objectionToCommit(request, now());
         if (objection != Errors.NONE) {
             throw objection.exception();
+        }
+        if (!commitOrder.admit(request, caller.clientId, offsets.bookmarks.keySet(), caller.connection.number())) {
+            // If a client is still there, it tries again on a new connection.
+            caller.connection.close().run();
+            throw Errors.COORDINATOR_NOT_AVAILABLE.exception();
         }
         OffsetCommitResponseData answer = OffsetMessages.answerTo(request, offsets.objections);
         return offsets.bookmarks.isEmpty()

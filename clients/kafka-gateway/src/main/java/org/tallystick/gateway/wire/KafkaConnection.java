@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.common.errors.IllegalSaslStateException;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -34,6 +35,7 @@ import org.tallystick.ledger.log.Limits;
 /** One Kafka client's connection. Requests are worked on side by side, and answered in the order in which they came. */
 final class KafkaConnection extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(KafkaConnection.class);
+    private static final AtomicLong NUMBERS = new AtomicLong();
     private static final int MAX_UNANSWERED = 256;
     private static final int LOGIN_SECONDS = 30;
 
@@ -66,6 +68,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
     private final Deque<ByteBuffer> unread = new ArrayDeque<>();
     private final Deque<OpenRequest> unanswered = new ArrayDeque<>();
     private final UserShares shares;
+    private long number;
     private long unansweredBytes;
     private long bytesBeforeLogin;
 
@@ -96,6 +99,9 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
 
     void onRequestBegins(int length) {
         heardAtNanos = System.nanoTime();
+        if (number == 0) {
+            number = NUMBERS.incrementAndGet();
+        }
         if (login.profile() == null) {
             bytesBeforeLogin += length + BYTES_AROUND_A_REQUEST;
             if (bytesBeforeLogin > MAX_BYTES_BEFORE_LOGIN) {
@@ -239,7 +245,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
                             profile,
                             memory,
                             channel.eventLoop(),
-                            "/" + ((InetSocketAddress) channel.remoteAddress()).getHostString());
+                            "/" + ((InetSocketAddress) channel.remoteAddress()).getHostString(), new ConnectionHandle(number, channel::close));
                 }
                 yield requestHandler.answer(header, request, software);
             }

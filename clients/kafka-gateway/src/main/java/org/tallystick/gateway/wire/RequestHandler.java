@@ -22,6 +22,6 @@ public interface RequestHandler {
 
         /** @param thread the connection's */
         RequestHandler open(
-                ClientProfile profile, MemoryShare memory, ScheduledExecutorService thread, String clientHost);
+                ClientProfile profile, MemoryShare memory, ScheduledExecutorService thread, String clientHost, ConnectionHandle connection);
     }
 }

@@ -95,6 +95,46 @@ class CommitUnderWayTest {
         gatewayRig.exchange.awaitCurrent();
     }
 
+    /** The client has given the first connection up, and a proxy passes its request on later. */
+    @Test
+    void norDoesOneThatArrivesAfterThat() throws IOException {
+        var partition = new TopicPartition(gatewayRig.topic(1), 0);
+        String name = group.substring("group.id=".length());
+        try (var consumer = gatewayRig.consumer(group, "enable.auto.commit=false");
+                var first = new RawKafkaClient(gatewayRig.port);
+                var second = new RawKafkaClient(gatewayRig.port)) {
+            first.introduceAs("apache-kafka-java");
+            int tries = 0;
+            do {
+                assertThat(tries++).isLessThan(40);
+                second.sendCommit(name, partition.topic(), 20);
+            } while (second.receiveCommitOutcome() != Errors.NONE);
+
+            first.sendCommit(name, partition.topic(), 10);
+            try {
+                first.receiveCommitOutcome();
+            } catch (IOException closed) {
+                // Either way the gateway has dealt with it.
+            }
+
+            assertThat(consumer.committed(Set.of(partition))).containsEntry(partition, new OffsetAndMetadata(20));
+        }
+    }
+
+    @Test
+    void aClientThatStillUsesTheOlderConnectionCommitsOnANewOne() {
+        var partition = new TopicPartition(gatewayRig.topic(1), 0);
+        try (var older = consumer("twin");
+                var newer = consumer("twin")) {
+            older.commitSync(Map.of(partition, new OffsetAndMetadata(1)));
+            newer.commitSync(Map.of(partition, new OffsetAndMetadata(2)));
+
+            older.commitSync(Map.of(partition, new OffsetAndMetadata(3)));
+
+            assertThat(newer.committed(Set.of(partition))).containsEntry(partition, new OffsetAndMetadata(3));
+        }
+    }
+
     @Test
     void aPartitionsNextOwnerResumesFromTheCommitThatItsLastOwnerSentBeforeJoining() throws Exception {
         assertThat(handOver())
