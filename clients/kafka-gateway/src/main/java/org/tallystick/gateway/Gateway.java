@@ -104,7 +104,11 @@ public final class Gateway implements AutoCloseable {
 
         @Override
         public RequestHandler open(
-                ClientProfile profile, MemoryShare memory, ScheduledExecutorService thread, String clientHost, ConnectionHandle connection) {
+                ClientProfile profile,
+                MemoryShare memory,
+                ScheduledExecutorService thread,
+                String clientHost,
+                ConnectionHandle connection) {
             return new RequestRouter(sharedBy(profile), cluster, memory, thread, clientHost, connection);
         }
     }

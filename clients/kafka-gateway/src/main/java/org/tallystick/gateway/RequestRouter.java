@@ -56,7 +56,8 @@ final class RequestRouter implements RequestHandler {
             ClusterMetadata cluster,
             MemoryShare memory,
             ScheduledExecutorService thread,
-            String clientHost, ConnectionHandle connection) {
+            String clientHost,
+            ConnectionHandle connection) {
         this.shared = shared;
         this.cluster = cluster;
         this.clientHost = clientHost;

@@ -23,10 +23,16 @@ final class CommitOrder {
     private final SequencedMap<Key, Long> lastConnections = new LinkedHashMap<>();
 
     /** If it returns true, the commit counts as made. */
-    boolean admit(OffsetCommitRequestData request, String clientId, Collection<TopicPartition> partitions, long connection) {
-        var names = new ByteWriter().string(request.groupId()).string(request.memberId()).string(clientId);
+    boolean admit(
+            OffsetCommitRequestData request, String clientId, Collection<TopicPartition> partitions, long connection) {
+        var names = new ByteWriter()
+                .string(request.groupId())
+                .string(request.memberId())
+                .string(clientId);
         long consumer = Records.hashOf(names.toArray()).a();
-        List<Key> keys = partitions.stream().map(partition -> new Key(consumer, partition)).toList();
+        List<Key> keys = partitions.stream()
+                .map(partition -> new Key(consumer, partition))
+                .toList();
         if (keys.stream().anyMatch(key -> lastConnections.getOrDefault(key, connection) > connection)) {
             return false;
         }

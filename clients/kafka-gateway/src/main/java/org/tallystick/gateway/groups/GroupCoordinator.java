@@ -241,7 +241,8 @@ public final class GroupCoordinator {
         return new LeaveGroupResponse(outcomes, Errors.NONE, 0, request.version()).data();
     }
 
-    private CompletableFuture<OffsetCommitResponseData> commit(OffsetCommitRequestData request, Caller caller, Offsets offsets) {
+    private CompletableFuture<OffsetCommitResponseData> commit(
+            OffsetCommitRequestData request, Caller caller, Offsets offsets) {
         Errors objection = group(request.groupId()).objectionToCommit(request, now());
         if (objection != Errors.NONE) {
             throw objection.exception();

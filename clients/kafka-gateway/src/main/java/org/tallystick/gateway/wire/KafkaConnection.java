@@ -245,7 +245,8 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
                             profile,
                             memory,
                             channel.eventLoop(),
-                            "/" + ((InetSocketAddress) channel.remoteAddress()).getHostString(), new ConnectionHandle(number, channel::close));
+                            "/" + ((InetSocketAddress) channel.remoteAddress()).getHostString(),
+                            new ConnectionHandle(number, channel::close));
                 }
                 yield requestHandler.answer(header, request, software);
             }

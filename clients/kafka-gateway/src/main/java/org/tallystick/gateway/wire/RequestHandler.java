@@ -22,6 +22,10 @@ public interface RequestHandler {
 
         /** @param thread the connection's */
         RequestHandler open(
-                ClientProfile profile, MemoryShare memory, ScheduledExecutorService thread, String clientHost, ConnectionHandle connection);
+                ClientProfile profile,
+                MemoryShare memory,
+                ScheduledExecutorService thread,
+                String clientHost,
+                ConnectionHandle connection);
     }
 }

@@ -44,7 +44,11 @@ class UserSharesTest implements RequestHandler.Source {
 
     @Override
     public RequestHandler open(
-            ClientProfile profile, MemoryShare memory, ScheduledExecutorService thread, String clientHost, ConnectionHandle connection) {
+            ClientProfile profile,
+            MemoryShare memory,
+            ScheduledExecutorService thread,
+            String clientHost,
+            ConnectionHandle connection) {
         throw new UnsupportedOperationException();
     }
 }
