@@ -78,7 +78,7 @@ public final class ClientEngine {
         this.onlyMember = members.isHomeOnly() ? members.home() : null;
         this.trusted = new TrustedRoster(
                 identity.roster(), members, options.proofsOrNew(), network::latest, network::rosterGrew);
-        this.routes = new Routes(scheduler, trusted, network, options);
+        this.routes = new Routes(scheduler, trusted, network, options, identity.credential());
         this.topics = new TopicDirectory(scheduler, trusted, app, routes);
         this.signer = new SliceSigner(identity, trusted);
         this.forks = new ForkReporter(scheduler, trusted, options.listener());

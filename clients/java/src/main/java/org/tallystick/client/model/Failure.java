@@ -13,7 +13,7 @@ public enum Failure {
      * that were under way when the right was taken may still be logged.
      */
     FORBIDDEN,
-    /** The governance log shows that the credential has been revoked. The same goes for messages under way. */
+    /** The credential has been revoked, or a change of the roster has voided it. Proven. Messages under way may be logged. */
     REVOKED,
     /** The charter is not for the next group, or repeats a key. */
     GROUP_NOT_ADDED,

@@ -495,10 +495,13 @@ public final class GovernanceReader implements RouteUser {
         }
     }
 
-    /** Null unless the catalog shows that this client's credential is revoked. */
+    /** Null unless the catalog shows that this client's credential is revoked, or the roster that it is void. */
     @Nullable
     ClientException revocation(Catalog catalog) {
-
+        ClientException voided = route.voided();
+        if (voided != null) {
+            return voided;
+        }
         if (catalog.revisedAtHeight() == 0) {
             return null;
         }

@@ -600,6 +600,11 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
         onFatal.accept(error);
     }
 
+    @Override
+    public void onVoided(ClientException error) {
+        onNotAuthentic(error);
+    }
+
     void failQueued(ClientException error) {
         stoppedBy = error;
         List.copyOf(sequencers.values()).forEach(sequencer -> sequencer.failQueued(error));

@@ -86,6 +86,11 @@ public final class Route {
         return isAbandoned || routes.isOffline();
     }
 
+    /** Null unless a proven change of the roster has voided the client's credential. */
+    public @Nullable ClientException voided() {
+        return routes.credentialWatch.voided();
+    }
+
     /** An ID for a question or a subscription, which no other of this client has. */
     public long nextId() {
         return routes.nextId();
@@ -411,6 +416,11 @@ public final class Route {
                     trusted.memberName(link.member) + " served data that fails verification: " + detail
                             + ". It is damaged or lying. None of that data was accepted. Read from another member.");
             users.forEach(user -> user.onBadData(error));
+        }
+        routes.credentialWatch.check(routes.network.latest(trusted.roster()));
+        ClientException voided = voided();
+        if (voided != null) {
+            scheduler.later(() -> users.forEach(user -> user.onVoided(voided)));
         }
         if (uses(link)) {
             dropCurrent();

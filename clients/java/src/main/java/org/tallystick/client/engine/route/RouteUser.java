@@ -19,6 +19,9 @@ public interface RouteUser {
     /** The only member that the client may use has lied. */
     default void onBadData(ClientException error) {}
 
+    /** A change of the roster has voided the client's credential. It hears that again whenever a connection fails. */
+    default void onVoided(ClientException error) {}
+
     /** Whether a member that is cut off is of any use to it (P5). */
     default boolean isReader() {
         return true;

@@ -9,6 +9,7 @@ import org.tallystick.client.engine.verify.TrustedRoster;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.ControlState;
 import org.tallystick.client.model.MemberListener;
+import org.tallystick.ledger.roster.Credential;
 
 /** The client's routes. Each group has a main one, and a further one for each subscriber after the first. */
 public final class Routes {
@@ -18,6 +19,7 @@ public final class Routes {
     final TrustedRoster trusted;
     final Network network;
     final MemberListener listener;
+    final CredentialWatch credentialWatch;
 
     private final long requestTimeoutMicros;
     private final Map<Integer, Route> mainByGroup = new TreeMap<>();
@@ -26,7 +28,10 @@ public final class Routes {
     private boolean isOffline;
     private long lastId;
 
-    public Routes(Scheduler scheduler, TrustedRoster trusted, Network network, ClientOptions options) {
+    public Routes(
+            Scheduler scheduler, TrustedRoster trusted, Network network, ClientOptions options, Credential credential) {
+        this.credentialWatch =
+                new CredentialWatch(scheduler, credential, trusted.roster().epoch());
         this.scheduler = scheduler;
         this.clocks = new MemberClocks(scheduler);
         this.trusted = trusted;

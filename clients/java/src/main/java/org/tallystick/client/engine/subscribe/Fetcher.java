@@ -478,6 +478,11 @@ final class Fetcher implements RouteUser {
         List.copyOf(assignments.values()).forEach(assignment -> subscriber.stop(assignment, error));
     }
 
+    @Override
+    public void onVoided(ClientException error) {
+        onBadData(error);
+    }
+
     void close() {
         assignments.clear();
         assignmentIndex.clear();

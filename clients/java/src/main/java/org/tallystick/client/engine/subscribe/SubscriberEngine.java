@@ -202,7 +202,11 @@ public final class SubscriberEngine {
         boolean isEarliest = assignment.resumeAt == Start.Landmark.EARLIEST;
         int quorum = trusted.members.quorum();
         IntConsumer whenDone = answers -> {
+            ClientException voided = assignment.fetcher.route.voided();
             if (assignment.isRetired || assignment.isForbidden) {
+                fixed.complete(null);
+            } else if (voided != null) {
+                stop(assignment, voided);
                 fixed.complete(null);
             } else if (answers >= (isEarliest ? 1 : quorum) || (trusted.members.isHomeOnly() && !heard.isEmpty())) {
                 assignment.resumeAt = assignment.cursor.startAtLandmark(end, checkpoint);
