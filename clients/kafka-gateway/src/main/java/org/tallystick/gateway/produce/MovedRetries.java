@@ -110,8 +110,6 @@ public final class MovedRetries {
         /** Whether that mark was there before, so that another send with the same records may have yet to retry. */
         private boolean sharesMark;
 
-        private boolean mayMisplaceKeys;
-
         /** Of its last record without a key, if that may be the time at which the client sent it. */
         private @Nullable Long stampMillis;
 
@@ -144,11 +142,6 @@ public final class MovedRetries {
             if (keyless.size() < batch.contents().size()) {
                 var _ = allowed.thenRun(() -> partitionOrder.neverTurn(partition.topic()));
                 addKeyed(partition, batch);
-                mayMisplaceKeys |= partitionOrder.refusesKeys(
-                        partition,
-                        batch.contents().stream()
-                                .filter(content -> content.key() != null)
-                                .toList());
             }
             if (!keyless.isEmpty()) {
                 long sum = keyless.stream()
@@ -295,9 +288,6 @@ public final class MovedRetries {
     }
 
     private CompletableFuture<Void> admit(Request request) {
-        if (request.mayMisplaceKeys) {
-            return CompletableFuture.failedFuture(new AskedOnce());
-        }
         if (last != null && last.keyed != null && last.leavesNoRetry()) {
             movedKeys.onAnswered(last.keyed);
         }

@@ -12,7 +12,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.errors.RetriableException;
-import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,7 +30,6 @@ class MovedRetriesTest implements MovedRetries.Store {
     private static final int PARTITIONS = 5;
     private static final List<Integer> IN_ORDER =
             IntStream.range(0, PARTITIONS).boxed().toList();
-    private static final byte[] KEY = "abc".getBytes(StandardCharsets.UTF_8);
     private static final int TIMEOUT_MILLIS = 30_000;
     private static final Duration IDLE = Duration.ofMinutes(15);
     private static final Topic TOPIC = new Topic(
@@ -234,18 +232,6 @@ class MovedRetriesTest implements MovedRetries.Store {
     }
 
     /** The app's own partitioner takes the fourth entry of the list for this key. */
-    @Test
-    void anEarlierTurnDoesNotMoveAKeyThatKafkajsWouldPutElsewhere() {
-        ping(3, 2_000);
-
-        if (!takesAKeyIn(listed.get(3), "a")) {
-            askForPartitions();
-        }
-
-        assertThat(listed.get(3)).isEqualTo(3);
-    }
-
-    /** The same for a key that the turn happens to move to where one of kafkajs's own partitioners would put it. */
     @KnownBug("NEW-KAFKA-73")
     @Test
     void norDoesAnEarlierTurnMoveItsFirstKey() {
@@ -258,47 +244,9 @@ class MovedRetriesTest implements MovedRetries.Store {
         assertThat(listed.get(3)).isEqualTo(3);
     }
 
-    @Test
-    void norOneThatWasPlacedBeforeTheClientHadTheStraightList() {
-        ping(3, 2_000);
-        int misplaced = listed.get(3);
-        assertThat(takesAKeyIn(misplaced, "a")).isFalse();
-        askForPartitions();
-
-        assertThat(takesAKeyIn(misplaced, "b")).isFalse();
-
-        assertThat(List.of("b", "a", "c")).allMatch(value -> takesAKeyIn(3, value));
-    }
-
-    @Test
-    void aClientThatNamesThePartitionOfAKeyIsRefusedOnlyOnce() {
-        ping(3, 2_000);
-        int named = listed.get(3);
-        assertThat(takesAKeyIn(named, "a")).isFalse();
-
-        assertThat(List.of("a", "b")).allMatch(value -> takesAKeyIn(named, value));
-    }
-
-    @Test
-    void theDefaultPartitionersKeysAreNotHeldUpByATurn() {
-        ping(3, 2_000);
-
-        assertThat(listed).isNotEqualTo(IN_ORDER);
-        assertThat(takesAKeyIn(Utils.toPositive(Utils.murmur2(KEY)) % PARTITIONS, "a"))
-                .isTrue();
-    }
-
     private boolean takesAKeyIn(int partition) {
-        return takes(partition, new byte[1], new byte[1]);
-    }
-
-    private boolean takesAKeyIn(int partition, String value) {
-        return takes(partition, KEY, value.getBytes(StandardCharsets.UTF_8));
-    }
-
-    private boolean takes(int partition, byte[] key, byte[] value) {
         MovedRetries.Request keyed = connection.begin(TIMEOUT_MILLIS);
-        var content = new Content(key, value, List.of(), nowMillis);
+        var content = new Content(new byte[1], new byte[1], List.of(), nowMillis);
         CompletableFuture<Topic> taken = keyed.add(
                 new TopicPartition(TOPIC.name(), partition),
                 new IncomingBatch(1, (short) 0, sequences[partition], List.of(content), 1),

@@ -100,22 +100,6 @@ class KafkajsRetryTest {
     }
 
     @Test
-    void aPartitionerThatPicksByPositionKeepsItsKeyInPlaceAfterAHeartbeat() {
-        String topic = gatewayRig.topic(12);
-
-        gatewayRig
-                .kafkajs("keys-after-a-heartbeat.js", gatewayRig.address(), topic)
-                .finish()
-                .succeeded();
-
-        assertThat(gatewayRig.log(topic))
-                .hasSize(2 + 6)
-                .filteredOn(message -> message.text().startsWith("keyed"))
-                .map(Message::partition)
-                .containsOnly(5);
-    }
-
-    @Test
     void theNextGatewayTakesARetryOnlyWhereItsFirstTryWent() throws IOException {
         String topic = gatewayRig.topic(3);
         assertThat(produceTo(topic, 2, "a")).isEqualTo("0");
