@@ -18,4 +18,4 @@ To refuse the first would hold up every such producer that connects anew, and to
 **Tests.** `KafkajsRetryTest#aFirstTryThatArrivesAfterItsRetryIsNotLogged`, and in `MovedRetriesTest` `triesThatArriveAfterTheirRetryAreNotLogged`, `norIsOneWhoseConnectionOpensThatLate` and `aLateTryDoesNotRemoveTheMarkOfItsRetry`, fail without the fix.
 `evenIfItsTimestampsDoNotShowThat` is marked as expected to fail. The tester's case was run again with kafkajs on real processes.
 
-**Cost.** A producer that goes back to an older connection takes one more try. The gateway keeps about 100 bytes for each of an app's last 28,000 such producers.
+**Cost.** A producer that goes back to an older connection takes one more try. So does one that connects anew, and then sends a record which the app has stamped within the last minute, but before its previous one. The gateway keeps about 100 bytes for each of an app's last 28,000 such producers.
