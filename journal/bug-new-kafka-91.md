@@ -22,4 +22,5 @@ For the same reason neither a pause nor a slow answer counts as a loss, or such 
 The tester's case was run again with kafkajs on real processes.
 
 **Cost.** The gateway hashes kafkajs's records with keys once more. A partitioner that goes by the key is never refused.
-An app that connects anew, and sends its last request's records to another partition, waits about 2 s and needs three retries. If it deals them out in turn, it can need one for each partition, as in [NEW-KAFKA-60](bug-new-kafka-60.md).
+An app that connects anew, and sends its last request's records to another partition, waits about 2 s and needs three retries. If it deals them out in turn or at random, its send can fail: [NEW-KAFKA-93](bug-new-kafka-93.md).
+So can a true retry that runs out of tries before it comes round, as in [NEW-KAFKA-60](bug-new-kafka-60.md).

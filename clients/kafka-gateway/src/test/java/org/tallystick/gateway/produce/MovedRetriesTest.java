@@ -580,6 +580,19 @@ class MovedRetriesTest implements MovedRetries.Store {
         assertThat(log).containsOnlyKeys("0/0", "1/0", "2/0");
     }
 
+    /** The gateway sees the same if the connection has broken in place of the answer. */
+    @KnownBug("NEW-KAFKA-93")
+    @Test
+    void andWithinSixTriesIfTheAppDealsAtRandom() {
+        keyOfRecords = new byte[1];
+        acknowledge(Map.of(0, List.of("a"), 1, List.of("b")));
+        connection = connect();
+
+        assertThat(IntStream.range(0, 6)
+                        .mapToObj(n -> attempt(Map.of(n % 2, List.of("a"), 2 + n % 3, List.of("b"))).verdict))
+                .contains(Verdict.SENT);
+    }
+
     @Test
     void aRecordWithAKeyThatWasNotSentMayGoAnywhere() {
         keyOfRecords = new byte[1];
