@@ -11,7 +11,7 @@ a fetch that would reach the old end gives the high watermark −1. After the la
 
 To ask only whether the subscriber hears from a member would miss a gateway that is cut off together with some members. To let every end lapse after a second would take a query for each partition.
 
-**Tests.** `FreshOffsetsTest#norWhileItIsCutOffFromTheMembers` and `#aRunningConsumerIsToldNoEndWithoutAQuorumAndIsToldItAgainAfterwards`, on real processes, which fail without the fix. `QuorumContactTest` has the timing.
+**Tests.** `FreshOffsetsTest#norWhileItIsCutOffFromTheMembers`, on real processes, which fails without the fix. `#aRunningConsumerIsToldNoEndWithoutAQuorumAndIsToldItAgainAfterwards` shows that the end comes back. `QuorumContactTest` has the timing.
 
 **Cost.** One or two queries of a quorum a second, for each app and group with a consumer. An end can still be 3 s old when a line is cut. In an outage a running consumer that is to stop at the end waits, as a new one does.
 After a lapse a connection asks for at most 200 ends a second on average, so with 6,000 partitions it may wait 30 s for one.

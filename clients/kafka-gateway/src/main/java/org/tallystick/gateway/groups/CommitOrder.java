@@ -11,8 +11,7 @@ import org.tallystick.ledger.log.Records;
 
 /**
  * A request can arrive long after its client has given its connection up. So a consumer's commit is not taken on an older connection
- * than its last one for that partition, which it would undo. A consumer outside the group's generations is known by its client ID. Only
- * the coordinator's thread calls it.
+ * than its last one for that partition, which it would undo. Only the coordinator's thread calls it.
  */
 final class CommitOrder {
     /** About 4 MiB. Those that were committed the longest ago are forgotten. */
@@ -23,12 +22,12 @@ final class CommitOrder {
     private final SequencedMap<Key, Long> lastConnections = new LinkedHashMap<>();
 
     /** If it returns true, the commit counts as made. */
-    boolean admit(
-            OffsetCommitRequestData request, String clientId, Collection<TopicPartition> partitions, long connection) {
-        var names = new ByteWriter()
-                .string(request.groupId())
-                .string(request.memberId())
-                .string(clientId);
+    boolean admit(OffsetCommitRequestData request, Collection<TopicPartition> partitions, long connection) {
+        if (request.memberId().isEmpty()) {
+            // Nothing tells consumers apart that have not joined. Different processes have the same default client ID.
+            return true;
+        }
+        var names = new ByteWriter().string(request.groupId()).string(request.memberId());
         long consumer = Records.hashOf(names.toArray()).a();
         List<Key> keys = partitions.stream()
                 .map(partition -> new Key(consumer, partition))

@@ -247,7 +247,7 @@ public final class GroupCoordinator {
         if (objection != Errors.NONE) {
             throw objection.exception();
         }
-        if (!commitOrder.admit(request, caller.clientId, offsets.bookmarks.keySet(), caller.connection.number())) {
+        if (!commitOrder.admit(request, offsets.bookmarks.keySet(), caller.connection.number())) {
             // If a client is still there, it tries again on a new connection.
             caller.connection.close().run();
             throw Errors.COORDINATOR_NOT_AVAILABLE.exception();

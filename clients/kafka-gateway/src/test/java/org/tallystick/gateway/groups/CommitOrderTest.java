@@ -10,42 +10,41 @@ import org.tallystick.client.model.TopicPartition;
 class CommitOrderTest {
     private final CommitOrder order = new CommitOrder();
 
-    private boolean admits(String consumer, String clientId, int partition, long connection) {
+    private boolean admits(String consumer, int partition, long connection) {
         var request = new OffsetCommitRequestData().setGroupId("billing").setMemberId(consumer);
-        return order.admit(request, clientId, List.of(new TopicPartition("orders", partition)), connection);
+        return order.admit(request, List.of(new TopicPartition("orders", partition)), connection);
     }
 
     @Test
     void aConsumerCommitsOnlyOnItsLastConnectionOrALaterOne() {
-        assertThat(admits("ana", "app", 0, 2)).isTrue();
+        assertThat(admits("ana", 0, 2)).isTrue();
 
-        assertThat(admits("ana", "app", 0, 1)).isFalse();
-        assertThat(admits("ana", "app", 0, 2)).isTrue();
-        assertThat(admits("ana", "app", 0, 3)).isTrue();
+        assertThat(admits("ana", 0, 1)).isFalse();
+        assertThat(admits("ana", 0, 2)).isTrue();
+        assertThat(admits("ana", 0, 3)).isTrue();
     }
 
     @Test
     void aPartitionsNextOwnerMayHaveAnOlderConnection() {
-        admits("ana", "app", 0, 2);
+        admits("ana", 0, 2);
 
-        assertThat(admits("ben", "app", 0, 1)).isTrue();
+        assertThat(admits("ben", 0, 1)).isTrue();
     }
 
     @Test
-    void soMayAConsumerThatAssignsItselfOtherPartitionsOrHasAnotherClientId() {
-        admits("", "app", 0, 2);
+    void soMayAConsumerThatAssignsItselfAPartitionWhichAnotherHasCommitted() {
+        admits("", 0, 2);
 
-        assertThat(admits("", "app", 1, 1)).isTrue();
-        assertThat(admits("", "admin", 0, 1)).isTrue();
+        assertThat(admits("", 0, 1)).isTrue();
     }
 
     @Test
     void itForgetsWhatWasCommittedTheLongestAgo() {
         for (int partition = 0; partition <= CommitOrder.MAX_ENTRIES; partition++) {
-            admits("ana", "app", partition, 2);
+            admits("ana", partition, 2);
         }
 
-        assertThat(admits("ana", "app", 1, 1)).isFalse();
-        assertThat(admits("ana", "app", 0, 1)).isTrue();
+        assertThat(admits("ana", 1, 1)).isFalse();
+        assertThat(admits("ana", 0, 1)).isTrue();
     }
 }

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.faults.ActiveFault;
 import org.tallystick.faults.control.Fault;
+import org.tallystick.knownbugs.KnownBug;
 
 /** Kafka takes a connection's requests one after another, so whatever a consumer asks after a commit comes after that commit. */
 @SuppressWarnings("NullAway.Init")
@@ -95,34 +96,59 @@ class CommitUnderWayTest {
         gatewayRig.exchange.awaitCurrent();
     }
 
-    /** The client has given the first connection up, and a proxy passes its request on later. */
     @Test
     void norDoesOneThatArrivesAfterThat() throws IOException {
         var partition = new TopicPartition(gatewayRig.topic(1), 0);
-        String name = group.substring("group.id=".length());
         try (var consumer = gatewayRig.consumer(group, "enable.auto.commit=false");
-                var first = new RawKafkaClient(gatewayRig.port);
-                var second = new RawKafkaClient(gatewayRig.port)) {
-            first.introduceAs("apache-kafka-java");
-            int tries = 0;
-            do {
-                assertThat(tries++).isLessThan(40);
-                second.sendCommit(name, partition.topic(), 20);
-            } while (second.receiveCommitOutcome() != Errors.NONE);
+                var observer = gatewayRig.consumer(group, "enable.auto.commit=false")) {
+            consumer.subscribe(List.of(partition.topic()));
+            GatewayRig.until("it had joined", () -> {
+                consumer.poll(Duration.ofMillis(50));
+                return !consumer.assignment().isEmpty();
+            });
+            var joined = consumer.groupMetadata();
 
-            first.sendCommit(name, partition.topic(), 10);
-            try {
-                first.receiveCommitOutcome();
-            } catch (IOException closed) {
-                // Either way the gateway has dealt with it.
-            }
+            commitTwentyAndThenTenLate(joined.memberId(), joined.generationId(), partition.topic());
+
+            // The consumer itself would answer from the question that its last poll has left open.
+            assertThat(observer.committed(Set.of(partition))).containsEntry(partition, new OffsetAndMetadata(20));
+        }
+    }
+
+    @KnownBug("NEW-KAFKA-80")
+    @Test
+    void evenIfTheConsumerHasNotJoinedItsGroup() throws IOException {
+        var partition = new TopicPartition(gatewayRig.topic(1), 0);
+        try (var consumer = gatewayRig.consumer(group, "enable.auto.commit=false")) {
+            commitTwentyAndThenTenLate("", -1, partition.topic());
 
             assertThat(consumer.committed(Set.of(partition))).containsEntry(partition, new OffsetAndMetadata(20));
         }
     }
 
+    /** The client has given the first connection up, and a proxy passes its request on later. */
+    private void commitTwentyAndThenTenLate(String consumer, int generation, String topic) throws IOException {
+        String name = group.substring("group.id=".length());
+        try (var first = new RawKafkaClient(gatewayRig.port);
+                var second = new RawKafkaClient(gatewayRig.port)) {
+            first.introduceAs("apache-kafka-java");
+            int tries = 0;
+            do {
+                assertThat(tries++).isLessThan(40);
+                second.sendCommit(name, consumer, generation, topic, 20);
+            } while (second.receiveCommitOutcome() != Errors.NONE);
+
+            first.sendCommit(name, consumer, generation, topic, 10);
+            try {
+                first.receiveCommitOutcome();
+            } catch (IOException closed) {
+                // Either way the gateway has dealt with it.
+            }
+        }
+    }
+
     @Test
-    void aClientThatStillUsesTheOlderConnectionCommitsOnANewOne() {
+    void twoConsumersWithOneClientIdThatHaveNotJoinedMayCommitInAnyOrder() {
         var partition = new TopicPartition(gatewayRig.topic(1), 0);
         try (var older = consumer("twin");
                 var newer = consumer("twin")) {

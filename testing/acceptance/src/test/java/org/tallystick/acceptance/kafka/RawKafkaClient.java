@@ -168,9 +168,15 @@ final class RawKafkaClient implements AutoCloseable {
     }
 
     void sendCommit(String group, String topic, long offset) throws IOException {
+        sendCommit(group, "", -1, topic, offset);
+    }
+
+    void sendCommit(String group, String consumer, int generation, String topic, long offset) throws IOException {
         var part = new OffsetCommitRequestPartition().setCommittedOffset(offset);
         var request = new OffsetCommitRequestData()
                 .setGroupId(group)
+                .setMemberId(consumer)
+                .setGenerationIdOrMemberEpoch(generation)
                 .setTopics(List.of(new OffsetCommitRequestTopic().setName(topic).setPartitions(List.of(part))));
         send(encode(request, COMMIT_VERSION));
     }
