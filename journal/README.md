@@ -425,12 +425,13 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-kafka-72](bug-new-kafka-72.md) | NEW-KAFKA-72: a kafkajs send fails if an equal record had a timestamp 27 s older |
 | [bug-new-kafka-73](bug-new-kafka-73.md) | NEW-KAFKA-73: a heartbeat turns the list of partitions, and an app's own partitioner then misplaces a key |
 | [bug-new-kafka-74](bug-new-kafka-74.md) | NEW-KAFKA-74: a gateway that was cut off gave a running consumer an old end |
+| [bug-new-kafka-80](bug-new-kafka-80.md) | NEW-KAFKA-80: a confirmed commit is undone by an earlier one that arrives late |
+| [bug-new-kafka-81](bug-new-kafka-81.md) | NEW-KAFKA-81: an app without marks had a batch acknowledged for a lost gateway's trimmed one |
+| [bug-new-kafka-82](bug-new-kafka-82.md) | NEW-KAFKA-82: a commit was dropped because another process with the same client ID had committed |
 | [bug-new-kafka-90](bug-new-kafka-90.md) | NEW-KAFKA-90: an equal record that failed let a kafkajs retry into another partition |
 | [bug-new-kafka-91](bug-new-kafka-91.md) | NEW-KAFKA-91: a kafkajs record with a key was doubled if the app's partitioner did not go by the key |
 | [bug-new-kafka-92](bug-new-kafka-92.md) | NEW-KAFKA-92: a kafkajs try that arrived after its retry was logged too |
 | [bug-new-kafka-93](bug-new-kafka-93.md) | NEW-KAFKA-93: a kafkajs producer that connects anew cannot repeat records with keys that it deals out itself |
-| [bug-new-kafka-80](bug-new-kafka-80.md) | NEW-KAFKA-80: a confirmed commit is undone by an earlier one that arrives late |
-| [bug-new-kafka-82](bug-new-kafka-82.md) | NEW-KAFKA-82: a commit was dropped because another process with the same client ID had committed |
 | [bug-new-library-1](bug-new-library-1.md) | NEW-LIBRARY-1: `Register.replace` could overwrite a value that `latest` had not shown |
 | [bug-new-library-2](bug-new-library-2.md) | NEW-LIBRARY-2: `proveExtension` called the start of a log expired |
 | [bug-new-library-3](bug-new-library-3.md) | NEW-LIBRARY-3: one member could make an export or an audit last for weeks |

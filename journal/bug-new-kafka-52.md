@@ -8,6 +8,8 @@ A tester of the gateway found it on real processes, while attacking the fix of [
 
 **Fix.** For as long as a run's ID lives after a recovery that puts its producer in doubt, trimmed numbers acknowledge nothing to a client without a name. The write of the run's mark shows that recovery before the batch is sent.
 
+**What was left.** An app that writes no marks: [NEW-KAFKA-81](bug-new-kafka-81.md).
+
 **Test.** `LostRunsTest#aNewBatchIsNotAcknowledgedForATrimmedOneOfTheLostGateway`. With the fix taken out, the new batch was seen to be acknowledged.
 
 **Cost.** For 30 minutes after a recovery, a true retry of a trimmed batch gets timeouts too, until its producer is restarted.

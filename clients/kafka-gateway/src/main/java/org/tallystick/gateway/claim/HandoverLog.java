@@ -144,11 +144,20 @@ public final class HandoverLog {
         }
         if (!Arrays.equals(bytes, note(note))) {
             notes.set(note.ordinal(), bytes);
-            if (!isNoteUnwritten) {
-                isNoteUnwritten = true;
-                noted = new CompletableFuture<>();
-                onAppended.run();
-            }
+            return writeAgain();
+        }
+        return noted;
+    }
+
+    /** Completes, like {@link #append}, with a write that has yet to begin. */
+    CompletableFuture<Void> writeAgain() {
+        if (end != null) {
+            return CompletableFuture.failedFuture(end);
+        }
+        if (!isNoteUnwritten) {
+            isNoteUnwritten = true;
+            noted = new CompletableFuture<>();
+            onAppended.run();
         }
         return noted;
     }

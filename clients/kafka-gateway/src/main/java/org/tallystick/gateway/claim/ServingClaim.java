@@ -112,6 +112,9 @@ public final class ServingClaim {
     /** The end of the last time without a look, in which another gateway could have taken over. */
     private @Nullable Moment lapsedUntil;
 
+    /** What {@link #lapsedUntil} was after the last write. */
+    private @Nullable Moment lapsedBeforeWrite;
+
     private boolean mustReread;
     private boolean isWorking;
     private @Nullable Future<?> timer;
@@ -381,6 +384,7 @@ public final class ServingClaim {
                                 heldSince = now();
                             }
                             onLooked(startNanos);
+                            lapsedBeforeWrite = lapsedUntil;
                             own = written;
                             mustReread = false;
                             if (before != null && written.recovery() > before.recovery()) {
@@ -442,6 +446,14 @@ public final class ServingClaim {
                 .copy()
                 .orTimeout(NEW_PRODUCER_WAIT.toMillis(), TimeUnit.MILLISECONDS)
                 .handle((_, _) -> producerIds.next());
+    }
+
+    /**
+     * Completes once {@link #doubtAbout} covers every takeover so far. Only a write shows a recovery, so it takes one after a time without
+     * a look. Like {@link #handover}, it is for this claim's thread, once confirmed.
+     */
+    public CompletableFuture<Void> whenRecoveriesAreKnown() {
+        return isValid() && Objects.equals(lapsedUntil, lapsedBeforeWrite) ? DONE : handover.writeAgain();
     }
 
     /**

@@ -126,7 +126,11 @@ final class IdempotentProducers implements ProducerState.Runs, MovedRetries.Stor
      * ever sent its batch, and it is told why.
      */
     private CompletableFuture<Void> asTheHolder() {
-        return claim.confirmed().exceptionally(error -> {
+        return withErrorsForProducers(claim.confirmed());
+    }
+
+    private static CompletableFuture<Void> withErrorsForProducers(CompletableFuture<Void> step) {
+        return step.exceptionally(error -> {
             ApiException cause = KafkaErrors.asKafkas(error);
             throw cause instanceof RetriableException || cause instanceof PolicyViolationException
                     ? cause
@@ -228,6 +232,11 @@ final class IdempotentProducers implements ProducerState.Runs, MovedRetries.Stor
                         ? CompletableFuture.<Void>completedFuture(null)
                         : marks.set(key, mark, System.currentTimeMillis() + idle.toMillis()))
                 .thenRun(() -> run.tries.onWritten(mark));
+    }
+
+    @Override
+    public CompletableFuture<Void> whenRecoveriesAreKnown() {
+        return withErrorsForProducers(claim.whenRecoveriesAreKnown());
     }
 
     /** A run's ID lives twice as long as a retry is recognised. */

@@ -53,6 +53,9 @@ final class ProducerState {
         /** Whether a recovery may have lost what another gateway has sent under a run of this producer that is still valid. */
         boolean mayHaveLostTriesOf(long producerId);
 
+        /** Completes once {@link #mayHaveLostTriesOf} is up to date. It fails if another gateway has taken over. */
+        CompletableFuture<Void> whenRecoveriesAreKnown();
+
         RecentBatches.Room room();
 
         @Nullable
@@ -521,6 +524,7 @@ final class ProducerState {
                             return CompletableFuture.completedFuture(outcome);
                         },
                         thread)
+                .thenCompose(outcome -> onceTriesAreKnown(batch, outcome))
                 .thenApply(outcome -> {
                     if (outcome.error() != null) {
                         onFailed(run, position, outcome);
@@ -554,6 +558,14 @@ final class ProducerState {
         run.onSent(end, receipts);
         settled = CompletableFuture.allOf(settled, receipts).handle((_, _) -> null);
         return receipts;
+    }
+
+    /** P1: trimmed numbers may have been a successor's. A batch that has no mark to write has not looked for one yet. */
+    private CompletableFuture<BatchOutcome> onceTriesAreKnown(IncomingBatch batch, BatchOutcome outcome) {
+        boolean isTrimmed = outcome.error() == null && outcome.receipts().size() < outcome.logged();
+        return isTrimmed && batch.sender() == ClientSoftware.UNNAMED
+                ? stored.whenRecoveriesAreKnown().thenApply(_ -> outcome)
+                : CompletableFuture.completedFuture(outcome);
     }
 
     private List<Long> guessesFor(IncomingBatch batch) {

@@ -218,7 +218,7 @@ final class GatewayRig implements AutoCloseable {
     /** In partition 0. A span shows the member that is furthest, while the gateway may be using one that still has the records. */
     void awaitTrimmedByAll(String topic, long upToOffset) {
         var partition = new TopicPartition(topic, 0);
-        for (int member = 0; member < 7; member++) {
+        for (int member = 0; member < exchange.roster().members().size(); member++) {
             try (TallyClient its = TallyClient.connect(
                     profile, ClientOptions.DEFAULT.withRequestTimeout(PATIENCE).withOnlyMember(member))) {
                 until(

@@ -21,6 +21,8 @@ import org.tallystick.acceptance.cli.TallyProcess;
 import org.tallystick.client.Register;
 import org.tallystick.client.model.Message;
 import org.tallystick.knownbugs.KnownBug;
+import org.tallystick.ledger.governance.AppSet;
+import org.tallystick.ledger.governance.SetCreators;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.Founding;
@@ -186,6 +188,34 @@ class LostRunsTest {
                 produceAs(1, topic, 0, "first");
                 loseATakeover(gatewayRig, first, app, other -> produce(other, topic, 0, keyed(1, 1, "given up")));
                 produceAs(RawKafkaClient.newProducerId(port), gatewayRig.topic(1), 0, "shows the recovery");
+
+                try (var client = new RawKafkaClient(port)) {
+                    for (int tries = 0; tries < 3; tries++) {
+                        assertThat(client.produce(topic, keyed(1, 1, "next"))).matches("[A-Z_]+");
+                    }
+                }
+            }
+        }
+    }
+
+    /** The member lets no app create topics, so no mark is written that would show the first gateway the recovery. */
+    @Test
+    void norIsItIfTheAppHasNoMarks() throws Exception {
+        Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
+        try (var gatewayRig = new GatewayRig(folder)) {
+            Path app = gatewayRig.newProfile(OWNER, "app");
+            try (TallyProcess first = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
+                String topic = gatewayRig.name("brief");
+                gatewayRig.client.createTopic(topic, 1, Retention.SHORTEST).join();
+                var ban = new SetCreators(gatewayRig.exchange.roster().memberName(OWNER), AppSet.NOBODY);
+                gatewayRig
+                        .client
+                        .governance()
+                        .propose(gatewayRig.exchange.authority(OWNER), "no topics", ban)
+                        .join();
+                produce(port, topic, 0, keyed(1, 0, "first"));
+                loseATakeover(gatewayRig, first, app, other -> produce(other, topic, 0, keyed(1, 1, "given up")));
+                gatewayRig.awaitTrimmedByAll(topic, 2);
 
                 try (var client = new RawKafkaClient(port)) {
                     for (int tries = 0; tries < 3; tries++) {
