@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.durable.History;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.LogSummary;
@@ -54,6 +55,7 @@ class LostDecisionsTest {
 
     private final MemoryGroup group = new MemoryGroup(7);
     private final MemoryGroup.Host survivor = group.hosts.get(SURVIVORS.getFirst());
+    private final List<Integer> damaged = new ArrayList<>();
 
     @Test
     void publishingResumesThoughTheFloorNamesLostDecisions() throws InvalidProofException {
@@ -113,6 +115,36 @@ class LostDecisionsTest {
         assertThat(planner.plan().unsupplied()).isEmpty();
     }
 
+    /** The member has had to report from an empty folder, and its old one holds the only copy of both partitions. */
+    @Test
+    void aDamagedPartitionDoesNotKeepTheNextFromBeingSupplied() throws InvalidProofException {
+        int intact = PARTITION + 1;
+        group.createPartitions(2);
+        group.submit(0, 0, 0, List.of(PARTITION, intact), new byte[1]);
+        group.runUntil(() -> survivor.height(PARTITION) == 1 && survivor.height(intact) == 1);
+        var recovered = new RecoveredState(
+                1,
+                false,
+                List.of(),
+                batchesOf(LOG),
+                List.of(stored(LOG), stored(PARTITION), stored(intact)),
+                JournalRecord.RecoveryStatus.NONE);
+        int member = SURVIVORS.getFirst();
+        var stopped = new StoppedReplica(new Seat(group.roster, 0, member), recovered, _ -> {}, survivorsHistory());
+        RecoveryPlanner planner = plannerWith(Map.of());
+        damaged.add(PARTITION);
+
+        var supplied = new ArrayList<SuppliedRange>();
+        var named = new ArrayList<Integer>();
+        stopped.supplyIntact(planner, supplied::add, (partition, _) -> named.add(partition));
+        for (SuppliedRange range : supplied) {
+            planner.addSupplied(member, range);
+        }
+
+        assertThat(named).containsExactly(PARTITION);
+        assertThat(planner.plan().bases().of(intact).height()).isEqualTo(1);
+    }
+
     private void hideDecisionsFromTheSurvivors(int topics) {
         group.hosts.forEach(
                 host -> host.reaches = (to, message) -> !SURVIVORS.contains(to) || !isOfGovernance(message));
@@ -151,7 +183,12 @@ class LostDecisionsTest {
         InvocationHandler answers = (_, method, arguments) -> switch (method.getName()) {
             case "height" -> survivor.height((int) arguments[0]);
             case "startHeight" -> 0L;
-            case "read" -> Optional.of(logOf((int) arguments[0]).get((int) (long) arguments[1]));
+            case "read" -> {
+                if (damaged.contains((int) arguments[0])) {
+                    throw new DamagedHistoryException("A bit has flipped", null);
+                }
+                yield Optional.of(logOf((int) arguments[0]).get((int) (long) arguments[1]));
+            }
             default -> throw new UnsupportedOperationException(method.getName());
         };
         return (History)

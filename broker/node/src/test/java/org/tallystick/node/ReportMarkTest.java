@@ -99,6 +99,22 @@ class ReportMarkTest {
                 .isEqualTo("rwx------");
     }
 
+    /** As a damaged one must, which cannot report. */
+    @Test
+    void aFolderThatHasNotReportedSuppliesOnceItsMemberHasAndStillCannotRun() throws IOException {
+        for (int member = 1; member < files.size(); member++) {
+            new NodeRecovery(NodeConfig.read(files.configFile(member)), root.resolve("recovery"), _ -> {}).report(1);
+        }
+        assertThatThrownBy(() -> recoveryIn("disk/old").supply()).hasMessageContaining("`tally recover report` first");
+        recoveryIn("disk/empty").report(1);
+
+        NodeRecovery old = recoveryIn("disk/old");
+        old.supply();
+
+        assertThat(old.batchesFile()).exists();
+        assertThatThrownBy(() -> checkAsAtStart(configFor("disk/old"))).hasMessageContaining("reported for recovery 1");
+    }
+
     private NodeRecovery recoveryIn(String data) throws IOException {
         return new NodeRecovery(configFor(data), root.resolve("recovery"), _ -> {});
     }

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.Anchors;
@@ -157,19 +158,38 @@ public final class StoppedReplica {
                 .orElseThrow(() -> new DamagedHistoryException("A batch below the head is missing", null)));
     }
 
-    /** Hands out the certified batches that lie above the floors of these reports. */
+    /** Hands out the certified batches that lie above the floors of these reports. Throws at the first that is damaged. */
     public void supply(RecoveryPlanner reports, Consumer<SuppliedRange> out) {
+        partitions.forEach(stored -> supplyOne(stored.partition(), reports, out));
+    }
+
+    /**
+     * Like {@link #supply}, but damage ends only its own partition, since this disk may hold the only copy of the others (P1).
+     *
+     * @param onDamage is told each partition that is cut short, and why
+     */
+    public void supplyIntact(
+            RecoveryPlanner reports,
+            Consumer<SuppliedRange> out,
+            BiConsumer<Integer, DamagedHistoryException> onDamage) {
         for (RecoveredPartition stored : partitions) {
-            int partition = stored.partition();
-            for (long height = reports.floorHeight(partition); height < history.height(partition); ) {
-                LogStart start = height < history.startHeight(partition)
-                        ? history.logStart(partition).orElseThrow()
-                        : null;
-                CertifiedRange range = read(
-                        partition, start == null ? height : start.snapshot().height());
-                out.accept(new SuppliedRange(start, range));
-                height = range.last().height();
+            try {
+                supplyOne(stored.partition(), reports, out);
+            } catch (DamagedHistoryException e) {
+                onDamage.accept(stored.partition(), e);
             }
+        }
+    }
+
+    private void supplyOne(int partition, RecoveryPlanner reports, Consumer<SuppliedRange> out) {
+        for (long height = reports.floorHeight(partition); height < history.height(partition); ) {
+            LogStart start = height < history.startHeight(partition)
+                    ? history.logStart(partition).orElseThrow()
+                    : null;
+            CertifiedRange range =
+                    read(partition, start == null ? height : start.snapshot().height());
+            out.accept(new SuppliedRange(start, range));
+            height = range.last().height();
         }
     }
 

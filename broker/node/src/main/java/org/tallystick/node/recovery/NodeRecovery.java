@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import org.tallystick.config.ConfigException;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.durable.Journal;
+import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.recovery.NodeReport;
 import org.tallystick.consensus.recovery.RecoveryImport;
 import org.tallystick.consensus.recovery.RecoveryPlanner;
@@ -94,24 +95,51 @@ public final class NodeRecovery {
                         RecoveryFolder.Kind.governanceIn(seat.groupId()),
                         out -> replica.supplyGovernance(out::accept)));
             }
-            if (!replica.status().isHalted()) {
+            int number = numberToSupplyFor(replica.status());
+            if (number == 0) {
                 throw new ConfigException(
                         "Nothing was done. Your member's node in the group that is being recovered must run"
                                 + " `tally recover report` first, and its report must be in " + folder.path() + ".");
             }
-            var planner = new RecoveryPlanner(
-                    seat.roster(), seat.groupId(), replica.status().reportedFor());
+            var planner = new RecoveryPlanner(seat.roster(), seat.groupId(), number);
             folder.addReportsTo(planner).values().forEach(notes);
             if (planner.reporters() < seat.quorum()) {
                 throw new ConfigException(
                         "Nothing was done. What to supply follows from the reports, and " + folder.path()
                                 + " holds " + planner.reporters() + " valid ones for recovery "
-                                + replica.status().reportedFor()
+                                + number
                                 + ". Copy all members' reports there first.");
             }
             return Files.size(folder.write(
-                    seat.member(), RecoveryFolder.Kind.BATCHES, out -> replica.supply(planner, out::accept)));
+                    seat.member(),
+                    RecoveryFolder.Kind.BATCHES,
+                    out -> replica.supplyIntact(planner, out::accept, this::noteDamage)));
         });
+    }
+
+    /**
+     * The member may have reported from another data folder, because this one is damaged. Batches prove themselves, so this one need not
+     * be halted to supply them. Returns 0 if no recovery is under way.
+     */
+    private int numberToSupplyFor(JournalRecord.RecoveryStatus status) throws IOException {
+        int stated = folder.statedReportOf(seat.member())
+                .filter(own -> own.group() == seat.groupId())
+                .map(NodeReport::number)
+                .filter(number -> number > status.enacted().number())
+                .orElse(0);
+        return Math.max(stated, status.isHalted() ? status.reportedFor() : 0);
+    }
+
+    private void noteDamage(int partition, DamagedHistoryException damage) {
+        notes.accept(
+                "Partition ID " + partition + " is supplied only up to its damage. What follows is LOST unless another"
+                        + " member holds it, and `sign` may show that only with a receipt. Tell the other members. "
+                        + firstLineOf(damage));
+    }
+
+    /** The other lines are advice for a running node. */
+    private static String firstLineOf(DamagedHistoryException damage) {
+        return String.valueOf(damage.getMessage()).lines().findFirst().orElse("");
     }
 
     /**
@@ -184,8 +212,11 @@ public final class NodeRecovery {
         } catch (DamagedHistoryException e) {
             throw new ConfigException(
                     "This node's history is damaged: " + e.getMessage()
-                            + ". If it has not reported yet, start it and let"
-                            + " it repair that from its peers. Otherwise move its data folder aside, and report from an empty one.",
+                            + ". If it has not reported yet, start it and let it repair that from its peers."
+                            + " Failing that, move its data folder aside, keep it, and report from an empty one."
+                            + " Then, before anybody signs, run `tally recover supply` with the old folder in place,"
+                            + " or all that only this node holds is lost."
+                            + " See \"A damaged data folder\" in docs/guides/recovery.md.",
                     e);
         }
     }
