@@ -152,7 +152,9 @@ final class RecoverCommand {
     }
 
     static String describe(RecoveryPlan.Loss loss) {
-        return "LOSS  kept to height " + loss.keptHeight() + ", though a quorum voted for height " + loss.provenHeight()
+        return "LOSS  kept to height " + loss.keptHeight() + ", though a quorum voted for "
+                + (loss.provenHeight() > loss.keptHeight() ? "height " : "a rival batch at height ")
+                + loss.provenHeight()
                 + ", in "
                 + (loss.partition() == Catalog.GOVERNANCE_PARTITION
                         ? "the governance log"

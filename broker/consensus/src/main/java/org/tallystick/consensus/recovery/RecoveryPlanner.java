@@ -4,14 +4,18 @@ import static org.tallystick.ledger.proof.InvalidProofException.check;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.message.LockChain;
@@ -147,7 +151,7 @@ public final class RecoveryPlanner {
     private final Map<Integer, Leaf> receipts = new TreeMap<>();
 
     /** Those whose certificates stand alone, and so prove their views. */
-    private final Map<Integer, List<Leaf>> rankedReceipts = new TreeMap<>();
+    private final Map<Integer, List<CertifiedHeader>> rankedReceipts = new TreeMap<>();
 
     private final List<PlacementProof> placements = new ArrayList<>();
     private @Nullable Map<Long, RecoveryBases> undisputed;
@@ -305,7 +309,7 @@ public final class RecoveryPlanner {
         if (NodeReport.Claim.hasAnHonestVote(proof.certificate(), verifier, group)) {
             rankedReceipts
                     .computeIfAbsent(leaf.partition(), _ -> new ArrayList<>())
-                    .add(leaf);
+                    .add(proof);
         }
     }
 
@@ -361,6 +365,9 @@ public final class RecoveryPlanner {
             }
             if (!proven.batchHash().equals(base.batchHash())) {
                 losses.add(new RecoveryPlan.Loss(partition, base.height(), proven.height()));
+            } else {
+                heightOfARivalReceipt(base, all)
+                        .ifPresent(height -> losses.add(new RecoveryPlan.Loss(partition, base.height(), height)));
             }
         }
         long lostHeight = group == GroupTree.ROOT ? lostGovernance(governance, namedHeight, losses) : 0;
@@ -378,6 +385,40 @@ public final class RecoveryPlanner {
         }
         strayed.addAll(strayedFrom(kept));
         return new Outcome(plan, kept, losses, unsupplied, strayed, unprovenBeyond(kept));
+    }
+
+    /**
+     * A receipt that does not outrank the base is of one of its ancestors, unless the log has gone on after a rollback that no node
+     * could see. So one that another certificate contradicts proves a loss. Only the base's own recovery counts, since an earlier
+     * one may have lost that batch already.
+     */
+    private OptionalLong heightOfARivalReceipt(Leaf base, List<Holding> all) {
+        long recovery = LeaderSchedule.recoveryOf(base.view());
+        List<CertifiedHeader> shown = rankedReceipts.getOrDefault(base.partition(), List.of()).stream()
+                .filter(receipt -> receipt.recovery() == recovery)
+                .toList();
+        if (shown.isEmpty()) {
+            return OptionalLong.empty();
+        }
+        var hashes = new TreeMap<Long, Set<Digest>>();
+        BiConsumer<Long, Digest> note = (height, hash) ->
+                hashes.computeIfAbsent(height, _ -> new HashSet<>()).add(hash);
+        note.accept(base.height(), base.batchHash());
+        Stream.concat(
+                        shown.stream(),
+                        all.stream().flatMap(holding -> Stream.of(holding.claim.head(), holding.supplied)))
+                .filter(proof -> proof != null && proof.recovery() == recovery)
+                .flatMap(proof -> proof.chain().stream())
+                .forEach(header -> {
+                    note.accept(header.height(), header.hash());
+                    note.accept(header.height() - 1, header.parent());
+                });
+        return shown.stream()
+                .flatMap(receipt -> receipt.chain().stream())
+                .flatMapToLong(header -> LongStream.of(header.height() - 1, header.height()))
+                .filter(height -> height > base.height()
+                        || hashes.getOrDefault(height, Set.of()).size() > 1)
+                .max();
     }
 
     /**
@@ -636,7 +677,7 @@ public final class RecoveryPlanner {
                         .noneMatch(proof ->
                                 proof != null && refutes(proof.certificate().leaf(), lock))
                 && rankedReceipts.getOrDefault(last.partition(), List.of()).stream()
-                        .noneMatch(leaf -> refutes(leaf, lock));
+                        .noneMatch(receipt -> refutes(receipt.certificate().leaf(), lock));
         return isHonoured
                 ? highest.orHigher(new Candidate(lock.proof().leaf(), last.governanceHeight(), last.epoch()))
                 : highest;

@@ -39,7 +39,7 @@ public record RecoveryPlan(
         }
     }
 
-    /** A quorum once voted for this partition's batch at {@code provenHeight}, and nobody has supplied the batches up to it. */
+    /** A quorum once voted for a batch of this partition at {@code provenHeight} that is not kept. A rival of it may be. */
     public record Loss(int partition, long keptHeight, long provenHeight) implements Encodable {
         static Loss read(ByteReader in) {
             return new Loss(in.u32(), in.u64(), in.u64());
