@@ -88,7 +88,7 @@ final class RecoverSignCommand implements Callable<Integer> {
                     "Nothing was signed. Compare the plan's fingerprint with the other members, and your report's with your operator.");
             return 0;
         }
-        rememberPlan(review.plan(), roster);
+        rememberPlan(review.plan(), roster, signer);
         Path approval = review.sign(authority);
         System.out.println("Wrote " + approval + ". Send it to every member. This plan has "
                 + review.approvers().size() + " approvals here, and needs "
@@ -223,19 +223,29 @@ final class RecoverSignCommand implements Callable<Integer> {
         }
     }
 
-    /** Any two quorums share an honest authority. So if each signs one plan for a number, only one plan can be enacted under it. */
-    private void rememberPlan(RecoveryPlan plan, Roster roster) throws IOException {
-        Path signed = authorityFile.resolveSibling(authorityFile.getFileName() + ".recoveries");
-        String subject = roster.exchange() + " " + plan.group() + " " + plan.number() + " ";
+    /**
+     * Any two quorums share an honest authority. So if each signs one plan for a number, only one plan can be enacted under it. That
+     * binds the member, whose key may have been renamed or replaced since, so the notes of every key in the folder count.
+     */
+    private void rememberPlan(RecoveryPlan plan, Roster roster, int signer) throws IOException {
+        Path own = authorityFile.resolveSibling(authorityFile.getFileName() + ".recoveries");
+        String subject = roster.exchange() + " " + signer + " " + plan.group() + " " + plan.number() + " ";
         String line = subject + plan.fingerprint();
-        List<String> earlier = Files.exists(signed) ? Files.readAllLines(signed) : List.of();
-        if (earlier.stream().anyMatch(other -> other.startsWith(subject) && !other.equals(line))) {
-            throw new CommandException(
-                    "Nothing was signed. As " + signed + " shows, this key has signed another plan for recovery "
-                            + plan.number() + ". To change the plan, all members report again with a higher number.");
+        try (DirectoryStream<Path> notes = Files.newDirectoryStream(own.resolveSibling("."), "*.recoveries")) {
+            for (Path signed : notes) {
+                if (linesOf(signed).stream().anyMatch(other -> other.startsWith(subject) && !other.equals(line))) {
+                    throw new CommandException("Nothing was signed. As " + signed.normalize()
+                            + " shows, your member has signed another plan for recovery " + plan.number()
+                            + ". To change the plan, all members report again with a higher number.");
+                }
+            }
         }
-        if (!earlier.contains(line)) {
-            AtomicFile.appendLine(signed, line);
+        if (!linesOf(own).contains(line)) {
+            AtomicFile.appendLine(own, line);
         }
+    }
+
+    private static List<String> linesOf(Path notes) throws IOException {
+        return Files.isRegularFile(notes) ? Files.readAllLines(notes) : List.of();
     }
 }
