@@ -20,6 +20,13 @@ public record DeleteTopic(String topic) implements Change {
 
     @Override
     public ChangeEffect effectOn(Catalog catalog) {
+        // A member's apps know no other topic for their positions, and the name could never come back (P8).
+        if (catalog.roster().memberNames().stream()
+                .anyMatch(member -> topic.equals(TopicCreationRules.registersOf(member))
+                        || topic.equals(TopicCreationRules.briefRegistersOf(member)))) {
+            return ChangeEffect.impossible("that member's apps could never save a position again without '" + topic
+                    + "'. A shorter retention frees its space");
+        }
         return catalog.withTopic(
                 topic,
                 found -> ChangeEffect.of(

@@ -103,6 +103,40 @@ class NewcomersNamespaceTest {
         assertThat(log(THIEF, new CreateTopic("thief.branch.news", 1))).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"customs.registers", "customs.brief-registers"})
+    void aPresentMembersRegistersCannotBeDeleted(String topic) {
+        assertThat(log(CUSTOMS, new CreateTopic(topic, 1))).isEmpty();
+
+        voteToDelete(topic);
+
+        assertThat(catalog.topic(topic)).isPresent();
+    }
+
+    @Test
+    void thoseOfAMemberThatHasLeftCan() {
+        assertThat(log(LEAVER, new CreateTopic("fence.registers", 1))).isEmpty();
+        Motion motion = propose("insurer");
+        approve(motion);
+        log(CUSTOMS, Enactment.of(catalog.decisions().on(motion.digest()).orElseThrow(), roster));
+
+        voteToDelete("fence.registers");
+
+        assertThat(catalog.topic("fence.registers")).isEmpty();
+    }
+
+    private void voteToDelete(String topic) {
+        var motion = new Motion(CUSTOMS, 2, 1000, "a reason", List.of(new DeleteTopic(topic)));
+        log(CUSTOMS, OpenMotion.sign(roster.exchange(), authorities.get(CUSTOMS), motion));
+        approve(motion);
+    }
+
+    private void approve(Motion motion) {
+        for (int member = 1; member < 5; member++) {
+            log(CUSTOMS, MotionVote.sign(roster.exchange(), authorities.get(member), motion.digest(), member, true));
+        }
+    }
+
     private Motion propose(String name) {
         var node = new NodeEntry(PrivateKeys.generate(random).publicKeys(), new Address(name, 1), new Address(name, 2));
         var holder = new Member(name, SigningKey.generate(random).verifyingKey());
