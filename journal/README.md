@@ -462,6 +462,7 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-operator-41](bug-new-operator-41.md) | NEW-OPERATOR-41: the guide had restored nodes started before they reported, and `sign` missed the loss that followed |
 | [bug-new-operator-42](bug-new-operator-42.md) | NEW-OPERATOR-42: a renamed or replaced authority key signed a second plan for one recovery |
 | [bug-new-operator-30](bug-new-operator-30.md) | NEW-OPERATOR-30: a vote to delete `MEMBER.registers` kept that member's apps from ever saving a position |
+| [bug-new-operator-31](bug-new-operator-31.md) | NEW-OPERATOR-31: `tally proposal verify` called a true history false once node keys had been changed |
 | [bug-new-progress-1](bug-new-progress-1.md) | NEW-PROGRESS-1: a leader with a slow line kept its partitions for good |
 | [bug-new-progress-2](bug-new-progress-2.md) | NEW-PROGRESS-2: one liar could push records out of a topic with a size limit, with no right to publish there |
 | [bug-new-progress-3](bug-new-progress-3.md) | NEW-PROGRESS-3: one app could stretch honest nodes' timeouts to seconds |

@@ -25,6 +25,9 @@ final class GovernanceLogFile {
         }
     }
 
+    /** @param isConclusive false if it is good only on the word of retired keys */
+    record Verdict(GovernanceAudit audit, boolean isConclusive) {}
+
     private GovernanceLogFile() {}
 
     static void write(Path file, Roster roster, List<CertifiedRange> history) {
@@ -41,10 +44,25 @@ final class GovernanceLogFile {
         }
     }
 
-    static GovernanceAudit verify(Path file, Roster roster) {
+    /** For commands that act on the copy, or show it as the truth. */
+    static GovernanceAudit verifyConclusively(Path file, Roster roster) {
+        Verdict verdict = verify(file, roster);
+        if (!verdict.isConclusive()) {
+            throw new CommandException("Nothing was done. " + file + " is " + VerdictText.RETIRED_KEYS
+                    + " Export it again with `tally proposal verify --out`.");
+        }
+        return verdict.audit();
+    }
+
+    static Verdict verify(Path file, Roster roster) {
         try {
             Contents contents = ByteReader.decode(Files.readAllBytes(file), Contents::read);
-            return GovernanceAudit.of(EpochProof.extend(roster, contents.changes), contents.history);
+            Roster latest = EpochProof.extend(roster, contents.changes);
+            try {
+                return new Verdict(GovernanceAudit.of(latest, contents.history), true);
+            } catch (InvalidProofException byKeysInUse) {
+                return new Verdict(GovernanceAudit.trustingRetiredKeys(latest, contents.history), false);
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         } catch (InvalidProofException | MalformedException e) {

@@ -95,8 +95,8 @@ final class GovernanceOptions {
     GovernanceSource open() {
         return historyFile == null
                 ? new GovernanceSource.Online(connect())
-                : new GovernanceSource.Copy(
-                        GovernanceLogFile.verify(historyFile, roster()).catalog());
+                : new GovernanceSource.Copy(GovernanceLogFile.verifyConclusively(historyFile, roster())
+                        .catalog());
     }
 
     <T> T read(Function<Catalog, T> reader) {

@@ -120,23 +120,26 @@ final class ProposalCommand {
             @Mixin GovernanceOptions governance)
             throws InvalidProofException {
         Path copy = governance.historyFile();
-        GovernanceAudit audit;
         if (copy != null && out != null) {
             throw new CommandException("Nothing was done: --out saves the live history, so leave out --history.");
         }
         if (copy != null) {
-            audit = GovernanceLogFile.verify(copy, governance.roster());
+            GovernanceLogFile.Verdict verdict = GovernanceLogFile.verify(copy, governance.roster());
+            print(verdict.audit());
+            if (!verdict.isConclusive()) {
+                System.out.println(VerdictText.RETIRED_KEYS);
+            }
         } else {
             try (TallyClient client = governance.connect()) {
                 List<CertifiedRange> history =
                         GovernanceSource.valueOf(client.governance().history().join());
-                audit = GovernanceAudit.of(client.roster(), history);
+                GovernanceAudit audit = GovernanceAudit.of(client.roster(), history);
                 if (out != null) {
                     GovernanceLogFile.write(out, client.roster(), history);
                 }
+                print(audit);
             }
         }
-        print(audit);
     }
 
     private static void print(GovernanceAudit audit) {

@@ -23,12 +23,24 @@ public record GovernanceAudit(Catalog catalog, int records, List<Ignored> ignore
     public record Ignored(long height, String loggedBy, String objection) {}
 
     public static GovernanceAudit of(Roster roster, List<CertifiedRange> history) throws InvalidProofException {
+        return of(roster, history, false);
+    }
+
+    /** For a copy that was saved before keys were retired. It is not conclusive, since whoever has obtained those could have made it. */
+    public static GovernanceAudit trustingRetiredKeys(Roster roster, List<CertifiedRange> history)
+            throws InvalidProofException {
+        return of(roster, history, true);
+    }
+
+    private static GovernanceAudit of(Roster roster, List<CertifiedRange> history, boolean trustsRetiredKeys)
+            throws InvalidProofException {
         var catalog = new Catalog(roster);
         var ignored = new ArrayList<Ignored>();
         var signatures = new SignatureCache(64);
         int records = 0;
         for (CertifiedRange range : history) {
-            new Verifier(roster, signatures).verifyAfter(catalog.head(), range);
+            var verifier = new Verifier(roster, signatures);
+            (trustsRetiredKeys ? verifier.trustingRetiredKeys() : verifier).verifyAfter(catalog.head(), range);
             for (Batch batch : range.batches()) {
                 for (Slice slice : batch.slices()) {
                     byte[] message = slice.authorship().signedMessage(roster.exchange(), slice.header());
