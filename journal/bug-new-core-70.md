@@ -2,6 +2,7 @@
 
 **How it showed.** A tester of the core found it on real processes with four members, twice in two runs. Two nodes were restored from backups older than a revocation, and a recovery kept that revocation. A third member then ran from its
 old backup too, and the fourth, which held the decision, started late. The revoked app's message was acknowledged, and stayed in the log.
+So was one to a deleted topic. It also happened with no liar, when the folder that the operators enacted lacked the supplied batches.
 
 **Cause.** It was a hole in the fix of [NEW-CORE-62](bug-new-core-62.md). A node that lacked the base of the governance log could not tell what it had attested, so it insisted on no governance height, as if it were one of the f faulty.
 But a recovery may excuse any number of nodes. They voted under the old rights in each topic whose own base they held.
@@ -11,6 +12,6 @@ But a recovery may excuse any number of nodes. They voted under the old rights i
 **Why it wedges nothing.** The nodes that held the base insisted on that height already. An honest reporter stores the base when it enacts, and the others fetch it from there. If the base is a lock, the checkpoint that is due after a recovery brings the view change that certifies it.
 None of that needs a vote in a topic, and neither checkpoints nor the governance log's own slices wait.
 
-**Test.** `ForgottenRevocationTest#restoredNodesLogNothingUntilTheyHaveTheGovernanceLogsBase` fails without the fix. It also shows that publishing resumes without the liars. The tester's script now has the message refused.
+**Test.** `ForgottenRevocationTest#restoredNodesLogNothingUntilTheyHaveTheGovernanceLogsBase` fails without the fix. It also shows that publishing resumes without the liars. With the fix, the tester's script had no message logged, but in one run on a machine so busy that this shows little.
 
 **Cost.** After a recovery of group 0, a node refuses topics' slices as `UNAVAILABLE`, and votes for none, until it has certified the governance log up to its base.

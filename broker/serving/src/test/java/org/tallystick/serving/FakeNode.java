@@ -99,6 +99,9 @@ final class FakeNode implements ServingHost, ShardThread {
     /** Batches are certified elsewhere, and this replica will jump over them. */
     boolean isSkipping;
 
+    /** The governance height that new batches of slices name. */
+    long namedHeight;
+
     long timeMillis;
     long nowMicros;
 
@@ -287,7 +290,7 @@ final class FakeNode implements ServingHost, ShardThread {
 
     private Batch nextBatch(Submission... submissions) {
         List<Slice> slices = Arrays.stream(submissions).map(Submission::slice).toList();
-        Batch batch = Batch.after(head(slices.getFirst().header().partition()), 0, 0, timeMillis, 0, slices);
+        Batch batch = Batch.after(head(slices.getFirst().header().partition()), 0, 0, timeMillis, namedHeight, slices);
         heads.put(batch.partition(), batch.head());
         if (batch.partition() == Catalog.GOVERNANCE_PARTITION) {
             governance.add(batch);

@@ -6,7 +6,9 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.governance.AppSet;
+import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Change;
 import org.tallystick.ledger.governance.Revoke;
 import org.tallystick.ledger.governance.Right;
@@ -63,6 +65,20 @@ class ReadsThatOutliveTheRightTest {
         fetchAround(new SetAccess(TOPIC, Right.READ, AppSet.of("member-0/bank")));
 
         assertThat(reader.received(ToClient.Answer.class)).hasSize(4).allMatch(ToClient.Failed.class::isInstance);
+    }
+
+    /** The batch names the height of the decision that took the reader off the list, which this node has yet to get. */
+    @Test
+    @KnownBug("NEW-CORE-73")
+    void norFromANodeThatHasTheMessageBeforeTheDecision() {
+        node.namedHeight = node.height(Catalog.GOVERNANCE_PARTITION) + 1;
+        node.certify(node.slice(node.bank, SECRETS, 1, AFTER));
+        node.syncAndRun();
+
+        reader.ask(new ToNode.Fetch(1, SECRETS, 0, Retention.UNLIMITED, Integer.MAX_VALUE));
+        node.syncAndRun();
+
+        assertThat(fetched()).doesNotContain(AFTER);
     }
 
     private void fetchAround(Change endOfTheRight) {
