@@ -36,6 +36,7 @@ in one run that shared its cores. With cores of its own the longest wait was 56 
 - `Start.end()` and the gateway's end offsets wait for a quorum ([LIB-10](bug-lib-10.md), [GW-14](bug-gw-14.md)).
 - A following group speaks up to 200 ms later in a new topic ([KN-3](bug-kn-3.md)).
 - After a recovery that loses a revocation, the credentials concerned can start no new ID in the partitions that acted on it ([FORK-6](bug-fork-6.md)).
+- Once a group has had a recovery, each client's first slice to it is refused once and waits for a ping to all members, and each slice is at least 32 bytes longer ([NEW-CLIENT-42](bug-new-client-42.md)).
 - `/ready` needs a member to spare ([OPS-10](bug-ops-10.md)), and a node refuses too small a heap ([NEW-COMMANDS-1](bug-new-commands-1.md)).
 - A default publisher asks three members for their clocks before its first message ([NEW-CLIENT-4](bug-new-client-4.md)). A restarted named ID, or a resend by number, needs a quorum in reach ([NEW-CLIENT-28](bug-new-client-28.md)).
 - In a topic that trims quickly, a gateway that has just restarted may refuse up to five new batches of a producer in each partition ([NEW-KAFKA-6](bug-new-kafka-6.md)).

@@ -819,5 +819,10 @@ public final class Replica {
         public void onEpoch() {
             proposer.dropVoidSlices();
         }
+
+        @Override
+        public void onRecovery() {
+            requests.dropSignedBeforeRecovery();
+        }
     }
 }

@@ -48,6 +48,7 @@ import org.tallystick.ledger.proof.SignedVote;
 import org.tallystick.ledger.proof.SliceProof;
 import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.trust.Provenance;
+import org.tallystick.ledger.wire.Refusal;
 
 /**
  * A recovery has lost a topic's creation, and the proof of its placement is as valid as ever. If another topic got the same
@@ -214,6 +215,41 @@ class LostTopicTest {
         group.runFor(30 * SECOND);
 
         assertThat(catalog().topic("early")).isEmpty();
+    }
+
+    /** Without a lock, such a slice has to be proposed anew. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void aLeaderCannotLogASliceThatWasSignedBeforeTheLastRecovery(int signedFor) throws InvalidProofException {
+        loseEverything(2);
+        group.runFor(5 * SECOND);
+        group.signsForRecovery = signedFor;
+        Submission kept = group.firstSlices(0, LOG, IntStream.of(1), new CreateTopic("kept", 2).encode())
+                .getFirst();
+        Batch batch =
+                Batch.after(logOf(LOG).getLast().last().head(), 0, 0, group.wallMillis(), 1, List.of(kept.slice()));
+        long view = logOf(LOG).getLast().certificate().leaf().view();
+        var proposal = new Proposal(List.of(new Proposal.Entry(view, batch, List.of(kept.authenticator()))));
+        MemoryGroup.Host leader = group.hosts.getFirst();
+
+        leader.peers().forEach(to -> leader.deliver(to, proposal));
+        group.runFor(30 * SECOND);
+
+        assertThat(catalog().topic("kept").isPresent()).isEqualTo(signedFor == 2);
+    }
+
+    @Test
+    void aHomeRefusesSuchASliceSoThatNoLeaderIsTimedForIt() {
+        loseEverything(1);
+        group.runFor(5 * SECOND);
+        group.signsForRecovery = 0;
+        var views = witness().replica.views();
+
+        group.submit(1, 0, 0, List.of(LOG), new CreateTopic("kept", 2).encode());
+        group.runFor(30 * SECOND);
+
+        assertThat(group.hosts.get(1).refusals).containsExactly(Refusal.BUSY);
+        assertThat(witness().replica.views()).isEqualTo(views);
     }
 
     /** The liar shows the lost topic's slice to every member, from before the kept lock is certified until long after. */

@@ -66,6 +66,7 @@ import org.tallystick.ledger.roster.Address;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Credential;
 import org.tallystick.ledger.roster.Group;
+import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.roster.Member;
 import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
@@ -87,6 +88,9 @@ final class MemoryGroup {
     final List<SigningKey> authorities;
     long now;
     long flushes;
+
+    /** By default a slice stays valid through every recovery, so that only the rule under test can keep it out. */
+    int signsForRecovery = LeaderSchedule.MAX_RECOVERY;
 
     private final Random random = new Random(1);
     private final PriorityQueue<Event> events =
@@ -173,7 +177,8 @@ final class MemoryGroup {
         List<SliceHeader> headers = partitions.stream()
                 .map(id -> new SliceHeader(publisher, id, session, previousSession, sequence, 1, records.root()))
                 .toList();
-        List<Authorship> authorships = Authorship.sign(roster.exchange(), credential, appKeys.signing(), headers);
+        List<Authorship> authorships =
+                Authorship.sign(roster.exchange(), credential, appKeys.signing(), headers, signsForRecovery);
         Host host = hosts.get(home);
         List<TagKey> tagKeys = tagKeysOf(credential.app());
         host.later(0, () -> {
@@ -206,7 +211,8 @@ final class MemoryGroup {
         List<SliceHeader> headers = ids.apply(issued.app())
                 .map(id -> new SliceHeader(id, partition, 0, sequence, 1, records.root()))
                 .toList();
-        List<Authorship> authorships = Authorship.sign(roster.exchange(), issued, appKeys.signing(), headers);
+        List<Authorship> authorships =
+                Authorship.sign(roster.exchange(), issued, appKeys.signing(), headers, signsForRecovery);
         List<TagKey> tagKeys = tagKeysOf(issued.app());
         return IntStream.range(0, headers.size())
                 .mapToObj(i -> new Slice(headers.get(i), authorships.get(i), records))
@@ -240,7 +246,7 @@ final class MemoryGroup {
                     new SliceHeader(new PublisherId(id(), 0), partition, 0, sequence, records.count(), records.root());
             var slice = new Slice(
                     header,
-                    Authorship.sign(roster.exchange(), issued, own.signing(), List.of(header))
+                    Authorship.sign(roster.exchange(), issued, own.signing(), List.of(header), signsForRecovery)
                             .getFirst(),
                     records);
             return new Submission(slice, Authenticator.of(tagKeys, slice));

@@ -49,4 +49,7 @@ public interface CoreListener {
 
     /** The roster has changed, which may have voided credentials. */
     void onEpoch();
+
+    /** The replica has learned of a recovery from its peers. */
+    void onRecovery();
 }

@@ -26,6 +26,7 @@ import org.tallystick.ledger.governance.TopicHistory;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LogStart;
 import org.tallystick.ledger.proof.Phase;
@@ -494,6 +495,15 @@ public final class Partition {
 
     private boolean hasQuorum(Slot slot, Phase phase) {
         return slot.votes(phase) >= shared.seat.quorum();
+    }
+
+    /**
+     * P6: a publisher may have been shown that a slice can never be logged, by a batch that a recovery has since lost. So only slices
+     * that were signed after the last recovery are logged. Publishers sign again those that they still wait for.
+     */
+    public boolean isSignedForLastRecovery(Slice slice) {
+        return recovery().number() == 0
+                || slice.authorship().recovery() >= recovery().number();
     }
 
     private RecoveryBases recovery() {

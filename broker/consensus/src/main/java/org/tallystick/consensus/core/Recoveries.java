@@ -58,5 +58,6 @@ final class Recoveries {
             partition.followRecovery();
             partition.markChanged();
         }
+        shared.listener().onRecovery();
     }
 }

@@ -126,6 +126,7 @@ public final class Requests {
             // Were it kept waiting, it might be logged after its publisher had been told that it was refused.
             refuse(request, Refusal.OVER_QUOTA);
         } else if (!isCheckedEnough(partition, request)
+                || isSignedBeforeRecovery(partition, request)
                 || request.slice().isIssuedAfter(epochs.at(partitions.governanceHeightToPropose()))
                 || !partitions
                         .rights()
@@ -375,6 +376,17 @@ public final class Requests {
         for (Partition partition : partitions.all()) {
             drop(partition, request -> !isAllowed(partition, request), Refusal.FORBIDDEN);
         }
+    }
+
+    /** No voter takes them any more, so no leader may be timed for them. The refusal has their publishers sign them again. */
+    public void dropSignedBeforeRecovery() {
+        for (Partition partition : partitions.all()) {
+            drop(partition, request -> isSignedBeforeRecovery(partition, request), Refusal.BUSY);
+        }
+    }
+
+    private static boolean isSignedBeforeRecovery(Partition partition, PublisherQueue.Request request) {
+        return !partition.isSignedForLastRecovery(request.submission().slice());
     }
 
     /** For a node that has found its governance log to be a lost branch. */

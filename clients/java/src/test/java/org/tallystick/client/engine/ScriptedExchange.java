@@ -214,11 +214,11 @@ public final class ScriptedExchange {
         Records records = Records.of(bodies);
         var header = new SliceHeader(publisher, partition, 1, sequence, records.count(), records.root());
         List<Authorship> shares = Authorship.sign(
-                log.roster.exchange(), author.credential(), author.keys().signing(), List.of(header));
+                log.roster.exchange(), author.credential(), author.keys().signing(), List.of(header), log.recovery());
         return new Slice(header, shares.get(0), records);
     }
 
-    /** Logs the slice if the sequence rule allows. */
+    /** Logs the slice if the rules for sequences and recoveries allow. */
     public boolean offer(Slice slice) {
         SliceHeader header = slice.header();
         SliceHeader last = log.lastLogged(header, any -> true)
@@ -229,6 +229,7 @@ public final class ScriptedExchange {
                 : header.firstSequence() == last.nextSequence() && header.session() >= last.session();
         follows &= header.previousSession() == SliceHeader.ANY_SESSION
                 || (last != null && header.previousSession() == last.session());
+        follows &= isSignedForLastRecovery(slice);
         if (follows && isOrdering) {
             int topics = log.catalog.topics().size();
             var slices = new ArrayList<>(cuttingIn);
@@ -241,6 +242,10 @@ public final class ScriptedExchange {
             }
         }
         return follows && isOrdering;
+    }
+
+    boolean isSignedForLastRecovery(Slice slice) {
+        return slice.authorship().recovery() >= log.recovery();
     }
 
     public void statePlacements() {

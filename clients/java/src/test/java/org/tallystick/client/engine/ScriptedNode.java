@@ -251,10 +251,15 @@ public final class ScriptedNode {
             SliceHeader header = slice.header();
             ToClient lie = answersInstead.apply(slice);
             Optional<ToClient.Logged> latest = log.lastLogged(header, any -> true);
+            boolean isPassed = latest.map(logged -> logged.proof().header())
+                    .filter(last -> header.firstSequence() < last.nextSequence() || header.session() < last.session())
+                    .isPresent();
             if (lie != null) {
                 say(lie);
             } else if (standing != Standing.CURRENT) {
                 say(ToClient.Refused.of(header, Refusal.UNAVAILABLE));
+            } else if (!isPassed && !exchange.isSignedForLastRecovery(slice)) {
+                say(ToClient.Refused.of(header, Refusal.BUSY));
             } else if (!exchange.offer(slice) && exchange.isOrdering) {
                 long next = latest.map(logged -> logged.proof().header().nextSequence())
                         .orElse(0L);

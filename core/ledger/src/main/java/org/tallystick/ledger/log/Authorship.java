@@ -1,5 +1,7 @@
 package org.tallystick.ledger.log;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.tallystick.ledger.codec.ByteReader;
@@ -18,14 +20,39 @@ import org.tallystick.ledger.roster.Credential;
  * it, and its member's signature on the publisher's credential. The log keeps all three, so any reader can prove the author.
  */
 public record Authorship(MerklePath path, Signature signature, Signature issuerSignature) implements Encodable {
-    /** Signs a request, and returns each header's share of the signature. */
+    /** Signs a request for a group that has had no recovery, and returns each header's share of the signature. */
     public static List<Authorship> sign(
             Digest exchange, Credential credential, SigningKey key, List<SliceHeader> headers) {
-        var tree = new MerkleTree(headers.stream().map(MerkleTree::leafHash).toList());
+        return sign(exchange, credential, key, headers, 0);
+    }
+
+    /**
+     * The same for a group whose last recovery has this number. The leaves are filled up to a power of two and one more, so that the
+     * last leaf is the last sibling in every header's path. That leaf is the number itself, which the signature thus covers.
+     */
+    public static List<Authorship> sign(
+            Digest exchange, Credential credential, SigningKey key, List<SliceHeader> headers, int recovery) {
+        var leaves = new ArrayList<Digest>(headers.size());
+        headers.forEach(header -> leaves.add(MerkleTree.leafHash(header)));
+        if (recovery > 0) {
+            int size = Integer.highestOneBit(2 * headers.size() - 1) + 1;
+            leaves.addAll(Collections.nCopies(size - headers.size(), new Digest(0, 0, 0, recovery)));
+        }
+        var tree = new MerkleTree(leaves);
         Signature signature = key.sign(message(exchange, tree.size(), tree.root()));
-        return IntStream.range(0, tree.size())
+        return IntStream.range(0, headers.size())
                 .mapToObj(i -> new Authorship(tree.path(i), signature, credential.issuerSignature()))
                 .toList();
+    }
+
+    /** The last recovery that the request was signed for, or 0. No hash passes for a number, as none begins with so many zeros. */
+    public long recovery() {
+        List<Digest> siblings = path.siblings();
+        if (siblings.isEmpty()) {
+            return 0;
+        }
+        Digest last = siblings.get(siblings.size() - 1);
+        return (last.a() | last.b() | last.c()) == 0 ? last.d() : 0;
     }
 
     /** The bytes that the publisher must have signed if it wrote {@code header}. */

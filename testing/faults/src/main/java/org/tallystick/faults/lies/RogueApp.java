@@ -12,8 +12,10 @@ import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.log.Submission;
+import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Credential;
+import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.roster.Roster;
 
 /** A publisher with a real credential, which makes its own slices instead of using the client library. */
@@ -87,11 +89,23 @@ public final class RogueApp {
         return new SliceHeader(publisher, partition, 0, firstSequence, records.count(), records.root());
     }
 
+    private int lastRecoveryIn(int partition) {
+        List<CertifiedRange> ranges = known.ranges(partition);
+        return ranges.isEmpty()
+                ? 0
+                : (int) LeaderSchedule.recoveryOf(
+                        ranges.getLast().certificate().leaf().view());
+    }
+
     private Submission submission(SliceHeader header, Records records, boolean isSigned, IntPredicate hasGoodTag) {
         Digest exchange = roster.exchange();
         // A bad one is made for another exchange, so only the full check shows it to be wrong.
         Authorship authorship = Authorship.sign(
-                        isSigned ? exchange : records.root(), credential, keys.signing(), List.of(header))
+                        isSigned ? exchange : records.root(),
+                        credential,
+                        keys.signing(),
+                        List.of(header),
+                        lastRecoveryIn(header.partition()))
                 .getFirst();
         var slice = new Slice(header, authorship, records);
         Authenticator authenticator = Authenticator.of(tagKeys, slice);

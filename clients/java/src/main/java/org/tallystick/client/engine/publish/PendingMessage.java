@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.apache.commons.codec.digest.MurmurHash2;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.client.engine.verify.KnownRecovery;
 import org.tallystick.client.engine.verify.OutgoingRecord;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Compression;
@@ -32,6 +33,11 @@ public final class PendingMessage extends OutgoingRecord {
     /** Takes it out of the queue that holds it. It returns false if the message is in a slice, and so may be logged. */
     Predicate<PendingMessage> withdrawal = message -> false;
 
+    /** The latest recovery that it was signed for on too few members' word, and what is known of its group's. */
+    private int signedAheadFor;
+
+    private @Nullable KnownRecovery known;
+
     PendingMessage(
             String topic,
             @Nullable Integer partition,
@@ -42,6 +48,16 @@ public final class PendingMessage extends OutgoingRecord {
         this.topic = topic;
         this.partition = partition;
         this.keyHash = keyHash;
+    }
+
+    void onSignedAhead(int recovery, KnownRecovery ofItsGroup) {
+        signedAheadFor = Math.max(signedAheadFor, recovery);
+        known = ofItsGroup;
+    }
+
+    /** True if it was signed for a recovery that may be yet to come. Should that lose its rival, it could still be logged. */
+    boolean mayOutliveARecovery() {
+        return known != null && signedAheadFor > known.number();
     }
 
     /** Copies what it needs, so the message's arrays may be reused. Throws a {@link ClientException} if too large. */

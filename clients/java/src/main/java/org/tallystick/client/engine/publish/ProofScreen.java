@@ -87,7 +87,8 @@ final class ProofScreen {
         this.route = route;
         this.receiver = receiver;
         this.askEveryone = askEveryone;
-        this.known = new KnownRecovery(route.members);
+        // A slice that is signed for a recovery must not be denied on a proof which that recovery has lost.
+        this.known = route.knownRecovery;
         this.ask = scheduler.alarm(this::ask);
         this.heldBytes = new int[route.members.all().size()];
     }

@@ -71,7 +71,13 @@ final class SendResults implements Sequencer.Results<PendingMessage> {
     @Override
     public void fail(PendingMessage message, ClientException error) {
         release(message);
-        tell(message, error);
+        boolean isLostRace = error.failure() == Failure.FENCED || error.failure() == Failure.SEQUENCE_CONFLICT;
+        tell(
+                message,
+                isLostRace && message.mayOutliveARecovery()
+                        ? ClientException.outcomeUnknown(
+                                "Another message has its place, but it was signed for a recovery that only a faulty member has named")
+                        : error);
     }
 
     void failAll(Deque<PendingMessage> queue, ClientException error) {

@@ -81,6 +81,7 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
     private final Scheduler.Alarm lookBehindSilence;
     private final PublishHedge hedge;
     private final ProofScreen screen;
+    private final LastRecovery lastRecovery;
     private final SendController controller = new SendController();
 
     private @Nullable Link link;
@@ -89,6 +90,10 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
     private int thinSlices;
     private @Nullable SliceHeader lastLogged;
     private boolean hasUnsent;
+
+    /** No unanswered slice is signed for an earlier recovery than this. */
+    private int signedForRecovery;
+
     /** Whether the last request was cut short by the window, so that messages have gathered as it is. */
     private boolean isWindowTight;
 
@@ -119,6 +124,7 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
         this.lookBehindSilence = scheduler.alarm(this::lookBehindSilence);
         this.hedge = new PublishHedge(scheduler, route, unanswered.values(), this::transmit);
         this.screen = new ProofScreen(scheduler, route, this::take, this::askEveryone);
+        this.lastRecovery = new LastRecovery(scheduler, route, pump::request);
         route.add(this);
     }
 
@@ -147,6 +153,7 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
         if (!isWaiting()) {
             return;
         }
+        followRecovery();
         route.wake();
         Link writer = route.writer();
         if (!Objects.equals(writer, link)) {
@@ -281,10 +288,32 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
     }
 
     private void sign(List<Transmission> fresh) {
-        List<Submission> signed =
-                signer.sign(fresh.stream().map(sent -> sent.slice).toList(), route.group, ids.drawNonce());
+        List<Submission> signed = signer.sign(
+                fresh.stream().map(sent -> sent.slice).toList(), route.group, signedForRecovery, ids.drawNonce());
         for (int i = 0; i < fresh.size(); i++) {
             fresh.get(i).submission = signed.get(i);
+            lastRecovery.onSigned(fresh.get(i).slice, signedForRecovery);
+        }
+    }
+
+    /**
+     * P8: members take only slices that are signed for their last recovery. The header stays the same, so at most one of a slice's
+     * copies is logged (P4), and a proof of either settles it. A slice that has been denied is not among these, and so stays out (P6).
+     */
+    private void followRecovery() {
+        int before = signedForRecovery;
+        signedForRecovery = lastRecovery.number();
+        if (signedForRecovery <= before) {
+            return;
+        }
+        List<Transmission> awaited = unanswered.values().stream()
+                .filter(sent -> sent.slice.proof() == null)
+                .toList();
+        if (!awaited.isEmpty()) {
+            sign(awaited);
+            awaited.forEach(sent -> sent.isSent = false);
+            hasUnsent = true;
+            heldUntilMicros = Long.MIN_VALUE;
         }
     }
 
@@ -438,6 +467,10 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
 
     private void onRefused(Link from, Sequencer<PendingMessage> sequencer, Transmission sent, Refusal reason) {
         PublisherId publisher = sent.slice.header.publisher();
+        lastRecovery.onNamed(from.recovery());
+        if (lastRecovery.number() > signedForRecovery) {
+            pump.request();
+        }
         // A standby that was sent the slice stands in for the member in use, which may never say a word.
         boolean isStandby = from.equals(sent.hedgedOn);
         if (isStandby) {

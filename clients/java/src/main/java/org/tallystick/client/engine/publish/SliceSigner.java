@@ -56,7 +56,8 @@ public final class SliceSigner {
     }
 
     /** @param nonce is signed too, as the root of a further header that has no records and is never sent */
-    List<Submission> sign(List<InFlightSlice<PendingMessage>> unsigned, int group, @Nullable Digest nonce) {
+    List<Submission> sign(
+            List<InFlightSlice<PendingMessage>> unsigned, int group, int recovery, @Nullable Digest nonce) {
         List<TagKey> tagKeys = tagKeys(group);
         var headers = new ArrayList<SliceHeader>(unsigned.size());
         unsigned.forEach(slice -> headers.add(slice.header));
@@ -67,7 +68,8 @@ public final class SliceSigner {
                 trusted.roster().exchange(),
                 identity.credential(),
                 identity.keys().signing(),
-                headers);
+                headers,
+                recovery);
         var signed = new ArrayList<Submission>(unsigned.size());
         for (int i = 0; i < unsigned.size(); i++) {
             unsigned.get(i).onSigned(shares.get(i).signature());

@@ -14,6 +14,7 @@ import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.time.Scheduler;
+import org.tallystick.client.engine.verify.KnownRecovery;
 import org.tallystick.client.engine.verify.MemberSet;
 import org.tallystick.client.engine.verify.TrustedRoster;
 import org.tallystick.client.model.ClientException;
@@ -51,6 +52,10 @@ public final class Route {
     public final MemberSet members;
     public final HedgeDelay delay;
     public final Standbys standbys;
+
+    /** The last recovery that its publishers know of. */
+    public final KnownRecovery knownRecovery;
+
     final MemberRanking ranking;
     final Scheduler scheduler;
 
@@ -73,6 +78,7 @@ public final class Route {
         this.trusted = routes.trusted;
         this.members = trusted.members;
         this.group = group;
+        this.knownRecovery = new KnownRecovery(members);
         this.ranking = ranking;
         this.delay = new HedgeDelay(scheduler);
         this.standbys = new Standbys(scheduler, this);

@@ -1,6 +1,7 @@
 package org.tallystick.client.engine.verify;
 
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.crypto.Signature;
 import org.tallystick.ledger.log.Records;
@@ -39,6 +40,10 @@ public final class InFlightSlice<M extends OutgoingRecord> {
 
     public M firstMessage() {
         return messages.get(0);
+    }
+
+    public void forEachMessage(Consumer<M> action) {
+        messages.forEach(action);
     }
 
     /** Whether the application chose its sequence numbers. If so it holds one message, or one run of them. */
