@@ -45,7 +45,8 @@ class OnePlanForEachNumberTest {
     }
 
     private Result sign(String key) {
-        String options = " --authority " + key + " --without " + exchange.roster().memberName(3);
+        String options =
+                " --authority " + key + " --without " + exchange.roster().memberName(3);
         return TallyProcess.tally(folder, Map.of(), "recover sign recovery --roster exchange/roster.json" + options)
                 .finish();
     }
