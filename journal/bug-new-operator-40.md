@@ -5,9 +5,9 @@
 
 **Cause.** `supply` ran only on a folder that had reported, and gave up on all partitions at the first damaged block. The error message did not mention it.
 
-**Fix.** `supply` takes the recovery's number from the member's report, so it runs on a folder that has not reported. Damage ends only its own partition, which is named. The error message and the guide give the steps.
+**Fix.** `supply` takes the recovery's number from the member's report, so it runs on a folder that has not reported. Damage ends only its own partition, which is named, and the command fails once it has written the rest. The error message and the guide give the steps. They begin with deleting the index, since the damage may lie only there.
 A damaged folder still does not report: its claims would count towards the floors, though it may be unable to enact the plan and then serve them. Another group's copy of the governance log still fails as a whole, since a part must not count as a copy.
 
-**Tests.** `ReportMarkTest#aFolderThatHasNotReportedSuppliesOnceItsMemberHasAndStillCannotRun` and `LostDecisionsTest#aDamagedPartitionDoesNotKeepTheNextFromBeingSupplied`.
+**Tests.** `RecoveryFromARottenDiskTest` on real processes, `ReportMarkTest#aFolderThatHasNotReportedSuppliesOnceItsMemberHasAndStillCannotRun` and `LostDecisionsTest#aDamagedPartitionDoesNotKeepTheNextFromBeingSupplied`.
 
 **Cost and limits.** `sign` cannot ask for this supply, because the report claims nothing. A batch for which the damaged folder holds only a lock is not supplied. What follows the damage in its own partition is lost if nobody else holds it, and is recorded only if a receipt proves it.

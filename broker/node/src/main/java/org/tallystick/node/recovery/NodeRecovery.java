@@ -110,10 +110,7 @@ public final class NodeRecovery {
                                 + number
                                 + ". Copy all members' reports there first.");
             }
-            return Files.size(folder.write(
-                    seat.member(),
-                    RecoveryFolder.Kind.BATCHES,
-                    out -> replica.supplyIntact(planner, out::accept, this::noteDamage)));
+            return writeBatches(replica, planner);
         });
     }
 
@@ -130,16 +127,36 @@ public final class NodeRecovery {
         return Math.max(stated, status.isHalted() ? status.reportedFor() : 0);
     }
 
-    private void noteDamage(int partition, DamagedHistoryException damage) {
-        notes.accept(
-                "Partition ID " + partition + " is supplied only up to its damage. What follows is LOST unless another"
-                        + " member holds it, and `sign` may show that only with a receipt. Tell the other members. "
-                        + firstLineOf(damage));
+    /** Damage fails the command, so that nobody overlooks it, but only once all that is intact has been written. */
+    private long writeBatches(StoppedReplica replica, RecoveryPlanner planner) throws IOException {
+        var damaged = new ArrayList<Integer>();
+        Path file = folder.write(
+                seat.member(),
+                RecoveryFolder.Kind.BATCHES,
+                out -> replica.supplyIntact(planner, out::accept, (partition, damage) -> {
+                    damaged.add(partition);
+                    notes.accept(
+                            "Partition ID " + partition + " is supplied only up to its damage. " + firstLineOf(damage));
+                }));
+        if (!damaged.isEmpty()) {
+            throw new ConfigException(
+                    file + " is incomplete. It has all but the partitions named above, and those up to their damage."
+                            + indexAdvice()
+                            + " If it fails again, send the file to every member all the same, and ask them all to supply."
+                            + " What nobody supplies is lost, and `sign` may show that only with a receipt.");
+        }
+        return Files.size(file);
+    }
+
+    private String indexAdvice() {
+        return " The damage may lie only in the index, which is rebuilt without loss. So delete only index/ in "
+                + config.dataFolder() + ", and run this again.";
     }
 
     /** The other lines are advice for a running node. */
     private static String firstLineOf(DamagedHistoryException damage) {
-        return String.valueOf(damage.getMessage()).lines().findFirst().orElse("");
+        String line = String.valueOf(damage.getMessage()).lines().findFirst().orElse("");
+        return line.endsWith(".") ? line : line + ".";
     }
 
     /**
@@ -211,8 +228,8 @@ public final class NodeRecovery {
             throw new ConfigException(String.valueOf(e.getMessage()), e);
         } catch (DamagedHistoryException e) {
             throw new ConfigException(
-                    "This node's history is damaged: " + e.getMessage()
-                            + ". If it has not reported yet, start it and let it repair that from its peers."
+                    "This node's history is damaged: " + firstLineOf(e) + indexAdvice()
+                            + " If it fails again and the node has not reported yet, start it and let it repair that from its peers."
                             + " Failing that, move its data folder aside, keep it, and report from an empty one."
                             + " Then, before anybody signs, run `tally recover supply` with the old folder in place,"
                             + " or all that only this node holds is lost."

@@ -1,0 +1,107 @@
+package org.tallystick.acceptance.cli;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.acceptance.cli.TallyProcess.Result;
+import org.tallystick.node.local.Founding;
+import org.tallystick.node.local.LaunchOptions;
+import org.tallystick.node.local.LocalExchange;
+
+/** Three members of four lose their disks. On the fourth, one block of the first topic has rotted, and the second topic is sound. */
+@Timeout(900)
+class RecoveryFromARottenDiskTest {
+    private static final List<Integer> ALL = List.of(0, 1, 2, 3);
+    private static final List<Integer> WIPED = List.of(0, 1, 2);
+    private static final int SURVIVOR = 3;
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path folder;
+
+    private LocalExchange exchange;
+
+    @BeforeEach
+    void found() {
+        exchange = new LocalExchange(
+                Founding.onLoopback(folder.resolve("exchange"), ALL.size()),
+                LaunchOptions.standard().withJvmOptions(List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC")));
+        exchange.startAll();
+    }
+
+    @AfterEach
+    void killAll() {
+        exchange.killAll();
+    }
+
+    @Test
+    void whatIsSoundIsKept() throws IOException {
+        for (String topic : List.of("rotten", "sound")) {
+            tally("topic create " + topic + " --partitions 1").succeeded();
+            start("publish " + topic + " --timeout 120")
+                    .type("message of " + topic + "\n")
+                    .finish()
+                    .succeeded();
+            tally("subscribe " + topic + " --from-beginning --max 1 --only-member "
+                            + exchange.roster().memberName(SURVIVOR))
+                    .succeeded();
+        }
+        exchange.node(SURVIVOR).stop();
+        WIPED.forEach(member -> exchange.node(member).wipe());
+        Path data = exchange.folder().dataFolder(SURVIVOR);
+        rot(data, "message of rotten");
+
+        onNode("report --number 1", SURVIVOR).failedSaying("history is damaged", "index/", "supply");
+        Path old = Files.move(data, folder.resolve("old"));
+        ALL.forEach(member -> onNode("report --number 1", member).succeeded());
+        Files.move(data, folder.resolve("empty"));
+        Files.move(old, data);
+        onNode("supply", SURVIVOR).failedSaying("is incomplete", "Partition 1:", "index/");
+
+        for (int member : WIPED) {
+            tally("recover sign recovery --roster exchange/roster.json --authority "
+                            + exchange.folder().authorityFile(member))
+                    .succeeded();
+        }
+        WIPED.forEach(member -> onNode("enact", member).succeeded());
+        WIPED.forEach(member -> exchange.node(member).start());
+        WIPED.forEach(exchange::awaitCurrent);
+        assertThat(tally("subscribe sound --from-beginning --max 1").succeeded().lines())
+                .containsExactly("message of sound");
+    }
+
+    private static void rot(Path data, String text) throws IOException {
+        List<Path> history;
+        try (Stream<Path> files = Files.list(data)) {
+            history = files.filter(file -> file.getFileName().toString().startsWith("history-"))
+                    .toList();
+        }
+        for (Path file : history) {
+            String content = Files.readString(file, ISO_8859_1);
+            Files.writeString(file, content.replace(text, "?".repeat(text.length())), ISO_8859_1);
+        }
+    }
+
+    private Result onNode(String step, int member) {
+        return tally("recover " + step + " " + exchange.folder().configFile(member) + " recovery");
+    }
+
+    private Result tally(String arguments) {
+        return start(arguments).finish();
+    }
+
+    private TallyProcess start(String arguments) {
+        return TallyProcess.tally(folder, Map.of("TALLY_PROFILE", "exchange/client.profile"), arguments);
+    }
+}
