@@ -429,6 +429,7 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-kafka-80](bug-new-kafka-80.md) | NEW-KAFKA-80: a confirmed commit is undone by an earlier one that arrives late |
 | [bug-new-kafka-81](bug-new-kafka-81.md) | NEW-KAFKA-81: an app without marks had a batch acknowledged for a lost gateway's trimmed one |
 | [bug-new-kafka-82](bug-new-kafka-82.md) | NEW-KAFKA-82: a commit was dropped because another process with the same client ID had committed |
+| [bug-new-kafka-83](bug-new-kafka-83.md) | NEW-KAFKA-83: after a recovery, a Java producer got no acknowledgement for minutes |
 | [bug-new-kafka-90](bug-new-kafka-90.md) | NEW-KAFKA-90: an equal record that failed let a kafkajs retry into another partition |
 | [bug-new-kafka-91](bug-new-kafka-91.md) | NEW-KAFKA-91: a kafkajs record with a key was doubled if the app's partitioner did not go by the key |
 | [bug-new-kafka-92](bug-new-kafka-92.md) | NEW-KAFKA-92: a kafkajs try that arrived after its retry was logged too |

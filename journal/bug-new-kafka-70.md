@@ -25,6 +25,8 @@ And each new run says which doubt its producer was past, so the next gateway tak
 - IDs that are never passed on would close that gap for a few producers in each partition. But every start of a gateway would then take more of its app's budget, with no recovery at all.
 - To take an ID that is not fenced as proof that no lost gateway went on, or to let a new epoch contest its numbers, misses slices of that gateway which a liar holds. Their session is the later one, so nothing fences them.
 
+A group now [logs no slice from before its last recovery](bug-new-client-42.md). So the first and the third would double a record only where another group holds the topic, or by way of a lock. To use them where one group holds both is untried.
+
 **Tests.** In `LostRunsTest`, `aFailureInOnePartitionDoesNotSpreadToOneInWhichTheProducerHasBeenBusySince` and `norDoesItFailAgainWhenThatGatewayIsRestartedInTurn` fail without the fix, and `butAFurtherRecoveryPutsItInDoubtAgain` guards against the double.
 `andNoneOfItsRecordsFails` is still marked as expected to fail.
 

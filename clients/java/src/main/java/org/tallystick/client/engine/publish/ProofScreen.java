@@ -31,13 +31,16 @@ import org.tallystick.ledger.wire.ToNode;
  * them may have yet to enact it.
  */
 final class ProofScreen {
-    /** Hears a proof that has passed. It has not been verified yet. */
+    /** Hears a proof that has passed. It has not been verified yet. Returns whether it has settled a slice. */
     interface Receiver {
-        void accept(Link from, ToClient proof) throws InvalidProofException;
+        boolean accept(Link from, ToClient proof) throws InvalidProofException;
     }
 
     /** For each member. What is dropped comes again with the slice's next hedge. */
     private static final int MAX_HELD_BYTES = 2 * SendController.MAX_WINDOW_BYTES;
+
+    /** One for the next proof, and two for the copies of the last one that come after it has passed. */
+    private static final int PROMPT_ROUNDS = 3;
 
     private final class Held {
         final Link from;
@@ -79,6 +82,7 @@ final class ProofScreen {
     private final List<Held> held = new ArrayList<>(0);
     private final int[] heldBytes;
     private boolean isAsking;
+    private int promptRoundsLeft;
     private long notBeforeMicros = Long.MIN_VALUE / 2;
 
     /** @param askEveryone sends a partition's slices to all members, so that each answers with its own proofs */
@@ -174,7 +178,11 @@ final class ProofScreen {
                 .toList();
         if (!inDoubt.isEmpty() && !route.isOffline()) {
             inDoubt.forEach(askEveryone::accept);
-            notBeforeMicros = scheduler.now() + RETRY_MICROS;
+            if (promptRoundsLeft > 0) {
+                promptRoundsLeft--;
+            } else {
+                notBeforeMicros = scheduler.now() + RETRY_MICROS;
+            }
         }
         ask.setIn(notBeforeMicros - scheduler.now());
     }
@@ -182,7 +190,12 @@ final class ProofScreen {
     private void pass(Predicate<Held> hasPassed) {
         for (Held one : remove(hasPassed)) {
             try {
-                receiver.accept(one.from, one.proof);
+                if (receiver.accept(one.from, one.proof) && one.batch.recovery() < known.number()) {
+                    // P8: the pause is for questions that lead nowhere. Every kept proof needs one, and would cost a
+                    // second.
+                    promptRoundsLeft = PROMPT_ROUNDS;
+                    notBeforeMicros = Math.min(notBeforeMicros, scheduler.now());
+                }
             } catch (InvalidProofException e) {
                 one.from.fail(e);
             }

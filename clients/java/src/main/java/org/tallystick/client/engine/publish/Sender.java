@@ -123,7 +123,7 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
         this.pumpLater = scheduler.alarm(this::pump);
         this.lookBehindSilence = scheduler.alarm(this::lookBehindSilence);
         this.hedge = new PublishHedge(scheduler, route, unanswered.values(), this::transmit);
-        this.screen = new ProofScreen(scheduler, route, this::take, this::askEveryone);
+        this.screen = new ProofScreen(scheduler, route, this::takeScreened, this::askEveryone);
         this.lastRecovery = new LastRecovery(scheduler, route, pump::request);
         route.add(this);
     }
@@ -430,6 +430,12 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
     private boolean isFromBefore(SequenceProof trimmed) {
         Sequencer<PendingMessage> sequencer = sequencers.get(trimmed.trim().partition());
         return sequencer != null && sequencer.mayPredateItsSlices(trimmed);
+    }
+
+    private boolean takeScreened(Link from, ToClient proof) throws InvalidProofException {
+        int before = unanswered.size();
+        take(from, proof);
+        return unanswered.size() < before;
     }
 
     private void take(Link from, ToClient message) throws InvalidProofException {

@@ -114,6 +114,25 @@ class LostProofsTest {
                 .isZero();
     }
 
+    /** The Kafka gateway fetches up to 326 such proofs, one after another, before a producer may begin a new epoch. */
+    @Test
+    void keptProofsThatAreFetchedOneAfterAnotherDoNotTakeASecondEach() {
+        for (int n = 2; n < 32; n++) {
+            exchange.await(publisher.send(text("kept " + n)));
+        }
+        exchange.log.recover(FIRST_ID, 32);
+        PublisherEngine next = restarted();
+
+        CompletableFuture<?> last = CompletableFuture.completedFuture(null);
+        for (int n = 31; n >= 2; n--) {
+            var again = text("kept " + n).withSequence(n);
+            last = last.thenCompose(any -> next.send(again));
+        }
+        exchange.runFor(5_000);
+
+        assertThat(last).isCompleted();
+    }
+
     /** It cannot tell these three from those of the next test, so it must wait for two more. */
     @Test
     void aRestartedAppThatReachesOnlyThreeMembersFindsItsNumberOnceItReachesFive() {
