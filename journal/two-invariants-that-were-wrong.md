@@ -13,3 +13,11 @@ The lemma had said that the replica goes on *above* that leaf, where it may also
 
 **Second reading.** By reading only. The check of votes allows no more than `Partition` does at a restart, and the check that prepared leaves lie on one chain is unchanged. The check of standings now excuses at most one gap more.
 The proof needs the shared replica to be among the *first* q to vote for each leaf, or x could be z itself. The lemma now says so.
+
+## A third, found later
+
+**Seeds 17000003 and 17000296** on 83e706ad with `--losses --rosters --expiring-ids --registers` broke `LOCKED_BATCHES_ARE_KEPT`. Both do so without the fixes of NEW-CORE-70 and NEW-CORE-71 too.
+A recovery's base was a lock with a retired key, so the height just below it was [doubted](../docs/reference/protocol.md#recovery-beyond-f). A member that was below the floor had its lock at that height. As the protocol demands, it gave that lock up at its next start, and then let go of the lock's batches.
+The check knew that those batches lead to the base, which no replica can know, and it took no account of doubts. Nothing is lost: an honest reporter holds the log up to the floor, and stores the rest up to the base when it enacts.
+
+The check now lets a lock go if a base of its line doubts its height, and in no other new case. `SyncedStateTest` has both cases, and both seeds now pass to their end.

@@ -159,7 +159,13 @@ final class SyncedState {
     private boolean stillCounts(@Nullable Leaf leaf) {
         return leaf != null
                 && (isOfThisRecovery(leaf)
-                        || leadsTo(enacted.of(leaf.partition()).leaf(), leaf));
+                        || (leadsTo(enacted.of(leaf.partition()).leaf(), leaf) && !isDoubted(leaf)));
+    }
+
+    /** No replica can tell a true proof at such a height from one that retired keys have made up, so the recovery gives up both. */
+    private boolean isDoubted(Leaf leaf) {
+        return enacted.basesAfter(leaf.partition(), leaf.view()).stream()
+                .anyMatch(base -> leaf.height() < base.height() && leaf.height() >= base.height() - base.doubted());
     }
 
     private boolean leadsTo(Leaf base, Leaf leaf) {
