@@ -9,4 +9,4 @@ The insurer had attested a batch of the governance log, which the storm then kep
 
 **What is left to try.** Such a node could say that it is unfit, as one with a full disk does. Nothing was built, since that would also change which members count as voters while the governance log needs their votes.
 
-**Test.** `LeaderThatOwesADecisionTest`, which runs that seed, and is marked as expected to fail.
+**Test.** `LeaderThatOwesADecisionTest#norAfterwards`, which is marked as expected to fail. It scripts that story, since the seed has lost its meaning with later changes. The other test there shows that nobody is accused before the certificate is overdue.
