@@ -12,4 +12,4 @@ It still takes its clients' slices and passes them on.
 
 **Test.** `ForgottenRevocationTest#aWipedNodeVotesForNoRecordsUntilItHasRejoinedTheGovernanceLog` fails without the fix.
 
-**Cost.** A wiped node is of no help to a topic until it has rejoined the governance log. That is the first partition that it asks for.
+**Cost.** A wiped node is of no help to a topic until it has rejoined the governance log. It asks for that partition first, but may rejoin others sooner. In one of a tester's eight wipes it had rejoined 120 of 606, and seemingly not that one, when a second node of the four was killed. Publishes then waited until that node was back.

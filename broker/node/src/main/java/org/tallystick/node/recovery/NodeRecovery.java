@@ -142,15 +142,18 @@ public final class NodeRecovery {
             throw new ConfigException(
                     file + " is incomplete. It has all but the partitions named above, and those up to their damage."
                             + indexAdvice()
-                            + " If it fails again, send the file to every member all the same, and ask them all to supply."
+                            + " Then send the file to every member all the same, and ask them all to supply."
                             + " What nobody supplies is lost, and `sign` may show that only with a receipt.");
         }
         return Files.size(file);
     }
 
+    /** The index may be all that still locates the blocks of a damaged history file, so it is rebuilt only in a copy (P1). */
     private String indexAdvice() {
-        return " The damage may lie only in the index, which is rebuilt without loss. So delete only index/ in "
-                + config.dataFolder() + ", and run this again.";
+        return " The damage may lie only in the index. To see, move " + config.dataFolder()
+                + " aside, keep any file that this has written, and run this again on a copy without index/."
+                + " Never delete the original's index, since intact messages may be lost with it."
+                + " If the copy fails too, put the original and that file back.";
     }
 
     /** The other lines are advice for a running node. */
@@ -229,7 +232,7 @@ public final class NodeRecovery {
         } catch (DamagedHistoryException e) {
             throw new ConfigException(
                     "This node's history is damaged: " + firstLineOf(e) + indexAdvice()
-                            + " If it fails again and the node has not reported yet, start it and let it repair that from its peers."
+                            + " Then, if the node has not reported yet, start it and let it repair that from its peers."
                             + " Failing that, move its data folder aside, keep it, and report from an empty one."
                             + " Then, before anybody signs, run `tally recover supply` with the old folder in place,"
                             + " or all that only this node holds is lost."

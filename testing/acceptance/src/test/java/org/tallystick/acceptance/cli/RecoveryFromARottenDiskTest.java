@@ -62,12 +62,13 @@ class RecoveryFromARottenDiskTest {
         Path data = exchange.folder().dataFolder(SURVIVOR);
         rot(data, "message of rotten");
 
-        onNode("report --number 1", SURVIVOR).failedSaying("history is damaged", "index/", "supply");
+        onNode("report --number 1", SURVIVOR)
+                .failedSaying("history is damaged", "copy without index/", "Never delete", "supply");
         Path old = Files.move(data, folder.resolve("old"));
         ALL.forEach(member -> onNode("report --number 1", member).succeeded());
         Files.move(data, folder.resolve("empty"));
         Files.move(old, data);
-        onNode("supply", SURVIVOR).failedSaying("is incomplete", "Partition 1:", "index/");
+        onNode("supply", SURVIVOR).failedSaying("is incomplete", "Partition 1:", "copy without index/", "Never delete");
 
         for (int member : WIPED) {
             tally("recover sign recovery --roster exchange/roster.json --authority "
