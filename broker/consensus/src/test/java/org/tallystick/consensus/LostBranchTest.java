@@ -138,6 +138,31 @@ class LostBranchTest {
                 .hasMessageContainingAll("what recovery 1 kept", "[[member-0, member-1], [member-2]]");
     }
 
+    /** The lost head lies below the base, so without the first recovery's bases its holders would serve it as kept. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void thereIsNoPlanThatLeavesItToNodesWhichHaveForgottenTheFirstRecovery(boolean isMisstated) throws Exception {
+        List<CertifiedRange> lost = loseAndGoOn(0).subList(0, 1);
+        List<CertifiedRange> kept = logOf(0, GOVERNANCE);
+        RecoveryBases stated = isMisstated
+                ? new RecoveryBases(
+                        1,
+                        List.of(RecoveryBases.Base.of(
+                                lost.getLast().certificate().leaf())))
+                : RecoveryBases.NONE;
+        List<List<CertifiedRange>> logs = List.of(lost, lost, lost, lost, kept);
+        RecoveryPlanner forgotten = plannerWith(2, logs, member -> member == 4 ? stated : RecoveryBases.NONE);
+        RecoveryPlanner remembered = plannerWith(2, logs);
+        for (CertifiedRange range : kept) {
+            forgotten.addSupplied(4, new SuppliedRange(null, range));
+            remembered.addSupplied(4, new SuppliedRange(null, range));
+        }
+
+        assertThatThrownBy(forgotten::plan)
+                .hasMessageContainingAll("member-4 and member-0", "no report truly states what recovery 1 kept");
+        assertThat(remembered.plan().strayed()).containsExactly(0, 1, 2, 3);
+    }
+
     /** The publisher cannot tell whether the recovery kept its slice, and the liars hold both the slice and its old certificate. */
     @Test
     void aSliceThatIsRetriedAcrossTheLossIsLoggedOnce() {

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.DamagedHistoryException;
@@ -107,7 +108,7 @@ final class RecoveryAttempt {
                 .toList();
     }
 
-    /** Collects the batches, works out the plan, checks it and signs it. Returns false if a change of the roster is lost. */
+    /** Collects the batches, works out the plan, checks it and signs it. Returns false if a change of the roster is lost, or an earlier recovery's folder is needed. */
     boolean plan(boolean mayLose) {
         for (SimulatedMachine machine : honestReporters()) {
             if (!Objects.equals(epochs.get(machine.member()), roster().epoch())) {
@@ -126,7 +127,9 @@ final class RecoveryAttempt {
             found = planWithoutStrays(held, mayLose);
         } catch (InvalidProofException e) {
             boolean isChangeLost = mayLose && String.valueOf(e.getMessage()).contains("A lost change of the roster");
-            Invariant.HONEST_MEMBERS_CAN_RECOVER.require(isChangeLost, () -> "no plan, because " + e.getMessage());
+            Invariant.HONEST_MEMBERS_CAN_RECOVER.require(
+                    isChangeLost || (mayLose && isAboutAForgottenRecovery(e)),
+                    () -> "no plan, because " + e.getMessage());
             return false;
         }
         outcome = found;
@@ -145,6 +148,16 @@ final class RecoveryAttempt {
         sign(found);
         group.machines().stream().filter(_ -> dice.nextBoolean()).forEach(SimulatedMachine::start);
         return true;
+    }
+
+    /** The guide then has members enact that recovery's folder again, which the simulator does not keep. */
+    private boolean isAboutAForgottenRecovery(InvalidProofException refusal) {
+        return IntStream.range(1, number)
+                .filter(earlier -> String.valueOf(refusal.getMessage())
+                        .contains("no report truly states what recovery " + earlier + " kept"))
+                .anyMatch(earlier -> reports.values().stream()
+                        .filter(report -> group.member(report.member()).isHonest())
+                        .allMatch(report -> report.enacted().only(earlier).isEmpty()));
     }
 
     /** A liar may show a quorum's PREPAREs that no honest disk has, and withhold what leads to them. No receipt rests on that. */

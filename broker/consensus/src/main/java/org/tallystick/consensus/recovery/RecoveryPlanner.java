@@ -85,6 +85,9 @@ public final class RecoveryPlanner {
         /** True once a range that it supplied has ended in its head. Those of its nodes in other groups may lead further. */
         boolean isHeadSupplied;
 
+        /** The members whose heads are not on the chain of batches that it has supplied since its last trim point. */
+        final Set<Integer> contradicted = new HashSet<>();
+
         /** The lowest governance height that any of its proven batches names. */
         long leastNamed = Long.MAX_VALUE;
 
@@ -120,6 +123,25 @@ public final class RecoveryPlanner {
                     && (mayBeBase || way.leadsTo(own, earlier))
                     && (claim.lock() == null
                             || way.isKeptBefore(claim.lock().proof().leaf(), earlier));
+        }
+
+        boolean isContradictedBy(List<Batch> linked) {
+            CertifiedHeader head = claim.head();
+            return head != null
+                    && Chain.contradict(
+                            linked, head.header().height(), head.header().hash());
+        }
+
+        /** True if it has shown batches that lead to the base, and the other's head is not among them. */
+        boolean leadsPast(Holding other, Leaf base) {
+            LockChain lock = claim.lock();
+            List<Batch> locked = lock != null && lock.proof().leaf().equals(base) ? lock.batches() : List.of();
+            CertifiedHeader last = reached;
+            boolean isSuppliedOnTheWay = last != null
+                    && (last.header().hash().equals(base.batchHash())
+                            || !SuppliedRange.continuing(ChainHead.at(last.header()), locked)
+                                    .isEmpty());
+            return other.isContradictedBy(locked) || (isSuppliedOnTheWay && contradicted.contains(other.member));
         }
 
         void onShown(BatchHeader header) {
@@ -278,6 +300,12 @@ public final class RecoveryPlanner {
                         ? ChainHead.genesis(roster.exchange(), partition)
                         : ChainHead.at(reached.header());
                 if (!next.after(head).isEmpty()) {
+                    if (next.jumpFrom(head) != null) {
+                        holding.contradicted.clear();
+                    }
+                    all.stream()
+                            .filter(other -> other.isContradictedBy(next.range().batches()))
+                            .forEach(other -> holding.contradicted.add(other.member));
                     holding.onSupplied(next.range(), verifier.withoutNeedlessAnchor(next.range()), undisputed());
                 }
             }
@@ -372,6 +400,7 @@ public final class RecoveryPlanner {
         }
         long lostHeight = group == GroupTree.ROOT ? lostGovernance(governance, namedHeight, losses) : 0;
         var kept = new RecoveryBases(number, bases, earlierThan(bases), lostHeight, keyEpochOf(roster, group));
+        requireNoLostHeadPassesAsKept(kept);
         var plan = new RecoveryPlan(
                 group,
                 number,
@@ -570,6 +599,39 @@ public final class RecoveryPlanner {
             }
         }
         return null;
+    }
+
+    /**
+     * Only an earlier recovery's own bases tell what it gave up below this plan's. If no report states them truly, a node whose head
+     * is such a batch would enact the plan, and serve that batch as kept (P1, P2).
+     */
+    private void requireNoLostHeadPassesAsKept(RecoveryBases kept) throws InvalidProofException {
+        for (Map.Entry<Integer, List<Holding>> partition : holdings.entrySet()) {
+            Leaf base = kept.of(partition.getKey()).leaf();
+            for (Holding other : partition.getValue()) {
+                CertifiedHeader head = other.claim.head();
+                if (head == null
+                        || head.recovery() >= LeaderSchedule.recoveryOf(base.view())
+                        || kept.givesUp(head.certificate().leaf())) {
+                    continue;
+                }
+                long between = kept
+                        .basesAfter(base.partition(), head.certificate().leaf().view())
+                        .stream()
+                        .mapToLong(one -> LeaderSchedule.recoveryOf(one.view()))
+                        .filter(recovery -> recovery > head.recovery())
+                        .min()
+                        .orElseThrow();
+                for (Holding holder : partition.getValue()) {
+                    if (holder.leadsPast(other, base)) {
+                        throw new InvalidProofException(roster.memberName(holder.member) + " and "
+                                + roster.memberName(other.member) + " hold different branches of partition ID "
+                                + base.partition() + ", and no report truly states what recovery " + between
+                                + " kept. See docs/guides/recovery.md");
+                    }
+                }
+            }
+        }
     }
 
     /** A head above the base is not among these: its member has batches to supply. */
