@@ -20,7 +20,7 @@ The subscriber reaches only a member that serves the log of recovery 1, and stop
 The subscriber sees the same in both for as long as the outage lasts. It must be told in the first, which was [KN-10](bug-kn-10.md), so it is told in the second. A wait without a bound was built earlier, and taken out for that reason.
 All that can be done is to say no more than is known, which the mark does.
 
-**Cost.** Every `DIVERGED` of a subscriber comes one question to all members later, and 5 s later without a quorum. The wait begins again if the application pauses and resumes that partition meanwhile.
+**Cost.** Every `DIVERGED` of a subscriber comes one question to all members later, and 5 s later without a quorum. The wait stands still while that partition is paused. It caused [NEW-CLIENT-81](bug-new-client-81.md).
 
 **Tests.** `UndoneRecoveryTest`, of which all but `#itStopsOnAQuorumsWordIfTheSecondKeepsTheFirstOnesLog` fail without the fix. `KeptPositionAndALostBranchTest#norByARecoveryThatALaterOneHasUndone` has no quorum for 10 s, and is still marked as expected to fail.
 `#oneHonestMemberIsEnoughToShowThatAPositionIsLost` is the other history, and demands the error within those same 10 s.

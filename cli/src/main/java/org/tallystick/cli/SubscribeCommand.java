@@ -154,7 +154,8 @@ final class SubscribeCommand implements Callable<Integer> {
                 renewedAtNanos = renew(saved);
             }
             List<Message> messages = poll(subscriber);
-            if (messages.isEmpty() && idle != null) {
+            // A partition whose position is contradicted is silent until its error comes, and is not idle.
+            if (messages.isEmpty() && idle != null && !subscriber.isHeldUp().join()) {
                 if (max == Long.MAX_VALUE) {
                     return;
                 }

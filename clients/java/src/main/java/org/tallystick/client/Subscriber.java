@@ -136,6 +136,14 @@ public final class Subscriber implements AutoCloseable {
         return Optional.ofNullable(positions.get(partition));
     }
 
+    /**
+     * Tells whether silence may mean something other than that no message has come. It is true once a partition has stopped with an
+     * error, and for the 5 s at most in which one waits to learn whether it has diverged. Paused partitions do not count.
+     */
+    public CompletableFuture<Boolean> isHeldUp() {
+        return client.call(() -> CompletableFuture.completedFuture(engine().isHeldUp()));
+    }
+
     public void pause(TopicPartition partition) {
         buffer.pause(partition);
         driver.submit(() -> engine().pause(partition));

@@ -80,8 +80,20 @@ final class RecoveryCheck {
             }
         }));
         assignment.divergence = divergence;
-        divergence.giveUp.setIn(CONFIRMATION_MICROS);
+        assignment.waitLeftMicros = CONFIRMATION_MICROS;
         fetcher.remove(assignment);
+        resumeWait(assignment, divergence);
+    }
+
+    /** P5: the wait only stands still in a pause. If it began again, an application that pauses often would never be told. */
+    void pauseWait(Assignment assignment, Divergence divergence) {
+        divergence.giveUp.cancel();
+        assignment.waitLeftMicros = assignment.waitEndsAtMicros - scheduler.now();
+    }
+
+    void resumeWait(Assignment assignment, Divergence divergence) {
+        assignment.waitEndsAtMicros = scheduler.now() + assignment.waitLeftMicros;
+        divergence.giveUp.setIn(assignment.waitLeftMicros);
         start(assignment);
     }
 

@@ -258,6 +258,9 @@ public final class SubscriberEngine {
         paused.add(partition);
         Assignment assignment = assignments.get(partition);
         if (assignment != null) {
+            if (assignment.divergence != null && !assignment.isPaused) {
+                assignment.fetcher.recoveryCheck.pauseWait(assignment, assignment.divergence);
+            }
             assignment.isPaused = true;
             assignment.fetcher.remove(assignment);
         }
@@ -270,9 +273,18 @@ public final class SubscriberEngine {
         }
         if (assignment.cursor.needsLandmark()) {
             assignment.isPaused = false;
+        } else if (assignment.divergence != null && !assignment.isStopped && !assignment.hasDropped) {
+            assignment.isPaused = false;
+            assignment.fetcher.recoveryCheck.resumeWait(assignment, assignment.divergence);
         } else {
             open(assignment.topic, partition.partition(), assignment.resumeAt, RecoveryCheck::resume);
         }
+    }
+
+    /** True if a partition that is not paused has stopped with an error, or waits to learn whether it has diverged. */
+    public boolean isHeldUp() {
+        return assignments.values().stream()
+                .anyMatch(one -> one.isActive() && (one.isStopped || one.divergence != null));
     }
 
     /** Stays connected, hands over nothing, and lets the member's credit run out. */
@@ -352,6 +364,7 @@ public final class SubscriberEngine {
             }
             backlog.remove();
             if (!item.assignment.isActive()) {
+                item.assignment.hasDropped = true;
                 continue;
             }
             if (item.gap != null) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallystick.client.engine.ScriptedExchange.FIRST;
 import static org.tallystick.client.engine.ScriptedExchange.FIRST_ID;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,6 +25,7 @@ import org.tallystick.ledger.wire.ToClient;
 class UndoneRecoveryTest {
     private final ScriptedExchange exchange = new ScriptedExchange();
     private final App reader = exchange.app();
+    private final List<SubscriberEngine> subscribers = new ArrayList<>();
     private final Position saved = readTwoMessages();
     private final KeptHead keptByTheFirst = new KeptHead(
             1, List.of(exchange.log.of(FIRST_ID).get(0).certificate().leaf()));
@@ -87,7 +89,9 @@ class UndoneRecoveryTest {
         exchange.write(FIRST_ID, "next");
         leaveOnlyStaleMembers(count, rival);
         App app = exchange.app();
-        app.subscriber().seek(FIRST, saved);
+        SubscriberEngine subscriber = app.subscriber();
+        subscribers.add(subscriber);
+        subscriber.seek(FIRST, saved);
         return app;
     }
 
@@ -137,6 +141,47 @@ class UndoneRecoveryTest {
 
         assertThat(app.messages).isEmpty();
         assertDiverged(app.errors, true);
+    }
+
+    @Test
+    void pausesDoNotBeginTheWaitAgain() {
+        App app = resumeAmongStaleMembers(1, false);
+        for (int second = 0; second < 10 && app.errors.isEmpty(); second++) {
+            exchange.runFor(1_000);
+            subscribers.get(0).pause(FIRST);
+            exchange.runFor(second % 2 * 7_000L);
+            subscribers.get(0).resume(FIRST);
+        }
+
+        assertThat(app.messages).isEmpty();
+        assertDiverged(app.errors, true);
+    }
+
+    @Test
+    void aPositionGoesOnIfAQuorumComesBackDuringALongPause() {
+        App app = resumeAmongStaleMembers(1, true);
+        exchange.runFor(3_000);
+        subscribers.get(0).pause(FIRST);
+        bringTheOthersBack();
+        exchange.runFor(20_000);
+        subscribers.get(0).resume(FIRST);
+        exchange.runFor(20_000);
+
+        assertThat(app.errors).isEmpty();
+        assertThat(app.texts()).containsExactly("next");
+    }
+
+    /** `tally subscribe --idle` asks this before it takes silence for success. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theSilenceOfTheWaitIsToldFromIdleness(boolean bringsItBack) {
+        resumeAmongStaleMembers(1, bringsItBack);
+        exchange.runFor(3_000);
+        assertThat(subscribers.get(0).isHeldUp()).isTrue();
+
+        bringTheOthersBack();
+        exchange.runFor(20_000);
+        assertThat(subscribers.get(0).isHeldUp()).isEqualTo(!bringsItBack);
     }
 
     @Test
