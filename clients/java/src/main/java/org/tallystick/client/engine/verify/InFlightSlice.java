@@ -1,5 +1,6 @@
 package org.tallystick.client.engine.verify;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,9 @@ public final class InFlightSlice<M extends OutgoingRecord> {
     /** Whether its sequence number lies beyond all that the client knows to be logged or on its way. */
     final boolean maySkip;
 
-    private @Nullable Signature signature;
+    /** P8: it is signed again after a recovery, which may yet certify an earlier copy. So each signature is kept. */
+    private final List<Signature> signatures = new ArrayList<>(1);
+
     private @Nullable SliceProof proof;
 
     /** By reason, one bit for each member that gave it. */
@@ -52,12 +55,13 @@ public final class InFlightSlice<M extends OutgoingRecord> {
     }
 
     public void onSigned(Signature ofItsRequest) {
-        signature = ofItsRequest;
+        signatures.add(ofItsRequest);
     }
 
     /** Whether that is this slice as this process signed it. Another process with the same session may have signed the same header. */
     boolean isSignedAs(SliceProof logged) {
-        return header.equals(logged.header()) && logged.authorship().signature().equals(signature);
+        return header.equals(logged.header())
+                && signatures.contains(logged.authorship().signature());
     }
 
     /** The checked proof that this very slice is logged, if one has come. It waits here until earlier slices have theirs. */
