@@ -564,4 +564,5 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [the-seventh-reading-of-the-core](the-seventh-reading-of-the-core.md) | The seventh reading of the safety core |
 | [the-third-promise-check](the-third-promise-check.md) | The third promise check |
 | [the-eighth-reading-of-the-core](the-eighth-reading-of-the-core.md) | The eighth reading of the safety core |
+| [the-ninth-reading-of-the-core](the-ninth-reading-of-the-core.md) | The ninth reading of the safety core |
 | [the-fourth-promise-check](the-fourth-promise-check.md) | The fourth promise check |

@@ -15,7 +15,7 @@ That is 20,000 messages a second to 6,000 partitions. Every run acknowledged and
 
 The brokers' median is 3% higher. The p99 scatters too widely for three runs to show a change, but its median is worse, so one is not ruled out. Nothing was measured on separate machines.
 
-The same command, with `--skip-read-back`, later compared e44506e5 with e3d07429, which has all the fixes so far. Again every run acknowledged and delivered everything, with no change of leader.
+The same command, with `--skip-read-back`, later compared e44506e5 with e3d07429, which had all the fixes until then. Again every run acknowledged and delivered everything, with no change of leader.
 
 | | Old | New |
 |---|---|---|
@@ -48,11 +48,15 @@ in one run that shared its cores. With cores of its own the longest wait was 56 
 - In a topic that trims soon, each batch of a kafkajs producer takes two round trips ([NEW-KAFKA-15](bug-new-kafka-15.md)).
 - A following group on a lost branch of the governance log halts until it is rebuilt ([NEW-OPERATOR-17](bug-new-operator-17.md)). Group 0's topics wait for a decision that was attested before an outage, or has lacked its certificate for 10 s ([NEW-CORE-62](bug-new-core-62.md)).
 - A recovery of group 0 needs copies of the governance log from up to four groups ([NEW-OPERATOR-24](bug-new-operator-24.md)).
+- After a recovery, group 0's topics wait for the governance log's base ([NEW-CORE-70](bug-new-core-70.md)), and a wiped node votes in none until it has rejoined that log ([NEW-CORE-71](bug-new-core-71.md)).
+- A recovery that no honest reporter remembers can cost the next one a round of reports ([NEW-CLIENT-80](bug-new-client-80.md)).
+- Without a quorum, a subscriber reports a divergence 5 s later ([NEW-CORE-61](bug-new-core-61.md)), and a running Kafka consumer is told no end ([NEW-KAFKA-74](bug-new-kafka-74.md)).
+- Some sends of a kafkajs producer whose own partitioner ignores keys fail where they might have been doubled ([NEW-KAFKA-93](bug-new-kafka-93.md)).
 
 ## Formats
 
 The data folder, slices, checkpoints and so receipts, the question between groups, heartbeats, recovery reports, three answers to clients, saved positions and the gateway's claim have all changed, and clients have one more question. Nothing that e44506e5 wrote can be read, and old and new nodes cannot run together.
-The data folder, the question between groups, the recovery folder and the gateway's claim and marks have changed again since ab5d054f.
+The data folder, the question between groups, the recovery folder, an authority's notes of what it has signed, and the gateway's claim and marks have changed again since ab5d054f. So has what a publisher signs after a recovery.
 
 ## Seeds
 
