@@ -29,7 +29,7 @@ A publisher that is written without the library must name the recovery too. A li
 
 **Tests.** `DenialBeforeALossTest#andOneThatLostARace` was marked as a known bug, and the scripted members now apply the rule as real ones do. The three tests after it are new.
 `SlicesAcrossARecoveryTest#aFencedMessageStaysOutThoughItsRivalIsLost` has real replicas, and fails without the rule. So do `LostTopicTest#aLeaderCannotLogASliceThatWasSignedBeforeTheLastRecovery` and `#aHomeRefusesSuchASliceSoThatNoLeaderIsTimedForIt`.
-The other tests of the replica sign for the highest recovery there can be, so that this rule does not stand in for the one that they test. `SliceOfALostSessionTest` uses the library, so this rule too now keeps its slice out.
+The other tests of the replica sign for the highest recovery there can be, so that this rule does not stand in for the one that they test. `SliceOfALostSessionTest` uses the library, so this rule too now keeps its slice out, and it also checks that the slice names a session.
 
 ## What remains
 

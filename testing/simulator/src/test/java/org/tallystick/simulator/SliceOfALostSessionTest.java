@@ -9,6 +9,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.consensus.message.Relay;
+import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.simulator.app.AppProcess;
 import org.tallystick.simulator.machine.SimulatedMachine;
 import org.tallystick.simulator.machine.SimulatedStorage;
@@ -34,6 +35,10 @@ class SliceOfALostSessionTest extends SevenMemberStory {
         exchange.runUntil(() -> kept.stream().anyMatch(SliceOfALostSessionTest::holdsNumberOne));
         List<Relay> replays =
                 kept.stream().filter(SliceOfALostSessionTest::holdsNumberOne).toList();
+        assertThat(replays.stream().flatMap(relay -> relay.submissions().stream()))
+                .as("it names the session that it follows, which keeps it out even if it was signed ahead")
+                .filteredOn(sent -> sent.header().firstSequence() == 1)
+                .allMatch(sent -> sent.header().previousSession() != SliceHeader.ANY_SESSION);
         old.process.kill();
         recoverFrom(backups);
 

@@ -220,6 +220,11 @@ public final class ScriptedExchange {
 
     /** Logs the slice if the rules for sequences and recoveries allow. */
     public boolean offer(Slice slice) {
+        return isSignedForLastRecovery(slice) && offerAsIfSignedAhead(slice);
+    }
+
+    /** Only the rule for sequences keeps out a slice that was signed for a recovery ahead of time. */
+    public boolean offerAsIfSignedAhead(Slice slice) {
         SliceHeader header = slice.header();
         SliceHeader last = log.lastLogged(header, any -> true)
                 .map(logged -> logged.proof().header())
@@ -229,7 +234,6 @@ public final class ScriptedExchange {
                 : header.firstSequence() == last.nextSequence() && header.session() >= last.session();
         follows &= header.previousSession() == SliceHeader.ANY_SESSION
                 || (last != null && header.previousSession() == last.session());
-        follows &= isSignedForLastRecovery(slice);
         if (follows && isOrdering) {
             int topics = log.catalog.topics().size();
             var slices = new ArrayList<>(cuttingIn);

@@ -36,6 +36,11 @@ class DenialBeforeALossTest {
         exchange.nodes.forEach(node -> List.copyOf(node.received).forEach(kept -> exchange.offer(kept.slice())));
     }
 
+    private void membersOfferItAsIfSignedAhead() {
+        exchange.nodes.forEach(
+                node -> List.copyOf(node.received).forEach(kept -> exchange.offerAsIfSignedAhead(kept.slice())));
+    }
+
     private void denyAndRecover(int keptHeight) {
         exchange.await(older.send(text("first")));
         exchange.await(older.send(text("rival")));
@@ -44,7 +49,7 @@ class DenialBeforeALossTest {
         exchange.home().received.clear();
 
         exchange.log.recover(FIRST_ID, keptHeight);
-        membersOfferWhatTheyKept();
+        membersOfferItAsIfSignedAhead();
     }
 
     @Test
@@ -71,7 +76,7 @@ class DenialBeforeALossTest {
         assertThat(exchange.failureOf(denied).failure()).isEqualTo(Failure.SEQUENCE_CONFLICT);
 
         exchange.log.recover(FIRST_ID, (int) sequence);
-        membersOfferWhatTheyKept();
+        membersOfferItAsIfSignedAhead();
 
         assertThat(exchange.loggedTexts(FIRST_ID)).doesNotContain("denied");
     }

@@ -98,7 +98,7 @@ class LostProofsTest {
         var receipt = restarted().send(text("new"));
         exchange.runFor(10_000);
         List<Submission> received = exchange.home().received;
-        received.subList(before, received.size()).forEach(kept -> exchange.offer(kept.slice()));
+        received.subList(before, received.size()).forEach(kept -> exchange.offerAsIfSignedAhead(kept.slice()));
 
         assertThat(exchange.loggedTexts(FIRST_ID)).containsExactly("kept", "another app's", "new");
         assertThat(exchange.await(receipt).offset()).isEqualTo(2);
