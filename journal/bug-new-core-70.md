@@ -12,6 +12,6 @@ But a recovery may excuse any number of nodes. They voted under the old rights i
 **Why it wedges nothing.** The nodes that held the base insisted on that height already. An honest reporter stores the base when it enacts, and the others fetch it from there. If the base is a lock, the checkpoint that is due after a recovery brings the view change that certifies it.
 None of that needs a vote in a topic, and neither checkpoints nor the governance log's own slices wait.
 
-**Test.** `ForgottenRevocationTest#restoredNodesLogNothingUntilTheyHaveTheGovernanceLogsBase` fails without the fix. It also shows that publishing resumes without the liars. With the fix, the tester's script had no message logged, but in one run on a machine so busy that this shows little.
+**Test.** `ForgottenRevocationTest#restoredNodesLogNothingUntilTheyHaveTheGovernanceLogsBase` fails without the fix. It also shows that publishing resumes without the liars. Two other testers ran the finder's scripts on the fix, and no such message was logged.
 
 **Cost.** After a recovery of group 0, a node refuses topics' slices as `UNAVAILABLE`, and votes for none, until it has certified the governance log up to its base.

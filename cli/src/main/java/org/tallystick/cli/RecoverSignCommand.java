@@ -1,6 +1,7 @@
 package org.tallystick.cli;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -245,7 +246,8 @@ final class RecoverSignCommand implements Callable<Integer> {
         }
     }
 
+    /** Notes are ASCII. Another program's file of such a name may hold any bytes, and must not stop a recovery. */
     private static List<String> linesOf(Path notes) throws IOException {
-        return Files.isRegularFile(notes) ? Files.readAllLines(notes) : List.of();
+        return Files.isRegularFile(notes) ? Files.readAllLines(notes, StandardCharsets.ISO_8859_1) : List.of();
     }
 }

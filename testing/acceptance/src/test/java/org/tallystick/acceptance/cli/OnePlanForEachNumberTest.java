@@ -40,6 +40,17 @@ class OnePlanForEachNumberTest {
         sign("other-member.key").succeeded();
     }
 
+    @Test
+    void aFileBesideTheNotesThatIsNotTextStopsNothing() throws IOException {
+        Files.copy(exchange.authorityFile(0), folder.resolve("first.key"));
+        Files.write(folder.resolve("._first.key.recoveries"), new byte[] {0, 5, (byte) 0xff});
+        for (int member = 0; member < 3; member++) {
+            report(member);
+        }
+
+        sign("first.key").succeeded();
+    }
+
     private void report(int member) throws IOException {
         new NodeRecovery(NodeConfig.read(exchange.configFile(member)), folder.resolve("recovery"), _ -> {}).report(1);
     }
