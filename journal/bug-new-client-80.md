@@ -14,3 +14,5 @@ Nothing can be compared if no reporter's head is on the lost branch, or if the s
 **Cost.** In that state a recovery takes another round of reports. The simulator keeps no recovery folders, so it ends such a run, as it does after a lost change of the roster. It does so only if no honest report knows the recovery that the refusal names.
 
 **Test.** `LostBranchTest#thereIsNoPlanThatLeavesItToNodesWhichHaveForgottenTheFirstRecovery`, which fails without the fix.
+
+**Second reading.** A tester brought the refusal about on real processes, and the guide's first remedy kept everything. The simulator's check is slightly looser than it was: it does not confirm that the refused head was really lost.

@@ -21,3 +21,5 @@ A recovery's base was a lock with a retired key, so the height just below it was
 The check knew that those batches lead to the base, which no replica can know, and it took no account of doubts. Nothing is lost: an honest reporter holds the log up to the floor, and stores the rest up to the base when it enacts.
 
 The check now lets a lock go if a base of its line doubts its height, and in no other new case. `SyncedStateTest` has both cases, and both seeds now pass to their end.
+
+**Second reading.** The old check contradicted the protocol, and the exemption is the protocol's own range of heights. It does trust the plan's count of doubted heights.
