@@ -115,6 +115,8 @@ public final class ServingClaim {
     /** What {@link #lapsedUntil} was after the last write. */
     private @Nullable Moment lapsedBeforeWrite;
 
+    private volatile @Nullable ServedElsewhereException stoppingAfterALoss;
+
     private boolean mustReread;
     private boolean isWorking;
     private @Nullable Future<?> timer;
@@ -145,6 +147,11 @@ public final class ServingClaim {
     /** Completes if it is refused or replaced. That is final. */
     public CompletableFuture<ServedElsewhereException> lost() {
         return lost;
+    }
+
+    /** Null until it finds that a recovery has lost its writes. It makes its last ones before {@link #lost} completes. Thread-safe. */
+    public @Nullable ServedElsewhereException stoppingAfterALoss() {
+        return stoppingAfterALoss;
     }
 
     /** Completes once no other gateway can be serving the app, which is usually at once. Any thread may call it. */
@@ -350,6 +357,7 @@ public final class ServingClaim {
      */
     private CompletableFuture<Void> stopAfterALoss(Version found, Version held) {
         ServedElsewhereException end = lostInARecovery();
+        stoppingAfterALoss = end;
         if (found.timeMillis() > held.timeMillis()) {
             throw end;
         }

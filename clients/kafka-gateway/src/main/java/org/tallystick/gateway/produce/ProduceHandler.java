@@ -14,6 +14,7 @@ import org.apache.kafka.common.errors.NotEnoughReplicasException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
+import org.apache.kafka.common.errors.UnknownServerException;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceResponseData;
@@ -36,6 +37,7 @@ import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.GatewayApp;
 import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.gateway.wire.MemoryShare;
+import org.tallystick.gateway.wire.ServedElsewhereException;
 import org.tallystick.gateway.wire.StepQueue;
 import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.governance.Topic;
@@ -150,10 +152,17 @@ public final class ProduceHandler {
     /**
      * A batch that was under way when the app lost its right may still be logged, so its outcome is unknown. Only a batch that
      * {@link GatewayApp#partition} stops is refused for good.
+     *
+     * <p>The last writes of a gateway that is stopping after a loss put producers in doubt. It leaves that final error to the next gateway,
+     * and says why it stops, as it does just before those writes and just after them.
      */
     private ApiException answerFor(Throwable error) {
         ApiException cause = KafkaErrors.asKafkas(error);
         app.onError(error);
+        ServedElsewhereException end = claim.stoppingAfterALoss();
+        if (end != null && cause instanceof UnknownServerException) {
+            return KafkaErrors.asKafkas(end);
+        }
         boolean wasUnderWay = KafkaErrors.causeOf(error) instanceof ClientException;
         return wasUnderWay && cause instanceof AuthorizationException
                 ? new TimeoutException("The batch may or may not be logged. " + cause.getMessage())

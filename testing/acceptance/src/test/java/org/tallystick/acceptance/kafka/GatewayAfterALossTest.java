@@ -8,7 +8,10 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.FutureTask;
 import java.util.function.IntFunction;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -67,6 +70,38 @@ class GatewayAfterALossTest {
             try (var reader = TallyClient.connect(app, ClientOptions.DEFAULT.withRequestTimeout(GatewayRig.PATIENCE))) {
                 assertThat(GatewayRig.log(reader, topic)).map(Message::text).containsExactly("kept", "new");
             }
+        }
+    }
+
+    /** NEW-KAFKA-100. The producer sends without a pause, so it also meets the gateway between its last writes. */
+    @Test
+    void itAsksForARetryForAsLongAsItIsStopping() throws Exception {
+        try (var gatewayRig = new GatewayRig(folder)) {
+            String topic = gatewayRig.topic(1);
+            Path app = gatewayRig.newProfile(0, "app");
+            try (TallyProcess gateway = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
+                assertThat(produceUntilItIsAnswered(topic, 1, "kept")).isEqualTo("0");
+                backUp(gatewayRig);
+                assertThat(produceUntilItIsAnswered(topic, 2, "lost")).isEqualTo("1");
+                var outcomes = new FutureTask<>(() -> produceUntilItExits(topic, 3));
+
+                restoreAndRecover(gatewayRig, () -> Thread.startVirtualThread(outcomes));
+
+                gateway.awaitExit().failedSaying("A recovery has lost", "Restart");
+                assertThat(outcomes.get())
+                        .isSubsetOf("NOT_LEADER_OR_FOLLOWER", "REQUEST_TIMED_OUT", "NOT_ENOUGH_REPLICAS");
+            }
+        }
+    }
+
+    private Set<String> produceUntilItExits(String topic, long producer) {
+        var outcomes = new HashSet<String>();
+        try (var client = new RawKafkaClient(port)) {
+            while (true) {
+                outcomes.add(client.produce(topic, RawKafkaClient.records(Compression.NONE, producer, 0, 0, "new")));
+            }
+        } catch (IOException exited) {
+            return outcomes;
         }
     }
 
@@ -217,6 +252,10 @@ class GatewayAfterALossTest {
     }
 
     private void restoreAndRecover(GatewayRig gatewayRig) throws IOException {
+        restoreAndRecover(gatewayRig, () -> {});
+    }
+
+    private void restoreAndRecover(GatewayRig gatewayRig, Runnable beforeMembersStart) throws IOException {
         ExchangeFolder files = gatewayRig.exchange.folder();
         try (var _ = gatewayRig.exchange.begin(Fault.CRASH, ALL, 0)) {
             for (int member : ALL) {
@@ -231,6 +270,7 @@ class GatewayAfterALossTest {
                     member ->
                             "sign plan --roster " + files.rosterFile() + " --authority " + files.authorityFile(member));
             recover(gatewayRig, ALL, member -> "enact " + files.configFile(member) + " plan");
+            beforeMembersStart.run();
         }
         gatewayRig.exchange.awaitCurrent();
     }
