@@ -439,6 +439,7 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-kafka-92](bug-new-kafka-92.md) | NEW-KAFKA-92: a kafkajs try that arrived after its retry was logged too |
 | [bug-new-kafka-93](bug-new-kafka-93.md) | NEW-KAFKA-93: a kafkajs producer that connects anew cannot repeat records with keys that it deals out itself |
 | [bug-new-kafka-100](bug-new-kafka-100.md) | NEW-KAFKA-100: a gateway that was stopping after a loss failed batches for good |
+| [bug-new-kafka-101](bug-new-kafka-101.md) | NEW-KAFKA-101: a request for a producer ID could stop waiting for the claim at once |
 | [bug-new-library-1](bug-new-library-1.md) | NEW-LIBRARY-1: `Register.replace` could overwrite a value that `latest` had not shown |
 | [bug-new-library-2](bug-new-library-2.md) | NEW-LIBRARY-2: `proveExtension` called the start of a log expired |
 | [bug-new-library-3](bug-new-library-3.md) | NEW-LIBRARY-3: one member could make an export or an audit last for weeks |

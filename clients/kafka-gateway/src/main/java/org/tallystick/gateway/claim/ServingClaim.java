@@ -451,7 +451,8 @@ public final class ServingClaim {
      */
     public CompletableFuture<Long> newProducerId() {
         return confirmed()
-                .copy()
+                // The look that is under way may be as old as the outage, and fail just before the members are back.
+                .exceptionallyCompose(_ -> confirmed())
                 .orTimeout(NEW_PRODUCER_WAIT.toMillis(), TimeUnit.MILLISECONDS)
                 .handle((_, _) -> producerIds.next());
     }
