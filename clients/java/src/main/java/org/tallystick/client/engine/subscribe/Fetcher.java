@@ -350,6 +350,7 @@ final class Fetcher implements RouteUser {
 
     @Override
     public void onMessage(Link from, ToClient message) throws InvalidProofException {
+        recoveryCheck.onHeardFrom(from);
         if (message instanceof ToClient.Deliver deliver) {
             if (deliver.range().partition() != Catalog.GOVERNANCE_PARTITION) {
                 onRange(from, deliver.range());

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.tallystick.client.engine.route.Link;
 import org.tallystick.client.engine.route.QuorumQuery;
 import org.tallystick.client.engine.route.Route;
 import org.tallystick.client.engine.time.Scheduler;
@@ -37,6 +38,9 @@ final class RecoveryCheck {
     private final List<Assignment> waiting = new ArrayList<>();
     private final Set<Assignment> askedAbout = new HashSet<>(2);
     private boolean isAsking;
+
+    /** The latest recovery that a member has named since the last look, on its bare word. */
+    private int namedRecovery;
 
     RecoveryCheck(Scheduler scheduler, TrustedRoster trusted, Fetcher fetcher, SubscriberEngine subscriber) {
         this.known = new KnownRecovery(trusted.members);
@@ -189,13 +193,23 @@ final class RecoveryCheck {
         lookLater();
     }
 
+    /**
+     * P5: a member that serves what a later recovery has brought back is left at once as stale. So its word must outlast its
+     * connection, or the next look would find nobody who names that recovery.
+     */
+    void onHeardFrom(Link link) {
+        namedRecovery = Math.max(namedRecovery, link.recovery());
+    }
+
     private void look() {
         if (!fetcher.assignments().isEmpty()) {
             lookLater();
-            if (route.readableLinks().stream().anyMatch(link -> link.recovery() > known.number())
+            route.readableLinks().forEach(this::onHeardFrom);
+            if (namedRecovery > known.number()
                     || !fetcher.assignments().keySet().stream().allMatch(known::isSureOf)) {
                 ask.request();
             }
+            namedRecovery = 0;
             fetcher.assignments().values().forEach(this::checkStart);
         }
     }

@@ -122,6 +122,27 @@ class UndoneRecoveryTest {
         assertThat(reader.texts()).containsExactly("kept", "disputed", "next");
     }
 
+    /** It leaves each member at its first batch, and spends the time between with one that is catching up. */
+    @Test
+    void aSubscriberThatKnowsOnlyTheFirstReadsWhatTheSecondBringsBack() {
+        reader.engine.close();
+        List<CertifiedRange> lost = List.copyOf(exchange.log.of(FIRST_ID));
+        exchange.log.recover(FIRST_ID, 0);
+        App app = exchange.app();
+        app.subscriber().seek(FIRST, Start.beginning());
+        exchange.runFor(60_000);
+        assertThat(app.messages).isEmpty();
+
+        exchange.nodes.forEach(ScriptedNode::crashes);
+        exchange.log.recoverWith(FIRST_ID, lost);
+        exchange.home().becomes(Standing.CATCHING_UP);
+        exchange.nodes.forEach(node -> node.isDown = false);
+        exchange.runFor(20_000);
+
+        assertThat(app.errors).isEmpty();
+        assertThat(app.texts()).containsExactly("kept", "disputed");
+    }
+
     @Test
     void itStopsOnAQuorumsWordIfTheSecondKeepsTheFirstOnesLog() {
         App app = resumeAmongStaleMembers(1, false);
