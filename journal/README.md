@@ -472,6 +472,8 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-operator-42](bug-new-operator-42.md) | NEW-OPERATOR-42: a renamed or replaced authority key signed a second plan for one recovery |
 | [bug-new-operator-43](bug-new-operator-43.md) | NEW-OPERATOR-43: the advice to delete the index could destroy the only copy of intact messages |
 | [bug-new-operator-44](bug-new-operator-44.md) | NEW-OPERATOR-44: a stray file beside the authority key stopped `tally recover sign` |
+| [bug-new-operator-45](bug-new-operator-45.md) | NEW-OPERATOR-45: the guide's fallback for a forgotten recovery lost messages that could be kept |
+| [bug-new-operator-46](bug-new-operator-46.md) | NEW-OPERATOR-46: a plan silently preferred a lost branch to a later one that was only supplied |
 | [bug-new-operator-30](bug-new-operator-30.md) | NEW-OPERATOR-30: a vote to delete `MEMBER.registers` kept that member's apps from ever saving a position |
 | [bug-new-operator-31](bug-new-operator-31.md) | NEW-OPERATOR-31: `tally proposal verify` called a true history false once node keys had been changed |
 | [bug-new-progress-1](bug-new-progress-1.md) | NEW-PROGRESS-1: a leader with a slow line kept its partitions for good |

@@ -3,6 +3,8 @@ package org.tallystick.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -12,7 +14,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallystick.consensus.durable.History;
 import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.consensus.durable.RecoveredPartition;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Heartbeat;
@@ -21,16 +25,20 @@ import org.tallystick.consensus.message.RecoveryBases;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.recovery.NodeReport;
 import org.tallystick.consensus.recovery.RecoveryPlanner;
+import org.tallystick.consensus.recovery.StoppedReplica;
 import org.tallystick.consensus.recovery.SuppliedRange;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.RecoveryPlan;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.LeaderSchedule;
+import org.tallystick.ledger.roster.Seat;
 
 /** A recovery has given up certified batches, and members 5 and 6 still hold them. Their certificates are as valid as ever. */
 class LostBranchTest {
@@ -161,6 +169,77 @@ class LostBranchTest {
         assertThatThrownBy(forgotten::plan)
                 .hasMessageContainingAll("member-4 and member-0", "no report truly states what recovery 1 kept");
         assertThat(remembered.plan().strayed()).containsExactly(0, 1, 2, 3);
+    }
+
+    /** Member 4 has reported from an empty folder, and supplies from its damaged one. The lost branch is shorter, as long, or longer. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void thereIsNoPlanThatPrefersItToALaterBranchWhichIsOnlySupplied(int furtherLostBatches) throws Exception {
+        List<CertifiedRange> lost = loseAndGoOn(furtherLostBatches);
+        List<CertifiedRange> kept = logOf(4, GOVERNANCE);
+        List<CertifiedRange> none = List.of();
+        List<List<CertifiedRange>> onTheLostBranch = List.of(lost, lost, lost, none, none);
+
+        RecoveryPlanner refusing = plannerWith(2, onTheLostBranch);
+        supplyFromMember4(kept, refusing);
+        RecoveryPlanner fromEmptyFolders = plannerWith(2, Collections.nCopies(5, none));
+        supplyFromMember4(kept, fromEmptyFolders);
+        for (CertifiedRange range : lost) {
+            fromEmptyFolders.addSupplied(0, new SuppliedRange(null, range));
+        }
+
+        assertThatThrownBy(refusing::plan)
+                .hasMessageContainingAll("member-4 has supplied", "after recovery 1", "[member-0, member-1, member-2]");
+        assertThat(fromEmptyFolders.plan().bases().bases())
+                .containsExactly(
+                        RecoveryBases.Base.of(kept.getLast().certificate().leaf()));
+        // If member 4 lies, the authorities take its supply out.
+        assertThat(plannerWith(2, onTheLostBranch).plan().bases().bases())
+                .containsExactly(
+                        RecoveryBases.Base.of(lost.getLast().certificate().leaf()));
+    }
+
+    /** It was written for the floor of reports that have been replaced since. */
+    @Test
+    void aSupplyOfTheLaterBranchThatLacksItsStartMustBeMadeAgain() throws Exception {
+        loseAndGoOn(0);
+        RecoveryPlanner planner = plannerWith(2, List.of(List.of()));
+        planner.addSupplied(0, new SuppliedRange(null, logOf(0, GOVERNANCE).getLast()));
+
+        assertThatThrownBy(planner::plan).hasMessageContainingAll("member-0 has supplied", "must supply again");
+    }
+
+    private void supplyFromMember4(List<CertifiedRange> log, RecoveryPlanner planner) throws InvalidProofException {
+        InvocationHandler answers = (_, method, arguments) -> switch (method.getName()) {
+            case "height" -> log.getLast().last().height();
+            case "startHeight" -> 0L;
+            case "read" ->
+                log.stream()
+                        .filter(range -> range.last().height() > (long) arguments[1])
+                        .findFirst();
+            default -> throw new UnsupportedOperationException(method.getName());
+        };
+        var history = (History)
+                Proxy.newProxyInstance(History.class.getClassLoader(), new Class<?>[] {History.class}, answers);
+        long view = log.getLast().certificate().leaf().view();
+        var stored = new RecoveredPartition(
+                GOVERNANCE,
+                view,
+                view,
+                ChainHead.at(log.getLast().last().header()),
+                new SequenceTable(List.of()),
+                List.of(),
+                null,
+                null,
+                null,
+                null);
+        var recovered = new RecoveredState(
+                1, false, List.of(), List.of(), List.of(stored), new JournalRecord.RecoveryStatus(1, 1, FIRST));
+        var ranges = new ArrayList<SuppliedRange>();
+        new StoppedReplica(new Seat(group.roster, 0, 4), recovered, _ -> {}, history).supply(planner, ranges::add);
+        for (SuppliedRange range : ranges) {
+            planner.addSupplied(4, range);
+        }
     }
 
     /** The publisher cannot tell whether the recovery kept its slice, and the liars hold both the slice and its old certificate. */

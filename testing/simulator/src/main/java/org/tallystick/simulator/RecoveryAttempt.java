@@ -8,6 +8,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -128,7 +130,7 @@ final class RecoveryAttempt {
         } catch (InvalidProofException e) {
             boolean isChangeLost = mayLose && String.valueOf(e.getMessage()).contains("A lost change of the roster");
             Invariant.HONEST_MEMBERS_CAN_RECOVER.require(
-                    isChangeLost || (mayLose && isAboutAForgottenRecovery(e)),
+                    isChangeLost || (mayLose && (isAboutAForgottenRecovery(e) || isAboutAnUnreportedBranch(e))),
                     () -> "no plan, because " + e.getMessage());
             return false;
         }
@@ -158,6 +160,19 @@ final class RecoveryAttempt {
                 .anyMatch(earlier -> reports.values().stream()
                         .filter(report -> group.member(report.member()).isHonest())
                         .allMatch(report -> report.enacted().only(earlier).isEmpty()));
+    }
+
+    /** The guide then has the authorities choose a branch. That is needed only if no honest report has a head on the later one. */
+    private boolean isAboutAnUnreportedBranch(InvalidProofException refusal) {
+        Matcher named = Pattern.compile("supplied batches of partition ID (\\d+) from after recovery (\\d+),")
+                .matcher(String.valueOf(refusal.getMessage()));
+        return named.find()
+                && reports.values().stream()
+                        .filter(report -> group.member(report.member()).isHonest())
+                        .flatMap(report -> report.claims().stream())
+                        .filter(claim -> claim.partition() == Integer.parseInt(named.group(1)))
+                        .flatMap(claim -> Stream.ofNullable(claim.head()))
+                        .allMatch(head -> head.recovery() < Integer.parseInt(named.group(2)));
     }
 
     /** A liar may show a quorum's PREPAREs that no honest disk has, and withhold what leads to them. No receipt rests on that. */

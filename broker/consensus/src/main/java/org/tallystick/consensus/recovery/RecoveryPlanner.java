@@ -82,6 +82,10 @@ public final class RecoveryPlanner {
         @Nullable
         CertifiedHeader supplied;
 
+        /** The highest ranked certificate among its supplied ranges that continued nothing. */
+        @Nullable
+        Leaf passedOver;
+
         /** True once a range that it supplied has ended in its head. Those of its nodes in other groups may lead further. */
         boolean isHeadSupplied;
 
@@ -123,6 +127,13 @@ public final class RecoveryPlanner {
                     && (mayBeBase || way.leadsTo(own, earlier))
                     && (claim.lock() == null
                             || way.isKeptBefore(claim.lock().proof().leaf(), earlier));
+        }
+
+        /** @param certificate with an anchor only if it does not stand alone, and so has no rank */
+        void onPassedOver(QuorumProof certificate) {
+            if (certificate.anchor() == null) {
+                passedOver = passedOver == null ? certificate.leaf() : higher(passedOver, certificate.leaf());
+            }
         }
 
         boolean isContradictedBy(List<Batch> linked) {
@@ -262,6 +273,12 @@ public final class RecoveryPlanner {
         return floor == null ? 0 : floor.header().height();
     }
 
+    /** True if the partition has a floor, and that was certified before the recovery to which this view belongs. */
+    boolean hasFloorFromBefore(int partition, long view) {
+        CertifiedHeader floor = floorOf(holdings.getOrDefault(partition, List.of()));
+        return floor != null && floor.recovery() < LeaderSchedule.recoveryOf(view);
+    }
+
     /** Only heads of one recovery's views are sure to lie on one chain. An older one may be of a branch that was given up. */
     private @Nullable CertifiedHeader floorOf(List<Holding> all) {
         List<CertifiedHeader> heads = all.stream()
@@ -307,6 +324,8 @@ public final class RecoveryPlanner {
                             .filter(other -> other.isContradictedBy(next.range().batches()))
                             .forEach(other -> holding.contradicted.add(other.member));
                     holding.onSupplied(next.range(), verifier.withoutNeedlessAnchor(next.range()), undisputed());
+                } else {
+                    holding.onPassedOver(verifier.withoutNeedlessAnchor(next.range()));
                 }
             }
         }
@@ -343,7 +362,7 @@ public final class RecoveryPlanner {
 
     /**
      * @throws InvalidProofException if the number has been used, so that its views are not new, if an earlier recovery or a lock is disputed,
-     *     or if the plan would lose a change of the roster
+     *     or if the plan would lose a change of the roster, or supplied batches of a later recovery than it keeps
      */
     public Outcome plan() throws InvalidProofException {
         return plan(Set.of());
@@ -368,6 +387,9 @@ public final class RecoveryPlanner {
             Candidate best = isTopicLost ? emptyBase(partition) : baseOf(partition, all);
             Leaf base = best.leaf;
             requireNoRivalLock(base, all);
+            if (!isTopicLost) {
+                requireNoLaterBranchPassedOver(base, all);
+            }
             namedHeight = Math.max(namedHeight, best.governanceHeight);
             Leaf proven = higher(base, receipts.getOrDefault(partition, base));
             for (Holding holding : all) {
@@ -486,6 +508,40 @@ public final class RecoveryPlanner {
                                 + ", so one of them is false. See docs/guides/recovery.md");
             }
         }
+    }
+
+    /**
+     * If no report has a head of the last recovery, the floor may lie on a branch which that gave up. A folder that supplies without
+     * having reported may then be all that holds what was acknowledged since (P1). A liar gains only that its supply is taken out.
+     */
+    private void requireNoLaterBranchPassedOver(Leaf base, List<Holding> all) throws InvalidProofException {
+        for (Holding holding : all) {
+            Leaf later = holding.passedOver;
+            if (later == null || later.batchHash().equals(base.batchHash())) {
+                continue;
+            }
+            long recovery = LeaderSchedule.recoveryOf(later.view());
+            if (recovery > LeaderSchedule.recoveryOf(base.view()) && recovery < number) {
+                throw new InvalidProofException(roster.memberName(holding.member)
+                        + " has supplied batches of partition ID " + base.partition() + " from after recovery "
+                        + recovery + ", which the plan would lose. " + whyNoneContinues(all)
+                        + ". See docs/guides/recovery.md");
+            }
+        }
+    }
+
+    private String whyNoneContinues(List<Holding> all) {
+        CertifiedHeader floor = floorOf(all);
+        if (floor == null) {
+            return "They do not start where the log does, so it must supply again";
+        }
+        Leaf least = floor.certificate().leaf();
+        List<String> holders = all.stream()
+                .filter(holding -> holding.claim.head() != null
+                        && !least.outranks(holding.claim.head().certificate().leaf()))
+                .map(holding -> roster.memberName(holding.member))
+                .toList();
+        return "They do not continue the older log in the reports of " + holders;
     }
 
     /**

@@ -160,7 +160,7 @@ public final class StoppedReplica {
 
     /** Hands out the certified batches that lie above the floors of these reports. Throws at the first that is damaged. */
     public void supply(RecoveryPlanner reports, Consumer<SuppliedRange> out) {
-        partitions.forEach(stored -> supplyOne(stored.partition(), reports, out));
+        partitions.forEach(stored -> supplyOne(stored, reports, out));
     }
 
     /**
@@ -174,15 +174,27 @@ public final class StoppedReplica {
             BiConsumer<Integer, DamagedHistoryException> onDamage) {
         for (RecoveredPartition stored : partitions) {
             try {
-                supplyOne(stored.partition(), reports, out);
+                supplyOne(stored, reports, out);
             } catch (DamagedHistoryException e) {
                 onDamage.accept(stored.partition(), e);
             }
         }
     }
 
-    private void supplyOne(int partition, RecoveryPlanner reports, Consumer<SuppliedRange> out) {
-        for (long height = reports.floorHeight(partition); height < history.height(partition); ) {
+    private void supplyOne(RecoveredPartition stored, RecoveryPlanner reports, Consumer<SuppliedRange> out) {
+        int partition = stored.partition();
+        long floor = reports.floorHeight(partition);
+        long end = history.height(partition);
+        // The floor may be of a longer branch that a recovery gave up. Only this log's last batch can show that (P1).
+        if (end <= floor
+                && end > history.startHeight(partition)
+                && reports.hasFloorFromBefore(partition, stored.view())) {
+            CertifiedRange last = read(partition, end - 1);
+            if (reports.hasFloorFromBefore(partition, last.certificate().leaf().view())) {
+                out.accept(new SuppliedRange(null, last));
+            }
+        }
+        for (long height = floor; height < end; ) {
             LogStart start = height < history.startHeight(partition)
                     ? history.logStart(partition).orElseThrow()
                     : null;
