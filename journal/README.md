@@ -573,3 +573,4 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [the-eighth-reading-of-the-core](the-eighth-reading-of-the-core.md) | The eighth reading of the safety core |
 | [the-ninth-reading-of-the-core](the-ninth-reading-of-the-core.md) | The ninth reading of the safety core |
 | [the-fourth-promise-check](the-fourth-promise-check.md) | The fourth promise check |
+| [the-fifth-promise-check](the-fifth-promise-check.md) | The fifth promise check |
