@@ -98,3 +98,18 @@ After c0499e15 only the gateway and the library's resends changed.
 | c0499e15 | 14400000 | 300 | `--groups 2 --losses --expiring-ids --registers` | none |
 | c0499e15 | 14600000 | 600 | `--politics --rosters` | none |
 | c0499e15 | 14700000 | 600 | `--losses --rosters --expiring-ids --registers` | [NEW-PROGRESS-21](bug-new-progress-21.md) |
+
+The fixes after those had 4,920 fresh seeds in these sweeps, mostly with recoveries, since that is what they changed. That too is short of 20,000. Five failed: three by [a wrong check](two-invariants-that-were-wrong.md#a-third-found-later), and two by bugs that are now fixed.
+
+| Commit | First seed | Seeds | Options | Failures |
+|---|---|---|---|---|
+| 83e706ad | 17000000 | 600 | `--losses --rosters --expiring-ids --registers` | two by the wrong check |
+| 83e706ad | 17100000 | 400 | `--politics --rosters --amnesia` | none |
+| 8f5ed160 | 18000000 | 600 | `--losses --rosters --expiring-ids --registers` | one by the wrong check, and [NEW-CLIENT-80](bug-new-client-80.md) |
+| 8f5ed160 | 18100000 | 500 | `--politics --recoveries --rosters` | none |
+| 8f5ed160 | 18200000 | 300 | `--groups 2 --losses --politics` | none |
+| 8b610a17 | 19000000 | 600 | `--losses --rosters --expiring-ids --registers` | none |
+| 8b610a17 | 19100000 | 400 | `--losses --politics` | [NEW-CLIENT-90](bug-new-client-90.md) |
+| 8b610a17 | 19200000 | 200 | `--groups 2 --losses` | none |
+| 8b610a17 | 19300000 | 1,000 | | none |
+| 8b610a17 | 19400000 | 320 | `--politics --rosters --amnesia` | none |
