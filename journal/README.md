@@ -301,6 +301,7 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-client-82](bug-new-client-82.md) | NEW-CLIENT-82: a publisher that reached only one member hung on a slice that it had signed twice |
 | [bug-new-client-83](bug-new-client-83.md) | NEW-CLIENT-83: after a recovery that loses a rival process's messages, a publisher gets a needless `OUTCOME_UNKNOWN` (open) |
 | [bug-new-client-90](bug-new-client-90.md) | NEW-CLIENT-90: a subscriber refused for ever the batches that a later recovery had brought back |
+| [bug-new-client-91](bug-new-client-91.md) | NEW-CLIENT-91: a lost checkpoint stops a subscriber whose messages are all kept (open) |
 | [bug-new-commands-1](bug-new-commands-1.md) | NEW-COMMANDS-1: a node started with a heap that two liars could fill |
 | [bug-new-commands-2](bug-new-commands-2.md) | NEW-COMMANDS-2: small faults of the commands and the node's process |
 | [bug-new-core-1](bug-new-core-1.md) | NEW-CORE-1: in a following group, a restored backup made another member vote twice |
@@ -474,6 +475,7 @@ The bugs that are still open are in the [README](../README.md#known-issues).
 | [bug-new-operator-44](bug-new-operator-44.md) | NEW-OPERATOR-44: a stray file beside the authority key stopped `tally recover sign` |
 | [bug-new-operator-45](bug-new-operator-45.md) | NEW-OPERATOR-45: the guide's fallback for a forgotten recovery lost messages that could be kept |
 | [bug-new-operator-46](bug-new-operator-46.md) | NEW-OPERATOR-46: a plan silently preferred a lost branch to a later one that was only supplied |
+| [bug-new-operator-47](bug-new-operator-47.md) | NEW-OPERATOR-47: two remedies of the guide had `enact` import a lost branch |
 | [bug-new-operator-30](bug-new-operator-30.md) | NEW-OPERATOR-30: a vote to delete `MEMBER.registers` kept that member's apps from ever saving a position |
 | [bug-new-operator-31](bug-new-operator-31.md) | NEW-OPERATOR-31: `tally proposal verify` called a true history false once node keys had been changed |
 | [bug-new-progress-1](bug-new-progress-1.md) | NEW-PROGRESS-1: a leader with a slow line kept its partitions for good |

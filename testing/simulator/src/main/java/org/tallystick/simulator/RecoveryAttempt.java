@@ -126,7 +126,7 @@ final class RecoveryAttempt {
         reports.keySet().forEach(member -> supply(group.member(member)));
         RecoveryPlanner.Outcome found;
         try {
-            found = planWithoutStrays(held, mayLose);
+            found = planWithoutLiarsBranches(held, mayLose);
         } catch (InvalidProofException e) {
             boolean isChangeLost = mayLose && String.valueOf(e.getMessage()).contains("A lost change of the roster");
             Invariant.HONEST_MEMBERS_CAN_RECOVER.require(
@@ -150,6 +150,24 @@ final class RecoveryAttempt {
         sign(found);
         group.machines().stream().filter(_ -> dice.nextBoolean()).forEach(SimulatedMachine::start);
         return true;
+    }
+
+    /** A liar's supply must not end a recovery, so the authorities take it out if the plan is refused for it. */
+    private RecoveryPlanner.Outcome planWithoutLiarsBranches(Map<Integer, List<Leaf>> held, boolean mayLose)
+            throws InvalidProofException {
+        try {
+            return planWithoutStrays(held, mayLose);
+        } catch (InvalidProofException refusal) {
+            for (int member : List.copyOf(supplied.keySet())) {
+                String named = roster().memberName(member) + " has supplied batches of partition ID";
+                if (!group.member(member).isHonest()
+                        && String.valueOf(refusal.getMessage()).startsWith(named)) {
+                    supplied.remove(member);
+                    return planWithoutLiarsBranches(held, mayLose);
+                }
+            }
+            throw refusal;
+        }
     }
 
     /** The guide then has members enact that recovery's folder again, which the simulator does not keep. */

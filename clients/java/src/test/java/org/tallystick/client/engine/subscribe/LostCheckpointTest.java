@@ -1,0 +1,53 @@
+package org.tallystick.client.engine.subscribe;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tallystick.client.engine.ScriptedExchange.FIRST;
+import static org.tallystick.client.engine.ScriptedExchange.FIRST_ID;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.tallystick.client.engine.ScriptedExchange;
+import org.tallystick.client.engine.ScriptedExchange.App;
+import org.tallystick.client.engine.ScriptedNode;
+import org.tallystick.client.model.Start;
+import org.tallystick.knownbugs.KnownBug;
+import org.tallystick.ledger.proof.CertifiedRange;
+
+/** Recovery 2 brings back what recovery 1 had lost. Both keep the only message that the subscriber has read. */
+class LostCheckpointTest {
+    private final ScriptedExchange exchange = new ScriptedExchange();
+
+    @Test
+    void itReadsOn() {
+        readOnAcrossTheSecond(() -> {});
+    }
+
+    @Test
+    @KnownBug("NEW-CLIENT-91")
+    void evenIfItHasPassedACheckpointOfTheFirst() {
+        readOnAcrossTheSecond(() -> exchange.checkpoint(FIRST_ID, 0));
+    }
+
+    private void readOnAcrossTheSecond(Runnable inBetween) {
+        exchange.write(FIRST_ID, "kept");
+        exchange.write(FIRST_ID, "disputed");
+        List<CertifiedRange> log = exchange.log.of(FIRST_ID);
+        CertifiedRange disputed = log.get(1);
+        exchange.log.recover(FIRST_ID, 1);
+        App app = exchange.app();
+        app.subscriber().seek(FIRST, Start.beginning());
+        exchange.runFor(5_000);
+        inBetween.run();
+        exchange.runFor(5_000);
+        assertThat(app.texts()).containsExactly("kept");
+
+        exchange.nodes.forEach(ScriptedNode::crashes);
+        log.subList(1, log.size()).clear();
+        exchange.log.recoverWith(FIRST_ID, List.of(disputed));
+        exchange.nodes.forEach(node -> node.isDown = false);
+        exchange.runFor(20_000);
+
+        assertThat(app.errors).isEmpty();
+        assertThat(app.texts()).containsExactly("kept", "disputed");
+    }
+}
