@@ -77,6 +77,17 @@ Runs on 54de1298 shared eight cores with a second run, as did the start of the f
 | 8b610a17 | `wander light=1 rate=200 lying=1 steps=beyond+disk+crash` | 55102 | 30,373 | 12 s | 17 | Held |
 | 8b610a17 | `network` | 51303 | 175,693 | 14 s |  | Held |
 
+### After the last fixes
+
+A developer ran four scenarios with new seeds on 1f5efcf8, whose product code is final. Each had eight cores of its own. They are not in the totals above, and the other scenarios were not repeated.
+
+| Scenario | Seed | Acknowledged | Wait | Nodes killed | Verdict |
+|---|---|---|---|---|---|
+| `recovery` | 61001 | 113,246 | 12 s | 24 | **Failed:** `PATIENT_PUBLISHER_GOT_KAFKA(kafka:kafka)=646`, which is NEW-KAFKA-70 |
+| `disks` | 61002 | 238,074 | 15 s | 26 | Held |
+| `liars` | 61003 | 204,715 | 13 s | 17 | Held |
+| `hiccups` | 61004 | 166,627 | 5 s |  | Held |
+
 ## What failed
 
 **Kafka producers wait for minutes after a recovery (P8, K4, R2).** This was new, and is [NEW-KAFKA-83](bug-new-kafka-83.md). In `recovery` and `backlog` a Java producer got no acknowledgement for one to four minutes after the exchange was well again, and its requests timed out at the gateway.
@@ -94,7 +105,7 @@ It did not come back in three later runs, two of them with the same seed. Nothin
 A jump that is made on purpose gives the same `P3_GAP_BEFORE_RETENTION`, since by every node's clock the messages have then expired.
 
 **`crashes` and `network` (not counted against P8).** Jobs had used up their budget of IDs in a partition, and were refused at once. The checker has always excused that, but knew it only as `OVER_QUOTA`.
-The library now says `OUTCOME_UNKNOWN`, for which `isDueTo(OVER_QUOTA)` is true. The record shows 28 to 32 IDs in the last 130 s there, where the budget is 32. From `liars` on, the clients record that reason and the checker goes by it. Nobody else has reviewed that change.
+The library now says `OUTCOME_UNKNOWN`, for which `isDueTo(OVER_QUOTA)` is true. The record shows 28 to 32 IDs in the last 130 s there, where the budget is 32. From `liars` on, the clients record that reason and the checker goes by it. A developer has read that change, and found that it excuses only the same refusals.
 
 **The first `loss` and `library` (not counted).** `loss` took a log line for a message, looked for the wrong words in a right `DIVERGED`, and blamed a reader that it had killed itself. Both held once the scripts were mended.
 
