@@ -12,6 +12,6 @@ The check now excuses an accusation if all of these have held within the last ha
 - none of its proposals waited longer than 150 ms for its certificate;
 - none held a slice of any app but the simulator's honest publishers.
 
-So a batch that liars get stuck, or a flood from their apps, excuses nothing. Seed 3101396, which looked alike, still breaks the check on that commit. It was a bug: [NEW-PROGRESS-13](bug-new-progress-13.md).
+So a batch that liars get stuck, or a flood from their apps, excuses nothing. Seed 3101396, which looked alike, still breaks the check on that commit. It was a bug: [NEW-PROGRESS-13](bugs/bug-new-progress-13.md).
 
 **Second reading.** By reading only: the excuse needs a full window, the leader's own word, and neither a stuck batch nor a liar's app in any of its proposals, so it covers nothing that liars bring about directly.

@@ -58,4 +58,4 @@ A lost disk must not cost a right answer, so we [changed the protocol](rejoining
 | 2, 1, 1 | any, and whole states | 7,988,028 | Safe, with the same 11 outcomes as the 1,757 reduced states. |
 | 3, 2, 2 | scheduled | 22,481,953 | Safe. |
 | 4, 2, 0 | scheduled | 64,302,086 | Safe, in 6.5 minutes and 6 GB. |
-| 3, 1, 1, with a [second partition](bug-con-1.md) | any | 17,168,017 | Safe, in 4 minutes. |
+| 3, 1, 1, with a [second partition](bugs/bug-con-1.md) | any | 17,168,017 | Safe, in 4 minutes. |

@@ -5,7 +5,7 @@
 **What we built.** Five options, which [the guide](../docs/guides/simulator.md#recoveries) describes. Without them a seed means what it did: the first forty sent the same bytes before and after.
 When a plan is made, the checks first require that it keeps all that an honest reporter holds. They then rewind their own record of each log to the base, and go on with every invariant.
 
-**What they found,** in over 4,000 seeds: [NEW-SIM-1](bug-new-sim-1.md), [2](bug-new-sim-2.md), [3](bug-new-sim-3.md), [4](bug-new-sim-4.md), [5](bug-new-sim-5.md), [6](bug-new-sim-6.md), [7](bug-new-sim-7.md), [8](bug-new-sim-8.md), [9](bug-new-sim-9.md) and [10](bug-new-sim-10.md).
+**What they found,** in over 4,000 seeds: [NEW-SIM-1](bugs/bug-new-sim-1.md), [2](bugs/bug-new-sim-2.md), [3](bugs/bug-new-sim-3.md), [4](bugs/bug-new-sim-4.md), [5](bugs/bug-new-sim-5.md), [6](bugs/bug-new-sim-6.md), [7](bugs/bug-new-sim-7.md), [8](bugs/bug-new-sim-8.md), [9](bugs/bug-new-sim-9.md) and [10](bugs/bug-new-sim-10.md).
 All need a recovery. Expiring IDs, registers and uneven links found nothing without one.
 
 **Checks that were wrong for these runs,** and why. The first three also apply to the stories of recoveries.
@@ -27,7 +27,7 @@ All need a recovery. Expiring IDs, registers and uneven links found nothing with
 |---|---|---|
 | 6200227 | `P5_READABLE_WHEN_CUT_OFF` | The check was wrong. It cuts off one group, and required `possiblyStale` on every message of a topic that lay in two. The member's node in the other group had its quorum, and [the mark](../docs/guides/client.md) speaks of the source. It is now required of every message from the node that is cut off, and the seed passes. |
 | 6200175 | The limit of five million events | Twenty nodes were still in a storm of three minutes, with two recoveries. With a higher limit the same run resumed publishing some 12 s after the storm, and kept every invariant. The limit is unchanged, so a run of that size can fail in this way. |
-| 6200092 | `HONEST_MEMBERS_CAN_RECOVER` | [NEW-SIM-10](bug-new-sim-10.md). It passes with that fix. |
+| 6200092 | `HONEST_MEMBERS_CAN_RECOVER` | [NEW-SIM-10](bugs/bug-new-sim-10.md). It passes with that fix. |
 | 6100251, 6300236 | `PROGRESS` | A job kept its own ID through an outage, and the proof of its expiry was trimmed. Its slice ended with `OUTCOME_UNKNOWN` after the two minutes that [the protocol](../docs/reference/client-protocol.md#when-an-id-has-expired) states, and the messages queued behind it began two minutes of their own. Both pass now that the job ends there. The library is unchanged: it is slow to fail such a job, and claims nothing false. |
 
 Some earlier failures were replayed too, each on its own commit. Seeds 4400269 and 4400275 pass with that change to the check of P5 alone. Seeds 5100490, 5500447, 5700037 and 5700169 pass once the case of NEW-SIM-8 is excused.
@@ -46,5 +46,5 @@ A read of a register that fails with `UNAVAILABLE` is asked again. Liars forge n
 The rules for locks and commits are those of "Enacting", and `OUTCOME_UNKNOWN` after a loss is in the threat model. The two minutes are in client-protocol.md. The rule for catching up we judged by reading alone.
 We traced seeds 4400037 and 4500085 on 7f80ff4a, in which an honest leader was accused after a recovery. In both, honest members were still unfit, no quorum was voting, and the slices had waited for seconds.
 In that state a replica counts every late slice against its leader, even one that owns up to strain. It takes more than f members that do not vote, so the check may wait for honest voters.
-Two excuses were left that were weaknesses of the product: [NEW-SIM-8](bug-new-sim-8.md), and a look-up that races a trim, which can fail with `UNAVAILABLE` at its timeout though the exchange is well. Both are fixed, the latter as [NEW-CLIENT-30](bug-new-client-30.md).
+Two excuses were left that were weaknesses of the product: [NEW-SIM-8](bugs/bug-new-sim-8.md), and a look-up that races a trim, which can fail with `UNAVAILABLE` at its timeout though the exchange is well. Both are fixed, the latter as [NEW-CLIENT-30](bugs/bug-new-client-30.md).
 With the narrower checks we ran `SeedsTest`, five classes of recovery stories, seed 29 with `--losses` and seed 7100020 with `--losses --rosters`, and no wider search.

@@ -1,6 +1,6 @@
 # Tests that fail by chance
 
-One test that fails now and then blocks every change. After [CI-3](bug-ci-3.md) we looked for others.
+One test that fails now and then blocks every change. After [CI-3](bugs/bug-ci-3.md) we looked for others.
 
 **What was read.** Nearly every test class that runs nodes or a gateway, with its rig, most tests of the transport that use sockets, and the scripts that tests run side by side.
 The tests of the scripts, of the deployment guide and of the second verifier were not read.
@@ -10,12 +10,12 @@ with SIGSTOP for 0.1 to 0.7 s.
 
 | What ran | How often | Failures |
 |---|---|---|
-| 74 of the 85 acceptance classes, and the tests on real processes in `broker/node` and `testing/faults`, with those stops | once each, and the doubtful tests 3 to 16 times | [CI-10](bug-ci-10.md), [CI-11](bug-ci-11.md), and the rest of [CI-3](bug-ci-3.md) |
+| 74 of the 85 acceptance classes, and the tests on real processes in `broker/node` and `testing/faults`, with those stops | once each, and the doubtful tests 3 to 16 times | [CI-10](bugs/bug-ci-10.md), [CI-11](bugs/bug-ci-11.md), and the rest of [CI-3](bugs/bug-ci-3.md) |
 | 40 classes of unit tests that mention threads, clocks or sockets, on overloaded cores | 354 runs | none |
 | The properties of the store, which draw new seeds each time | `CrashTest` 33 times, and the other three classes 65 times | none |
 | The nine decoders that `FuzzTest` fuzzes for 10 s in all | 100 s each | none |
 | Twelve simulator seeds, and the stories `cut` and `spam`, in two JVMs with different identity hashes | once in each | none; the traces and tables were the same |
-| `kcat` at a new gateway whose home tampers ([CI-1](bug-ci-1.md)) | 15 times | none |
+| `kcat` at a new gateway whose home tampers ([CI-1](bugs/bug-ci-1.md)) | 15 times | none |
 
 Of the eleven acceptance classes that were left out, `RecoverCommandTest`, `ManyPartitionsTest` and `LargeMessageTest` run nodes. `RunsTest` ran once, without stops.
 

@@ -90,16 +90,16 @@ A developer ran four scenarios with new seeds on 1f5efcf8, whose product code is
 
 ## What failed
 
-**Kafka producers wait for minutes after a recovery (P8, K4, R2).** This was new, and is [NEW-KAFKA-83](bug-new-kafka-83.md). In `recovery` and `backlog` a Java producer got no acknowledgement for one to four minutes after the exchange was well again, and its requests timed out at the gateway.
+**Kafka producers wait for minutes after a recovery (P8, K4, R2).** This was new, and is [NEW-KAFKA-83](bugs/bug-new-kafka-83.md). In `recovery` and `backlog` a Java producer got no acknowledgement for one to four minutes after the exchange was well again, and its requests timed out at the gateway.
 Nothing was lost or doubled. The same outage without a recovery cost no such wait. After the fix, the longest such wait in `recovery` with the same seed was 19 s, across a restart of the gateway.
 
-**Some Kafka records fail after a recovery (P8, K4, R2, R8).** That is `PATIENT_PUBLISHER_GOT_KAFKA` in `recovery`, and the known issue [NEW-KAFKA-70](bug-new-kafka-70.md). It is still so on 8b610a17.
-In `wander` one send of a kafkajs producer failed after a recovery, which fits [NEW-KAFKA-50](bug-new-kafka-50.md). The script then restarted the producer, and it went on.
+**Some Kafka records fail after a recovery (P8, K4, R2, R8).** That is `PATIENT_PUBLISHER_GOT_KAFKA` in `recovery`, and the known issue [NEW-KAFKA-70](bugs/bug-new-kafka-70.md). It is still so on 8b610a17.
+In `wander` one send of a kafkajs producer failed after a recovery, which fits [NEW-KAFKA-50](bugs/bug-new-kafka-50.md). The script then restarted the producer, and it went on.
 
 **A stall of 90 s in the first `recovery` is not settled.** After its second recovery five nodes were current, but changed leaders for over a minute and certified almost nothing, so the library's publishers waited too. That run shared its cores with another.
 It did not come back in three later runs, two of them with the same seed. Nothing is known to have fixed it, and it is counted against P8.
 
-**`dates` (P8).** Jobs that date their own IDs get `ID_EXPIRED` in a partition that was dated ahead. That is the known issue [CHK-5](bug-chk-5.md).
+**`dates` (P8).** Jobs that date their own IDs get `ID_EXPIRED` in a partition that was dated ahead. That is the known issue [CHK-5](bugs/bug-chk-5.md).
 
 **`jump` explains the fourth check's early gaps (not counted against B6).** `disks` held with the seed that had failed there, and so did a run like its `four`. The machine's date was watched, and did not jump.
 A jump that is made on purpose gives the same `P3_GAP_BEFORE_RETENTION`, since by every node's clock the messages have then expired.
@@ -112,7 +112,7 @@ The library now says `OUTCOME_UNKNOWN`, for which `isDueTo(OVER_QUOTA)` is true.
 ## The 116 promises
 
 *Held* means only that these runs did not break it. Most races are met by chance, and each scenario had few seeds. A promise counts as broken if it broke at any of the commits above.
-The README's [known issues](../README.md#known-issues), and the [bugs](README.md#bugs) that other testers found meanwhile, break more promises in ways that no scenario provokes.
+The README's [known issues](../docs/known-issues.md), and the [bugs](README.md#bugs) that other testers found meanwhile, break more promises in ways that no scenario provokes.
 
 | ID | In short | Verdict | Where, and what was left out |
 |---|---|---|---|

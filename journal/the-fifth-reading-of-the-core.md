@@ -9,11 +9,11 @@ Each was shown by a test before it was fixed. All three are siblings that those 
 
 | Bug | What went wrong | It takes | State |
 |---|---|---|---|
-| [NEW-CORE-23](bug-new-core-23.md) | `enact` stored a lock with a forged view. | One recovery, enacted late, and three leaked keys | fixed |
-| [NEW-CLIENT-21](bug-new-client-21.md) | The library took a lost governance log for the new one. | A loss of governance, three leaked keys | fixed |
-| [NEW-CORE-25](bug-new-core-25.md) | A subscriber stopped with a false `DIVERGED`. | One recovery, three leaked keys | fixed |
+| [NEW-CORE-23](bugs/bug-new-core-23.md) | `enact` stored a lock with a forged view. | One recovery, enacted late, and three leaked keys | fixed |
+| [NEW-CLIENT-21](bugs/bug-new-client-21.md) | The library took a lost governance log for the new one. | A loss of governance, three leaked keys | fixed |
+| [NEW-CORE-25](bugs/bug-new-core-25.md) | A subscriber stopped with a false `DIVERGED`. | One recovery, three leaked keys | fixed |
 
-One suspicion was tested and proved false: a made-up anchor far ahead does not halt a partition. See [NEW-CORE-12](bug-new-core-12.md).
+One suspicion was tested and proved false: a made-up anchor far ahead does not halt a partition. See [NEW-CORE-12](bugs/bug-new-core-12.md).
 
 One was left untested, because it breaks the [fourth assumption](../docs/reference/protocol.md#what-this-assumes). Whoever holds a quorum of an epoch's node keys can put the true enactment in a batch of another height, and certify that.
 A verifier that is still in that epoch, and hears the thieves first, then has the right keys with a wrong height for the change. By reading, it keeps that proof, passes it on, and refuses the true batches between the two heights.
@@ -21,7 +21,7 @@ A verifier that is still in that epoch, and hears the thieves first, then has th
 ## What was read
 
 The fixes of NEW-CORE-10 to 15 and 18 to 21, each of whose pages now says what was tried, with `Partition`, `Certification`, `ViewChanges`, `Ordering`, `Amnesia`, `Chain`, `Sequences`, `Inspector`, `CatchUp`, `StripeFetcher`, `LockExchange` and `consensus.recovery`.
-Also the fixes of [NEW-DISKS-20](bug-new-disks-20.md) and [NEW-SIM-10](bug-new-sim-10.md).
+Also the fixes of [NEW-DISKS-20](bugs/bug-new-disks-20.md) and [NEW-SIM-10](bugs/bug-new-sim-10.md).
 
 Of what the fourth reading left out, these were read once, and nothing was found:
 

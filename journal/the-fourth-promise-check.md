@@ -80,13 +80,13 @@ Runs had eight cores of a crowded machine, and the lighter ones shared theirs wi
 
 ## What failed
 
-**`forgetful` and `recovery` (P8, K4, R2, R8).** Both have recoveries that lose nothing, and a gateway that is restarted again and again. At ab5d054f running Java producers then got only `UNKNOWN_SERVER_ERROR`, which is [NEW-KAFKA-46](bug-new-kafka-46.md).
+**`forgetful` and `recovery` (P8, K4, R2, R8).** Both have recoveries that lose nothing, and a gateway that is restarted again and again. At ab5d054f running Java producers then got only `UNKNOWN_SERVER_ERROR`, which is [NEW-KAFKA-46](bugs/bug-new-kafka-46.md).
 After its fix they go on, but first some of their records fail with that error: 462 of a producer that would have waited, at 9d812662, and 922 on the final code. That happened at each restart of the gateway, and also at a gateway that had lived through the recovery.
-Those are the costs that the fixes of NEW-KAFKA-46 and [NEW-KAFKA-44](bug-new-kafka-44.md) state, and they are open as [NEW-KAFKA-70](bug-new-kafka-70.md). Nothing was lost or doubled.
+Those are the costs that the fixes of NEW-KAFKA-46 and [NEW-KAFKA-44](bugs/bug-new-kafka-44.md) state, and they are open as [NEW-KAFKA-70](bugs/bug-new-kafka-70.md). Nothing was lost or doubled.
 
 At c5304c0f `forgetful` held, since only its producer with a short timeout met that error. That does not show that the failures are gone.
 
-**`dates` (P8).** Jobs that date their own IDs get `ID_EXPIRED` in a partition that was dated ahead. That is the known issue [CHK-5](bug-chk-5.md).
+**`dates` (P8).** Jobs that date their own IDs get `ID_EXPIRED` in a partition that was dated ahead. That is the known issue [CHK-5](bugs/bug-chk-5.md).
 
 **`disks` and `four` (not counted against B6).** In `disks` five gaps came about 10 s after their last message, in a topic that keeps 15 s. The harness times its record by the monotonic clock, and the machine's date jumped 52 s ahead during that run.
 The certified times jump by as much at that moment. So by every node's clock the messages had expired, which B6 allows. In `four` six gaps followed a jump of 58 s in the same way. Nothing else failed in either, and there was no time to repeat them.
@@ -97,7 +97,7 @@ The certified times jump by as much at that moment. So by every node's clock the
 ## The 116 promises
 
 *Held* means only that these runs did not break it. Most races are met by chance, and each scenario had few seeds. A promise counts as broken if it broke at any of the commits above, even where that has since been fixed.
-The verdicts are those of these runs alone. The README's [known issues](../README.md#known-issues), and the [bugs](README.md#bugs) that other testers found meanwhile, break more promises in ways that no scenario provokes.
+The verdicts are those of these runs alone. The README's [known issues](../docs/known-issues.md), and the [bugs](README.md#bugs) that other testers found meanwhile, break more promises in ways that no scenario provokes.
 
 | ID | In short | Verdict | Where, and what was left out |
 |---|---|---|---|

@@ -8,12 +8,12 @@ No fork, and no message doubled or reordered.
 
 | Bug | What went wrong | It takes | State |
 |---|---|---|---|
-| [NEW-OPERATOR-40](bug-new-operator-40.md) | A recovery lost intact messages, and reported no loss. | A damaged block on the only disk that holds them | fixed |
-| [NEW-CORE-70](bug-new-core-70.md) | Group 0 logged the messages of a revoked app. | A recovery whose base of the governance log a quorum lacks | fixed |
-| [NEW-CORE-71](bug-new-core-71.md) | The same. | Two liars, a lost disk and the network. It was shown only in memory | fixed |
-| [NEW-CORE-73](bug-new-core-73.md) | A node served a reader whose right had ended. | A node that lags in the governance log | open |
+| [NEW-OPERATOR-40](bugs/bug-new-operator-40.md) | A recovery lost intact messages, and reported no loss. | A damaged block on the only disk that holds them | fixed |
+| [NEW-CORE-70](bugs/bug-new-core-70.md) | Group 0 logged the messages of a revoked app. | A recovery whose base of the governance log a quorum lacks | fixed |
+| [NEW-CORE-71](bugs/bug-new-core-71.md) | The same. | Two liars, a lost disk and the network. It was shown only in memory | fixed |
+| [NEW-CORE-73](bugs/bug-new-core-73.md) | A node served a reader whose right had ended. | A node that lags in the governance log | open |
 
-A seed of the simulator then found [NEW-CLIENT-80](bug-new-client-80.md) in the recovery planner, which this reading had missed.
+A seed of the simulator then found [NEW-CLIENT-80](bugs/bug-new-client-80.md) in the recovery planner, which this reading had missed.
 
 ## What was run, with nothing found
 

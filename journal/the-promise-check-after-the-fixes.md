@@ -9,8 +9,8 @@ This page records its runs on the fixes. Whoever ran it wrote none of them.
 
 ## What was changed in the harness
 
-- **Stricter.** `span`, `receiptAt`, `Start.end()` and `Register.latest` were allowed to lack the last 2 s. After [KN-1](bug-kn-1.md) they may lack nothing, unless they are marked.
-- **Adapted.** A refusal for a budget is now recognised by `isDueTo(OVER_QUOTA)` ([KN-4](bug-kn-4.md)). As before, it excuses a job that has used up its budget, and is a violation for a publisher that must succeed. As an unknown outcome, its message may be logged once.
+- **Stricter.** `span`, `receiptAt`, `Start.end()` and `Register.latest` were allowed to lack the last 2 s. After [KN-1](bugs/bug-kn-1.md) they may lack nothing, unless they are marked.
+- **Adapted.** A refusal for a budget is now recognised by `isDueTo(OVER_QUOTA)` ([KN-4](bugs/bug-kn-4.md)). As before, it excuses a job that has used up its budget, and is a violation for a publisher that must succeed. As an unknown outcome, its message may be logged once.
 - **Four new scenarios**, for kinds of fault behind the known bugs. No limit, rate or timing of an old scenario was changed.
 
 | New scenario | What happens |
@@ -57,10 +57,10 @@ Names in the faults' column are the lying node's faults, with the times that the
 ## What failed
 
 **`dates`, first violation (P8).** Every node's clock was a day ahead for a while. Afterwards jobs dated their own IDs ten minutes ahead of a right clock, and none of their 348 messages was logged in the partition that had been dated ahead.
-Each was answered. It is as it was before the fixes, and lasts until true time reaches the partition's. [KN-6](bug-kn-6.md) argues that no fix is possible without breaking P4.
+Each was answered. It is as it was before the fixes, and lasts until true time reaches the partition's. [KN-6](bugs/bug-kn-6.md) argues that no fix is possible without breaking P4.
 
 **`dates`, second violation (C1).** A default publisher started with its own clock a day ahead. It now resumes when the clock is corrected, where none of its messages used to be answered. But the 45 that it had already signed failed with
-`OUTCOME_UNKNOWN` and were not logged. That is what the fix of KN-6 did on purpose, and it has since been mended as [NEW-CLIENT-4](bug-new-client-4.md).
+`OUTCOME_UNKNOWN` and were not logged. That is what the fix of KN-6 did on purpose, and it has since been mended as [NEW-CLIENT-4](bugs/bug-new-client-4.md).
 
 **The first `amnesia`** let two members go on equivocating after a third had lost its disk, and expected that one to rejoin. That is three faults, for which the [recovery guide](../docs/guides/recovery.md) says that publishing stops.
 The node abstained in about 20 partitions for 95 s, and no topic could be created. It rejoined within 10 s once the lies were switched off by hand. The scenario now ends the lies 20 s after each loss. Nobody else has checked that change.
@@ -72,7 +72,7 @@ It cleared 27 s after the load stopped. The longest wait was 139 s, where it was
 The clients were still connecting when the first freeze came, so it does not judge B7 either.
 A second run, on cores of its own, points to the processors: the backlog cleared in 66 s, and the longest wait was 56 s. With two members frozen for 20 s, the backlog was clear at the first look, 3 s after they returned.
 
-**In `renumber`** the record that used to be doubled is logged once, but its producer is given an error that names its offset, as [CHK-7](bug-chk-7.md) says.
+**In `renumber`** the record that used to be doubled is logged once, but its producer is given an error that names its offset, as [CHK-7](bugs/bug-chk-7.md) says.
 
 **In `overload`**, whose topics keep messages for 60 s, 803 publishes ended with `RECEIPT_EXPIRED`, where none did before the fixes. That says that a message was logged and has expired, which the checker cannot confirm in such a topic.
 
@@ -80,7 +80,7 @@ A second run, on cores of its own, points to the processors: the backlog cleared
 
 ## The 116 promises
 
-*Held* means only that these runs did not break it. Most races are met by chance, and each scenario had one or two seeds. The README's [known issues](../README.md#known-issues) break some promises in ways that no scenario provokes.
+*Held* means only that these runs did not break it. Most races are met by chance, and each scenario had one or two seeds. The README's [known issues](../docs/known-issues.md) break some promises in ways that no scenario provokes.
 P1 to P10 are those of the [threat model](../docs/threat-model.md). The other letters number the rest of the list.
 
 | Promises | Held | Held in the part that is checked | Broken | Not checked |
@@ -95,4 +95,4 @@ P1 to P10 are those of the [threat model](../docs/threat-model.md). The other le
 | R1-R9, recovery beyond f | R1, R8 | R2 and R3 (without liars) | | R4-R7, R9 |
 
 C4 says that a message which fails with `OVER_QUOTA` is not logged. It holds because a message that was sent no longer fails in that way.
-Of the violations that the check found before the fixes, those behind [CON-3](bug-con-3.md), [KN-1](bug-kn-1.md), [CHK-2](bug-chk-2.md), [KN-5](bug-kn-5.md), [KN-4](bug-kn-4.md) and [CHK-7](bug-chk-7.md) did not come back in the scenarios that had shown them.
+Of the violations that the check found before the fixes, those behind [CON-3](bugs/bug-con-3.md), [KN-1](bugs/bug-kn-1.md), [CHK-2](bugs/bug-chk-2.md), [KN-5](bugs/bug-kn-5.md), [KN-4](bugs/bug-kn-4.md) and [CHK-7](bugs/bug-chk-7.md) did not come back in the scenarios that had shown them.

@@ -78,7 +78,7 @@ Every run is listed in order, each with a new seed and eight cores, and none was
 | 6a06e9e8 | `dates` | 71864 | 3,917 |  | wrong clocks 1 | **Failed:** `P8_NOT_RESUMED(jobs:long)=1` |
 | 6a06e9e8 | `coup` | 79640 | 34,229 | 16 s | nodes killed 13, empty disks 1, old disks 2, recoveries 1, gateways killed 1, `equivocate` 40,413, `tamper` 2,355, `stale` 23,453, `withhold_votes` 5,064 | Held |
 
-The project's own storms ran once each, and two of its workloads are in [NET-4](bug-net-4.md).
+The project's own storms ran once each, and two of its workloads are in [NET-4](bugs/bug-net-4.md).
 
 | Commit | Storm | Seed | Acknowledged | Verdict |
 |---|---|---|---|---|
@@ -91,19 +91,19 @@ The project's own storms ran once each, and two of its workloads are in [NET-4](
 ## What failed
 
 **The first `loss` (C6).** Three publishers whose acknowledged messages the recovery had given up kept running. For 70 s, while others published in the same partitions, none of their 5,398 later messages was answered, and the library logged nothing.
-The harness did not judge that, and it was found by reading the record. It is judged now. After [NEW-CLIENT-8](bug-new-client-8.md), the messages under way fail with `OUTCOME_UNKNOWN`, and the later ones are logged.
+The harness did not judge that, and it was found by reading the record. It is judged now. After [NEW-CLIENT-8](bugs/bug-new-client-8.md), the messages under way fail with `OUTCOME_UNKNOWN`, and the later ones are logged.
 
-**`dates` (P8).** Every node's clock was a day ahead for a while. Jobs that then date their own IDs from the true time get `ID_EXPIRED` in a partition that was dated ahead. That is the known issue [CHK-5](bug-kn-6.md).
+**`dates` (P8).** Every node's clock was a day ahead for a while. Jobs that then date their own IDs from the true time get `ID_EXPIRED` in a partition that was dated ahead. That is the known issue [CHK-5](bugs/bug-kn-6.md).
 The first check's other violation there, by a publisher whose own clock was ahead, is gone.
 
-**A misleading error.** In the first `contracts`, `tally receipt --only-member` told an app that may not read the topic that too few members had answered. That is [NEW-OPERATOR-7](bug-new-operator-7.md).
+**A misleading error.** In the first `contracts`, `tally receipt --only-member` told an app that may not read the topic that too few members had answered. That is [NEW-OPERATOR-7](bugs/bug-new-operator-7.md).
 
 **Not a failure, but slow.** In `outages`, 4,000 publishers connect at once on two cores, and their first messages waited up to 53 s at 8ac4d743, where publishers first check their clocks. In a control at 9eaaaac1 they waited up to 46 s.
 One run of each cannot tell that difference from chance. Those waits, and the ones after all nodes were killed, are within the 180 s that this scenario allows.
 
 ## The 116 promises
 
-*Held* means only that these runs did not break it. Most races are met by chance, and each scenario had few seeds. The README's [known issues](../README.md#known-issues) break some of these promises in ways that no scenario provokes,
+*Held* means only that these runs did not break it. Most races are met by chance, and each scenario had few seeds. The README's [known issues](../docs/known-issues.md) break some of these promises in ways that no scenario provokes,
 so read both. P1 to P10 are those of the [threat model](../docs/threat-model.md). The other letters stand for the remaining goals, the client, the Kafka gateway, governance, evidence, operations and recovery.
 
 | ID | In short | Verdict | Where, and what was left out |
@@ -115,7 +115,7 @@ so read both. P1 to P10 are those of the [threat model](../docs/threat-model.md)
 | P5 | No acknowledgement without a quorum, and one member can be read | Held | `crashes`, `network`. |
 | P6 | Liars cannot forge or censor | Held | `liars`, `starve`. No censored ID had only seconds to live. |
 | P7 | A returning node catches up first | Held | `disks`, `amnesia`, `distant`, `relentless`. |
-| P8 | Publishing resumes unaided | **Broken** | `dates`: [CHK-5](bug-kn-6.md). It held in all the others. |
+| P8 | Publishing resumes unaided | **Broken** | `dates`: [CHK-5](bugs/bug-kn-6.md). It held in all the others. |
 | P9 | Two members cannot exhaust the others | Held in part | Memory in `siege`, and governance in `full` and `brim`. Not the shares of disks or partitions. |
 | P10 | Topic and publisher are right | Held | Every delivery and receipt. |
 | B1 | Two cannot alter the log uncaught | Held | `liars`. |
@@ -135,7 +135,7 @@ so read both. P1 to P10 are those of the [threat model](../docs/threat-model.md)
 | C3 | A definite failure is not logged | Held | For the failures that occurred. |
 | C4 | `OVER_QUOTA` is not logged | Held | But only because a message that was sent now fails with `OUTCOME_UNKNOWN`. |
 | C5 | An unknown outcome is logged at most once | Held in part | That `RECEIPT_EXPIRED` means logged is seen only where a subscriber got the message. |
-| C6 | Every future completes | Held | It was broken in the first `loss`, and held after [NEW-CLIENT-8](bug-new-client-8.md). |
+| C6 | Every future completes | Held | It was broken in the first `loss`, and held after [NEW-CLIENT-8](bugs/bug-new-client-8.md). |
 | C7 | A named ID resumes and fences | Held | Every run with all kinds of client. |
 | C8 | Resends, conflicts and gaps | Held | The same; `contracts`. |
 | C9 | Values, keys, headers, compression | Held | `contracts`. |

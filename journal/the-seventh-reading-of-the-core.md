@@ -8,13 +8,13 @@ No fork, and no message doubled or reordered. Both bugs lose messages, and take 
 
 | Bug | What went wrong | It takes | State |
 |---|---|---|---|
-| [NEW-CORE-51](bug-new-core-51.md) | A following group trimmed under a retention that had been lengthened. | An outage of its network, or suspended machines | fixed |
-| [NEW-CORE-50](bug-new-core-50.md) | Group 0 did the same. | A power cut within one sync of the decision | fixed |
+| [NEW-CORE-51](bugs/bug-new-core-51.md) | A following group trimmed under a retention that had been lengthened. | An outage of its network, or suspended machines | fixed |
+| [NEW-CORE-50](bugs/bug-new-core-50.md) | Group 0 did the same. | A power cut within one sync of the decision | fixed |
 
-The simulator's exception for a replaced commit, from [NEW-SIM-14](bug-new-sim-14.md), is right, but was wider than the protocol. It took the empty log for any certified head, and did not ask that the node had entered the recovery's views.
+The simulator's exception for a replaced commit, from [NEW-SIM-14](bugs/bug-new-sim-14.md), is right, but was wider than the protocol. It took the empty log for any certified head, and did not ask that the node had entered the recovery's views.
 It now asks both (`SyncedStateTest`).
 
-Two things about [NEW-CORE-37](bug-new-core-37.md) were left as they are:
+Two things about [NEW-CORE-37](bugs/bug-new-core-37.md) were left as they are:
 
 - With group 0 down and three of seven following nodes restarted, the other four propose trims that those three hold back. In memory that cost 16 changes of leader in 150 s, and messages waited up to 1.6 s. Nobody was accused.
 - By reading, a parent's answer also counts as "nothing new" if it was cut at 1 MiB, or was overtaken by another's. That matters only if the rest takes over 3 s to fetch.

@@ -9,10 +9,10 @@ Each has a test, which a second person saw fail without its fix. None is a fork 
 
 | Bug | What went wrong | It takes | State |
 |---|---|---|---|
-| [NEW-CORE-30](bug-new-core-30.md) | A subscriber that had read a lost batch did not stop. | One recovery with a loss, and two liars | fixed |
-| [NEW-CORE-31](bug-new-core-31.md) | A node that had jumped trimmed nothing more. | The loss of a checkpoint | fixed |
-| [NEW-CORE-32](bug-new-core-32.md) | An honest node served a false anchor. | Three leaked keys | fixed |
-| [NEW-CORE-33](bug-new-core-33.md) | That node could not serve the batch. | Three leaked keys | fixed |
+| [NEW-CORE-30](bugs/bug-new-core-30.md) | A subscriber that had read a lost batch did not stop. | One recovery with a loss, and two liars | fixed |
+| [NEW-CORE-31](bugs/bug-new-core-31.md) | A node that had jumped trimmed nothing more. | The loss of a checkpoint | fixed |
+| [NEW-CORE-32](bugs/bug-new-core-32.md) | An honest node served a false anchor. | Three leaked keys | fixed |
+| [NEW-CORE-33](bugs/bug-new-core-33.md) | That node could not serve the batch. | Three leaked keys | fixed |
 
 ## The review that followed
 
@@ -20,10 +20,10 @@ That second person also read the fixes of NEW-CORE-16, -17, -22 and -26, and loo
 
 | Bug | What went wrong | It takes | State |
 |---|---|---|---|
-| [NEW-CORE-29](bug-new-core-29.md) | The fix of NEW-CORE-22 could halt a following group. | Group 0 down, a decision that reached few nodes, and two faulty members | fixed |
-| [NEW-CORE-28](bug-new-core-28.md) | A lost revocation barred the apps of kept decisions. | A loss of governance | fixed |
-| [NEW-CORE-34](bug-new-core-34.md) | An anchor rested on a lost checkpoint. | The loss of a trim, and three changes of keys | fixed |
+| [NEW-CORE-29](bugs/bug-new-core-29.md) | The fix of NEW-CORE-22 could halt a following group. | Group 0 down, a decision that reached few nodes, and two faulty members | fixed |
+| [NEW-CORE-28](bugs/bug-new-core-28.md) | A lost revocation barred the apps of kept decisions. | A loss of governance | fixed |
+| [NEW-CORE-34](bugs/bug-new-core-34.md) | An anchor rested on a lost checkpoint. | The loss of a trim, and three changes of keys | fixed |
 
-Fresh simulator seeds, run for that review, found [NEW-CORE-35](bug-new-core-35.md).
+Fresh simulator seeds, run for that review, found [NEW-CORE-35](bugs/bug-new-core-35.md).
 
 Like the five before it, this reading found further bugs, so more are likely.

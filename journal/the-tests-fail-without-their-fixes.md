@@ -1,7 +1,7 @@
 # The tests fail without their fixes
 
 A test proves a fix only if it fails without it, and many of the [bugs'](README.md#bugs) tests had never been seen to. So someone who wrote none of the fixes took each out and ran its test.
-One test passed, that of [LIB-21](bug-lib-21.md), because a later fix had changed what its rig did. Three small fixes had no test that reached them. All four are mended.
+One test passed, that of [LIB-21](bugs/bug-lib-21.md), because a later fix had changed what its rig did. Three small fixes had no test that reached them. All four are mended.
 
 A fix was taken out in one of four ways. Each failure's message was read, to see that it is the bug's and not the rig's.
 
@@ -48,18 +48,18 @@ The first two do not show that the test would notice if the fix alone were lost 
 | GW-R1 | `BatchOutcomeTest` | Edit: the first error stands, and its old translation | `DUPLICATE_SEQUENCE_NUMBER`. |
 | GW-R2 | `HandoverLogTest` | Parent | The entry never completed. |
 | GW-R3 | `SleeperInATrimmedPartitionTest` | Old | 496 records, not 495. |
-| `Register.replace` ([NEW-LIBRARY-1](bug-new-library-1.md)) | `RegisterVersionTest` | Edit: the count of the first read | One write, with no value. **`LastWriteTest` passed**, so this test is new. |
-| The start of a log ([NEW-LIBRARY-2](bug-new-library-2.md)) | `ReadingHistoryTest` | Old; edit | "has passed the topic's retention". |
-| A trickled audit ([NEW-LIBRARY-3](bug-new-library-3.md)) | `TrickledAuditTest` | Edit: no turns, nobody dropped | The export took 45 minutes, and the audit named nobody. |
-| Two commands in a slice ([NEW-PUBLISHING-1](bug-new-publishing-1.md)) | `SequencerTest` | Reversed | Two in one slice. |
-| A successor told `REVOKED` ([LIB-8](bug-lib-8.md)) | `TopicDirectoryTest` | Old | "was revoked at governance height 3". |
+| `Register.replace` ([NEW-LIBRARY-1](bugs/bug-new-library-1.md)) | `RegisterVersionTest` | Edit: the count of the first read | One write, with no value. **`LastWriteTest` passed**, so this test is new. |
+| The start of a log ([NEW-LIBRARY-2](bugs/bug-new-library-2.md)) | `ReadingHistoryTest` | Old; edit | "has passed the topic's retention". |
+| A trickled audit ([NEW-LIBRARY-3](bugs/bug-new-library-3.md)) | `TrickledAuditTest` | Edit: no turns, nobody dropped | The export took 45 minutes, and the audit named nobody. |
+| Two commands in a slice ([NEW-PUBLISHING-1](bugs/bug-new-publishing-1.md)) | `SequencerTest` | Reversed | Two in one slice. |
+| A successor told `REVOKED` ([LIB-8](bugs/bug-lib-8.md)) | `TopicDirectoryTest` | Old | "was revoked at governance height 3". |
 | A deleted topic found (LIB-8) | `TrickledGovernanceTest` | Parent | The topic was found. |
-| A folder's trim under retired keys ([SEC-4](bug-sec-4.md)) | `FolderAuditTest` | Edit: retired keys trusted | No problem and no mark. **No test had run `FolderAudit`** on such a trim, so this one is new. |
-| [CON-11](bug-con-11.md) | `GivenUpLockTest` | Old | The lock that was given up stayed. |
-| The following are in [NEW-COMMANDS-2](bug-new-commands-2.md). One member's status, a full disk, `roster update`, a file's size | `StatusOfOneMemberTest` | Old | All four cases failed as described there. |
+| A folder's trim under retired keys ([SEC-4](bugs/bug-sec-4.md)) | `FolderAuditTest` | Edit: retired keys trusted | No problem and no mark. **No test had run `FolderAudit`** on such a trim, so this one is new. |
+| [CON-11](bugs/bug-con-11.md) | `GivenUpLockTest` | Old | The lock that was given up stayed. |
+| The following are in [NEW-COMMANDS-2](bugs/bug-new-commands-2.md). One member's status, a full disk, `roster update`, a file's size | `StatusOfOneMemberTest` | Old | All four cases failed as described there. |
 | A long name | `GroupGoesOnTest` | Old | "This is a bug". |
 | `--spread` | `GovernanceCommandsTest` | Old | Exit code 0. |
-| Too few files, and too little heap ([NEW-COMMANDS-1](bug-new-commands-1.md)) | `PreflightTest` | Edit: both checks | Nothing was refused. |
+| Too few files, and too little heap ([NEW-COMMANDS-1](bugs/bug-new-commands-1.md)) | `PreflightTest` | Edit: both checks | Nothing was refused. |
 | `-Xmx1g` | `NameNotYetKnownTest` | Old | "Initial heap size set to a larger value". |
 | The data folder's mode | `ReportMarkTest` | Edit: the usual mode | `rwxr-xr-x`. |
 | The alert on connections | `AlertRulesTest` | Edit: the old rules | The alert was missing. |
@@ -71,9 +71,9 @@ These have no test, and need none:
 
 | Finding | Why |
 |---|---|
-| `Shard.restart` lost the committed governance height. | That copy of the height is gone. The replica is asked for each answer ([KN-1](bug-kn-1.md)). |
-| A revoked app draws on the budget for frames. | It is bounded by half of that budget ([NEW-COMMANDS-2](bug-new-commands-2.md)). |
-| Two pages gave the wrong size of a frame, and deploy.md had a newcomer inherit its seat's use of the governance log. | Only the documents were wrong ([REC-10](bug-rec-10.md)). |
+| `Shard.restart` lost the committed governance height. | That copy of the height is gone. The replica is asked for each answer ([KN-1](bugs/bug-kn-1.md)). |
+| A revoked app draws on the budget for frames. | It is bounded by half of that budget ([NEW-COMMANDS-2](bugs/bug-new-commands-2.md)). |
+| Two pages gave the wrong size of a frame, and deploy.md had a newcomer inherit its seat's use of the governance log. | Only the documents were wrong ([REC-10](bugs/bug-rec-10.md)). |
 | `publish --receipts` overwrote files, and `subscribe` printed escapes. | They are SEC-12 and OPS-12, above. |
 
 ## The other bugs
@@ -195,5 +195,5 @@ A developer of the gateway who wrote none of these fixes took them out later.
 
 These pages say that their authors saw the test fail, and it was not tried again: CI-2, OPS-1, SEC-8, NEW-CLIENT-1, NEW-CORE-1 to 4, 7 and 9, NEW-KAFKA-1 and 5, and NEW-OPERATOR-1 and 3.
 
-The tests on real processes of [SEC-1](bug-sec-1.md), [SEC-6](bug-sec-6.md), [SEC-10](bug-sec-10.md) and [REC-5](bug-rec-5.md) were run without their fixes later, as their pages say.
+The tests on real processes of [SEC-1](bugs/bug-sec-1.md), [SEC-6](bugs/bug-sec-6.md), [SEC-10](bugs/bug-sec-10.md) and [REC-5](bugs/bug-rec-5.md) were run without their fixes later, as their pages say.
 The second tests of LIB-2 and SEC-7 were not, for lack of cores. Their first reproducers failed on e44506e5.

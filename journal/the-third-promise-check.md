@@ -69,7 +69,7 @@ Every run is listed, in the order in which they ended. None was repeated to make
 | 08957ef8 | `amnesia` | 27602 | 144,710 | 5 s | 6 | Held |
 | aa6db76c | `blackout` | 46505 | 25,065 |  | 28 | Held |
 | fbe1c97c | `renumber` | 48048 |  |  |  | Held |
-| fbe1c97c | `rotten restart=1` | 35151 | 18,186 | 2 s |  | **Failed:** `NODE_EXITED=1`. The node stopped once for its index and rebuilt it, as [NEW-DISKS-27](bug-new-disks-27.md) intends. The scenario's mistake is explained below |
+| fbe1c97c | `rotten restart=1` | 35151 | 18,186 | 2 s |  | **Failed:** `NODE_EXITED=1`. The node stopped once for its index and rebuilt it, as [NEW-DISKS-27](bugs/bug-new-disks-27.md) intends. The scenario's mistake is explained below |
 | fbe1c97c | `network` | 52197 | 181,055 | 11 s |  | Held |
 | 0a2f7f10 | `groups` | 45898 | 164,746 | 29 s | 18 | Held |
 | 0a2f7f10 | `rotten` | 22974 | 18,225 | 1 s |  | Held |
@@ -81,23 +81,23 @@ Every run is listed, in the order in which they ended. None was repeated to make
 ## What failed
 
 **`recovery` (P8, K4, R2).** The gateway was restarted during an outage that ended in a recovery, which lost nothing. For the remaining 155 s all 6,289 records of two running Java producers failed with `UNKNOWN_SERVER_ERROR`.
-That came with the fix of [NEW-KAFKA-24](bug-new-kafka-24.md): the producer keeps its ID, and the gateway doubts that ID for 15 minutes. It is open as [NEW-KAFKA-46](bug-new-kafka-46.md), and `recovery` was not run again.
+That came with the fix of [NEW-KAFKA-24](bugs/bug-new-kafka-24.md): the producer keeps its ID, and the gateway doubts that ID for 15 minutes. It is open as [NEW-KAFKA-46](bugs/bug-new-kafka-46.md), and `recovery` was not run again.
 
 **`disks` and `rotten` (O5, B3).** A node with zeroed blocks in its index ran on as current, and mended nothing, since a repair needs the same blocks. Its readers were told of the damage, and the other members had everything.
-Only a restart rebuilds the index. The node's log said so, but it did not stop by itself, as [CHK-6](bug-chk-6.md) had assumed. Since [NEW-DISKS-27](bug-new-disks-27.md) it stops, and the harness starts it again as a service manager would.
+Only a restart rebuilds the index. The node's log said so, but it did not stop by itself, as [CHK-6](bugs/bug-chk-6.md) had assumed. Since [NEW-DISKS-27](bugs/bug-new-disks-27.md) it stops, and the harness starts it again as a service manager would.
 The harness has always allowed one such stop, for the very file that was spoiled, if the next start rebuilds the index. The new `rotten` did not tell it which file that was, so the first run after the fix failed. That was mended in the scenario.
 
-**`expiry` (P8).** After an outage that outlasted its ID, with two liars, one message in an idle partition waited 100 s. It was then logged once. The limit of 60 s is the harness's own, and the earlier checks saw 37 s and 18 s. It is [NEW-PROGRESS-17](bug-new-progress-17.md).
+**`expiry` (P8).** After an outage that outlasted its ID, with two liars, one message in an idle partition waited 100 s. It was then logged once. The limit of 60 s is the harness's own, and the earlier checks saw 37 s and 18 s. It is [NEW-PROGRESS-17](bugs/bug-new-progress-17.md).
 The likely cause is that its proof of absence needs a checkpoint, for which each leader gets 20 s, and a multiple of that after an outage. That was not proven, there was no time to repeat the run, and nothing was changed for it.
 
-**`hole` (O5).** The repair went back one batch at a time. That is [NEW-DISKS-26](bug-new-disks-26.md), and the scenario held after its fix.
+**`hole` (O5).** The repair went back one batch at a time. That is [NEW-DISKS-26](bugs/bug-new-disks-26.md), and the scenario held after its fix.
 
-**`dates` (P8).** Jobs that date their own IDs get `ID_EXPIRED` in a partition that was dated ahead. That is the known issue [CHK-5](bug-chk-5.md).
+**`dates` (P8).** Jobs that date their own IDs get `ID_EXPIRED` in a partition that was dated ahead. That is the known issue [CHK-5](bugs/bug-chk-5.md).
 
 ## The 116 promises
 
 *Held* means only that these runs did not break it. Most races are met by chance, and each scenario had few seeds. The verdict is that of the harness, and a promise counts as broken if it broke at any of the commits above, even where that has since been fixed. The last column has the bugs by which other testers broke the promise.
-The README's [known issues](../README.md#known-issues) break some more in ways that no scenario provokes.
+The README's [known issues](../docs/known-issues.md) break some more in ways that no scenario provokes.
 
 | ID | In short | Verdict | Where, and what was left out | Other testers |
 |---|---|---|---|---|
@@ -224,12 +224,12 @@ They ran the unchanged programs as separate processes, mostly with four members 
 
 | Area | What was run | Found |
 |---|---|---|
-| Kafka's clients | Four runs with Java, librdkafka and kafkajs, 227,000 records, and scripts for single cases | An acknowledged record was lost ([NEW-KAFKA-26](bug-new-kafka-26.md)), one was doubled ([NEW-KAFKA-20](bug-new-kafka-20.md)), and half of a refused batch was logged ([NEW-KAFKA-27](bug-new-kafka-27.md), [NEW-CLIENT-38](bug-new-client-38.md)). Commits were undone ([NEW-KAFKA-21](bug-new-kafka-21.md), [NEW-CLIENT-39](bug-new-client-39.md)). Clients were stuck or misled ([NEW-KAFKA-22](bug-new-kafka-22.md), [NEW-KAFKA-25](bug-new-kafka-25.md), [NEW-KAFKA-28](bug-new-kafka-28.md)). The fixes of [NEW-KAFKA-22](bug-new-kafka-22.md) and [NEW-KAFKA-20](bug-new-kafka-20.md) ([NEW-KAFKA-29](bug-new-kafka-29.md)) had bugs of their own. By reading: [NEW-KAFKA-42](bug-new-kafka-42.md), [NEW-KAFKA-43](bug-new-kafka-43.md). |
-| The library | Three random runs with 72,000 acknowledgements. Both verifiers agreed on 28 real files and 3,897 damaged copies. | A refused message was logged ([NEW-CLIENT-32](bug-new-client-32.md)), and two writers replaced one version ([NEW-CLIENT-34](bug-new-client-34.md)). Wrong answers: [NEW-CLIENT-35](bug-new-client-35.md), [NEW-CLIENT-36](bug-new-client-36.md), [NEW-CLIENT-37](bug-new-client-37.md). By reading: [NEW-CLIENT-40](bug-new-client-40.md), [NEW-CLIENT-41](bug-new-client-41.md). |
-| The operators' commands | 63 procedures under light load, with 14 recoveries and about 81,000 messages | A group that came back trimmed messages too early ([NEW-CORE-37](bug-new-core-37.md)), and logged a revoked app's ([NEW-CORE-38](bug-new-core-38.md)). Exports were wrong ([NEW-CLIENT-29](bug-new-client-29.md), [NEW-OPERATOR-9](bug-new-operator-9.md)). So were `tally anchor` ([NEW-CLIENT-33](bug-new-client-33.md)) and `tally status` ([NEW-CORE-36](bug-new-core-36.md), [NEW-OPERATOR-10](bug-new-operator-10.md), [NEW-OPERATOR-12](bug-new-operator-12.md), [NEW-OPERATOR-13](bug-new-operator-13.md)). |
-| The library's fixes | 360 random stories of named IDs, 55,000 acknowledgements with overlapping processes, and 1,500 positions resumed across losses | After a loss, a message that was not logged was said to be ([NEW-CLIENT-43](bug-new-client-43.md)), a write was overwritten unseen ([NEW-CLIENT-45](bug-new-client-45.md)), and a live publisher got no answer ([NEW-CLIENT-46](bug-new-client-46.md)). Two fixes gave false alarms ([NEW-CLIENT-44](bug-new-client-44.md)). |
-| The fixes of tools and storage | 41 exports under faults, four recoveries, nine rounds of holes, and about 55 damaged folders | The guide's steps for a late operator failed ([NEW-OPERATOR-14](bug-new-operator-14.md)). A group on a lost branch looked healthy, and logged a revoked app's message ([NEW-OPERATOR-16](bug-new-operator-16.md), [NEW-OPERATOR-17](bug-new-operator-17.md)). Exports and audits ignored `--only-member` ([NEW-OPERATOR-15](bug-new-operator-15.md)). |
-| The gateway's fixes | Scripts for single cases, with kafkajs and Java | With no fault, the fix of [NEW-KAFKA-20](bug-new-kafka-20.md) failed the sends of kafkajs producers that pause ([NEW-KAFKA-47](bug-new-kafka-47.md), [NEW-KAFKA-48](bug-new-kafka-48.md)). A reset of a group did not fence a native reader ([NEW-KAFKA-45](bug-new-kafka-45.md)). The fix of [NEW-KAFKA-24](bug-new-kafka-24.md) also failed producers that began after the recovery ([NEW-KAFKA-49](bug-new-kafka-49.md)). |
+| Kafka's clients | Four runs with Java, librdkafka and kafkajs, 227,000 records, and scripts for single cases | An acknowledged record was lost ([NEW-KAFKA-26](bugs/bug-new-kafka-26.md)), one was doubled ([NEW-KAFKA-20](bugs/bug-new-kafka-20.md)), and half of a refused batch was logged ([NEW-KAFKA-27](bugs/bug-new-kafka-27.md), [NEW-CLIENT-38](bugs/bug-new-client-38.md)). Commits were undone ([NEW-KAFKA-21](bugs/bug-new-kafka-21.md), [NEW-CLIENT-39](bugs/bug-new-client-39.md)). Clients were stuck or misled ([NEW-KAFKA-22](bugs/bug-new-kafka-22.md), [NEW-KAFKA-25](bugs/bug-new-kafka-25.md), [NEW-KAFKA-28](bugs/bug-new-kafka-28.md)). The fixes of [NEW-KAFKA-22](bugs/bug-new-kafka-22.md) and [NEW-KAFKA-20](bugs/bug-new-kafka-20.md) ([NEW-KAFKA-29](bugs/bug-new-kafka-29.md)) had bugs of their own. By reading: [NEW-KAFKA-42](bugs/bug-new-kafka-42.md), [NEW-KAFKA-43](bugs/bug-new-kafka-43.md). |
+| The library | Three random runs with 72,000 acknowledgements. Both verifiers agreed on 28 real files and 3,897 damaged copies. | A refused message was logged ([NEW-CLIENT-32](bugs/bug-new-client-32.md)), and two writers replaced one version ([NEW-CLIENT-34](bugs/bug-new-client-34.md)). Wrong answers: [NEW-CLIENT-35](bugs/bug-new-client-35.md), [NEW-CLIENT-36](bugs/bug-new-client-36.md), [NEW-CLIENT-37](bugs/bug-new-client-37.md). By reading: [NEW-CLIENT-40](bugs/bug-new-client-40.md), [NEW-CLIENT-41](bugs/bug-new-client-41.md). |
+| The operators' commands | 63 procedures under light load, with 14 recoveries and about 81,000 messages | A group that came back trimmed messages too early ([NEW-CORE-37](bugs/bug-new-core-37.md)), and logged a revoked app's ([NEW-CORE-38](bugs/bug-new-core-38.md)). Exports were wrong ([NEW-CLIENT-29](bugs/bug-new-client-29.md), [NEW-OPERATOR-9](bugs/bug-new-operator-9.md)). So were `tally anchor` ([NEW-CLIENT-33](bugs/bug-new-client-33.md)) and `tally status` ([NEW-CORE-36](bugs/bug-new-core-36.md), [NEW-OPERATOR-10](bugs/bug-new-operator-10.md), [NEW-OPERATOR-12](bugs/bug-new-operator-12.md), [NEW-OPERATOR-13](bugs/bug-new-operator-13.md)). |
+| The library's fixes | 360 random stories of named IDs, 55,000 acknowledgements with overlapping processes, and 1,500 positions resumed across losses | After a loss, a message that was not logged was said to be ([NEW-CLIENT-43](bugs/bug-new-client-43.md)), a write was overwritten unseen ([NEW-CLIENT-45](bugs/bug-new-client-45.md)), and a live publisher got no answer ([NEW-CLIENT-46](bugs/bug-new-client-46.md)). Two fixes gave false alarms ([NEW-CLIENT-44](bugs/bug-new-client-44.md)). |
+| The fixes of tools and storage | 41 exports under faults, four recoveries, nine rounds of holes, and about 55 damaged folders | The guide's steps for a late operator failed ([NEW-OPERATOR-14](bugs/bug-new-operator-14.md)). A group on a lost branch looked healthy, and logged a revoked app's message ([NEW-OPERATOR-16](bugs/bug-new-operator-16.md), [NEW-OPERATOR-17](bugs/bug-new-operator-17.md)). Exports and audits ignored `--only-member` ([NEW-OPERATOR-15](bugs/bug-new-operator-15.md)). |
+| The gateway's fixes | Scripts for single cases, with kafkajs and Java | With no fault, the fix of [NEW-KAFKA-20](bugs/bug-new-kafka-20.md) failed the sends of kafkajs producers that pause ([NEW-KAFKA-47](bugs/bug-new-kafka-47.md), [NEW-KAFKA-48](bugs/bug-new-kafka-48.md)). A reset of a group did not fence a native reader ([NEW-KAFKA-45](bugs/bug-new-kafka-45.md)). The fix of [NEW-KAFKA-24](bugs/bug-new-kafka-24.md) also failed producers that began after the recovery ([NEW-KAFKA-49](bugs/bug-new-kafka-49.md)). |
 
 ## Leads that were left
 

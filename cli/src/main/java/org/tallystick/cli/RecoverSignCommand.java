@@ -64,7 +64,7 @@ final class RecoverSignCommand implements Callable<Integer> {
 
     // Off by default, because the plan may then lose decisions that other groups have acted on, whose nodes must be
     // rebuilt. It lets a recovery of group 0 go ahead without their copies, so use it only if those cannot be had. The
-    // gain was not measured. See journal/bug-rec-5.md.
+    // gain was not measured. See journal/bugs/bug-rec-5.md.
     @Option(
             names = "--without-other-groups",
             description = "Sign for group 0 although the other groups' copies of the governance log cannot be had.")

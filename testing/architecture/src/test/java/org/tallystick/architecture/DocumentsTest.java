@@ -30,6 +30,9 @@ class DocumentsTest {
         assertThat(repository.missingFrom("journal/README.md"))
                 .as("pages that need a line in journal/README.md")
                 .isEmpty();
+        assertThat(repository.missingFrom("journal/bugs/README.md"))
+                .as("pages that need a line in journal/bugs/README.md")
+                .isEmpty();
     }
 
     @Test
@@ -57,11 +60,8 @@ class DocumentsTest {
 
     @Test
     void theKnownIssuesAreTheBugsWhoseTestsAreExpectedToFail() throws IOException {
-        String section = Files.readString(Path.of("../../README.md"))
-                .split("\n## Known issues\n")[1]
-                .split("\n## ")[0];
-        List<String> listed = Pattern.compile("(?m)^\\| ([A-Z]+-[A-Z0-9-]+) \\|")
-                .matcher(section)
+        List<String> listed = Pattern.compile("(?m)^## ([A-Z]+-[A-Z0-9-]+)$")
+                .matcher(Files.readString(Path.of("../../docs/known-issues.md")))
                 .results()
                 .map(row -> row.group(1))
                 .toList();

@@ -71,7 +71,7 @@ final class MarkdownPages {
         return broken;
     }
 
-    /** The pages in the index's folder, or below it, to which the index has no link. */
+    /** The pages in the index's folder, or below it, to which the index has no link. A folder may have its own index. */
     List<String> missingFrom(String index) {
         Path file = root.resolve(index);
         Set<Path> linked = pages.getOrDefault(file, new Page()).links.stream()
@@ -79,6 +79,8 @@ final class MarkdownPages {
                 .collect(Collectors.toSet());
         return pages.keySet().stream()
                 .filter(page -> page.startsWith(file.getParent()) && !page.equals(file) && !linked.contains(page))
+                .filter(page -> page.getParent().equals(file.getParent())
+                        || !linked.contains(page.resolveSibling(file.getFileName())))
                 .map(page -> root.relativize(page).toString())
                 .toList();
     }

@@ -51,12 +51,12 @@ public final class SimulateCommand implements Callable<Integer> {
     private boolean changesRoster;
 
     // Turn it on after a change to how a node rejoins. It was added since plain seeds had missed CON-1. How much more
-    // it finds was not measured. See journal/bug-con-1.md.
+    // it finds was not measured. See journal/bugs/bug-con-1.md.
     @Option(names = "--amnesia", description = "Lose disks in every storm, also while few know of a new topic.")
     private boolean losesManyDisks;
 
     // Turn it on after a change to checkpoints or retention. It was added for KN-2, and gives expired data 110 s more
-    // to go. How much more it finds was not measured. See journal/bug-kn-2.md.
+    // to go. How much more it finds was not measured. See journal/bugs/bug-kn-2.md.
     @Option(
             names = "--clocks-apart",
             description = "Leave the members' clocks up to 28 s apart after the faults, and not 2 s.")

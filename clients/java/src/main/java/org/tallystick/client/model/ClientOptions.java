@@ -37,7 +37,7 @@ public record ClientOptions(
      * Off by default. It shows what one member serves, and needs no other within reach. It is off because that member
      * can then withhold data unnoticed, its refusals stand, and nothing takes over when it fails. Turn it on to examine
      * one member, or where no other can be reached. The gain was not measured, and no journal entry is about this
-     * switch. journal/bug-new-client-7.md names one wait that it spares.
+     * switch. journal/bugs/bug-new-client-7.md names one wait that it spares.
      */
     public ClientOptions withOnlyMember(int member) {
         return new ClientOptions(member, true, proofs, requestTimeout, listener);

@@ -94,7 +94,7 @@ public record PublisherOptions(
      * message, nothing of this one can follow, however long it was frozen. Each refusal uses up a session: leave wide gaps.
      *
      * <p>Off by default, because the application must then never give two processes the same session. The gain was not
-     * measured. journal/bug-new-client-10.md shows what a reused one did.
+     * measured. journal/bugs/bug-new-client-10.md shows what a reused one did.
      */
     public PublisherOptions withId(long instance, long expiresAtMillis, long session) {
         return with(new FixedId(instance, expiresAtMillis, session));

@@ -10,7 +10,7 @@ So it was new to them and they counted it, while the leader said that nothing he
 
 **Test.** `HeldUpLeaderTest`, with a window of 1 KiB. Without the fix the leader is accused. The seed passes on 9eaaaac1 with this fix alone.
 
-**What remains.** A leader whose slices are late in eight partitions at once is accused whatever it says, as [the controls](../docs/reference/controls.md#leaders) describe. That includes one whose whole window,
+**What remains.** A leader whose slices are late in eight partitions at once is accused whatever it says, as [the controls](../../docs/reference/controls.md#leaders) describe. That includes one whose whole window,
 16 MiB on a real node, is taken by stuck batches or by a flood.
 
 **Cost.** While the window is full, one pass over the waiting publishers in each tick.

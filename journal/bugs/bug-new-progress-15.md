@@ -1,6 +1,6 @@
 # NEW-PROGRESS-15: where rounds are slow, a flood of two liars gets an honest leader accused
 
-It is open. It breaks no promise: see "Speed under attack" in [the threat model](../docs/threat-model.md).
+It is open. It breaks no promise: see "Speed under attack" in [the threat model](../../docs/threat-model.md).
 
 **How it showed.** A developer wrote a test for what [NEW-PROGRESS-13](bug-new-progress-13.md) had left untested. Two liars relay 87 MiB of their apps' valid slices to one leader, and cast no votes. An honest app then writes to twelve of its other partitions.
 

@@ -1,7 +1,7 @@
 # NEW-OPERATOR-19: an approved plan could not be signed again once a reporter's node key had changed
 
 **How it showed.** The developer who fixed [NEW-OPERATOR-14](bug-new-operator-14.md) named it as that fix's limit, and a test then showed it. A quorum enacts a recovery. One of its members then changes its authority key and its node keys, before the other operators have enacted.
-[The guide](../docs/guides/recovery.md) tells that member to sign again, but its own report was now refused. If its old approval was one of a bare quorum, an operator who had updated its roster could not enact.
+[The guide](../../docs/guides/recovery.md) tells that member to sign again, but its own report was now refused. If its old approval was one of a bare quorum, an operator who had updated its roster could not enact.
 
 **Cause.** An authority signs only a plan that it has worked out itself, under the latest roster, so that retired keys cannot put one in. The report was signed with a key that is now retired, and the plan also states the epoch of the group's keys.
 

@@ -13,7 +13,7 @@ the whole tolerance. That follows from the chain alone, so no format changes. We
 Slices that wait behind a checkpoint which a clock may refuse no longer count towards accusing its leader. They are left to the partition's timer.
 
 **Tests.** `ClocksSecondsApartTest`, with new cases for a busy topic and for accusations, and `RekeyOfADeletedTopicTest`. The simulator's new option `--clocks-apart` leaves clocks up to 28 s apart when a storm ends, and `SeedsTest` runs some seeds with it.
-It gives expired data the 110 s more that [the protocol](../docs/reference/protocol.md#retention) allows.
+It gives expired data the 110 s more that [the protocol](../../docs/reference/protocol.md#retention) allows.
 
 **Cost.** The rule for trimming has changed, so all nodes must run the same version. With a retention under 16 minutes, a late checkpoint keeps data for up to a minute longer, also if an outage and no clock made it late, and a lying leader can date a trim 30 s early and so delay it.
 While clocks are further apart than the slack, such a partition still changes leader for each checkpoint that is refused.

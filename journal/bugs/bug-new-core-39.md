@@ -5,7 +5,7 @@ if the group ran on without hearing its parent, or if the parent was a following
 
 **Cause.** A node doubted its governance log only after its own absence, and only for a time, because the doubt stopped all checkpoints. And a parent's "no more" said nothing of how recent that was, at either end.
 
-**Fix.** [The rules](../docs/reference/groups.md#trims-wait-for-the-parent) are in `ParentCheck` and `CheckpointSchedule`.
+**Fix.** [The rules](../../docs/reference/groups.md#trims-wait-for-the-parent) are in `ParentCheck` and `CheckpointSchedule`.
 
 - A node trims only while q parents have returned a recent stamp of its own, and a parent returns one only if it lacks nothing itself. There is no limit to the wait.
 - Meanwhile leaders make checkpoints that drop no record, so all else goes on. One that does so for 3 minutes without need is replaced.

@@ -11,7 +11,7 @@ without any view change, once q peers were not ahead in the governance log. Only
 **Sibling.** The same proof fails in any group if a node reports, then runs from another folder and rejoins the old views, and its authority still signs with that report. `tally recover report` now leaves a mark
 beside the data folder (`ReportMark`), and until a quorum has approved the recovery the node starts from no folder that has not reported
 (`StartupTest#aNodeThatHasReportedForARecoveryStartsFromNoFolderThatHasNot`). No rule in the code can close this wholly. A new machine with the old keys cannot be told from one that never reported, its peers
-have not heard of the report, and the authority signs offline. There the [guide](../docs/guides/recovery.md#recovering) has the operator report again.
+have not heard of the report, and the authority signs offline. There the [guide](../../docs/guides/recovery.md#recovering) has the operator report again.
 
 **Test.** `ForgottenRecoveryTest`, which failed before the fix. The planted bug `follower-forgets-a-recovery` is the old code.
 

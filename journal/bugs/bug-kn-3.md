@@ -7,7 +7,7 @@ groups.md admitted this.
 else had at that time. When the node then lost its own disk, that peer, the liars and two uninformed members told it that it lacked nothing.
 
 **Fix.** A height is shared only once a quorum has had it on disk *at one moment* (`SharedHeight`). Heartbeats say which of the receiver's heartbeats they follow, so a peer that announced a height before one of those, and answers it in the same
-start, had the height when that was sent. From that moment on each later loss is made good by the others: [groups.md](../docs/reference/groups.md#the-rules-in-a-following-group) has the proof.
+start, had the height when that was sent. From that moment on each later loss is made good by the others: [groups.md](../../docs/reference/groups.md#the-rules-in-a-following-group) has the proof.
 
 Two other ways were rejected. Dropping a peer's height when it restarts does nothing if the node does not hear of the restart, as in this case. Asking the parent group would keep a group from rejoining its nodes while another group is down.
 

@@ -7,14 +7,14 @@ creates partitions, and only a *certified* checkpoint does so. A node that rejoi
 for a new one, and voted in view 0 there for the second time.
 
 **Fix.** `Amnesia.rejoinIfSafe` counts an echo only if its lock is no higher than the node's certified height. The rule holds in every partition, because a rekey checkpoint
-is a decision too ([FORK-2](bug-fork-2.md)). The proof of P7 in [protocol.md](../docs/reference/protocol.md#why-it-is-safe) now covers partitions that the node no longer knows.
+is a decision too ([FORK-2](bug-fork-2.md)). The proof of P7 in [protocol.md](../../docs/reference/protocol.md#why-it-is-safe) now covers partitions that the node no longer knows.
 Keeping the node silent in new partitions up to the highest echoed lock was rejected: that height would have to survive a restart, and it does not mend [FORK-4](bug-fork-4.md).
 
 **Siblings.** [FORK-1](bug-fork-1.md) to [FORK-4](bug-fork-4.md) are other things that a wiped node had forgotten besides its votes.
 
 **Test.** `ForgottenPartitionTest`, which failed before the fix. The planted bug `rejoins-on-a-lock` is the old rule.
 
-The [model](../testing/model/README.md) had one partition, and so could not see this. It now has a second one that the first creates. With the old rule the search `rejoin-on-a-lock` finds the fork by itself,
+The [model](../../testing/model/README.md) had one partition, and so could not see this. It now has a second one that the first creates. With the old rule the search `rejoin-on-a-lock` finds the fork by itself,
 and with the new one `new-partition` is safe in all its 156,154 states. The three new searches take about 15 s of processor time.
 
 Random seeds missed it too, because a disk was seldom lost just after a placement. With `--amnesia` every storm loses disks, and also does so while only some members have a new topic's certificate.

@@ -1,0 +1,438 @@
+# Bugs
+
+Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost.
+The bugs that are still open are among the [known issues](../../docs/known-issues.md).
+
+## Forks and the safety core
+
+| Page | What went wrong |
+|---|---|
+| [bug-con-1](bug-con-1.md) | CON-1: a wiped member voted again in a partition that it had forgotten |
+| [bug-con-2](bug-con-2.md) | CON-2: one liar stalled the group with messages that each held the replica's thread for seconds |
+| [bug-con-3](bug-con-3.md) | CON-3: after a recovery, no node could catch up across a trim point |
+| [bug-con-4](bug-con-4.md) | CON-4: padded bundles and dribbled votes filled honest nodes' heaps and journals |
+| [bug-con-5](bug-con-5.md) | CON-5: a recovery that showed no loss wedged a partition |
+| [bug-con-6](bug-con-6.md) | CON-6: a recovery dropped certified messages that an honest member supplied |
+| [bug-con-7](bug-con-7.md) | CON-7: a lying leader kept a message out for good, in a topic with a small size limit |
+| [bug-con-8](bug-con-8.md) | CON-8: a lying leader escaped its member's rate |
+| [bug-con-9](bug-con-9.md) | CON-9: one app got honest leaders sentenced, one after another |
+| [bug-con-10](bug-con-10.md) | CON-10: after a restart, voters took any stale governance height |
+| [bug-con-11](bug-con-11.md) | CON-11: a recovery's uncertified base could be left with nobody |
+| [bug-fork-1](bug-fork-1.md) | FORK-1: an honest wiped leader signed evidence against itself |
+| [bug-fork-2](bug-fork-2.md) | FORK-2: one retired key that leaked after its change was complete forked the log |
+| [bug-fork-3](bug-fork-3.md) | FORK-3: in a following group, a recovery did not close the old views |
+| [bug-fork-4](bug-fork-4.md) | FORK-4: after a recovery, a wiped member voted again in a lost topic |
+| [bug-fork-5](bug-fork-5.md) | FORK-5: a clock that was once ahead hid an old disk from six truthful peers |
+| [bug-fork-6](bug-fork-6.md) | FORK-6: a recovery that lost a revocation let kept messages be logged again |
+| [bug-new-core-1](bug-new-core-1.md) | NEW-CORE-1: in a following group, a restored backup made another member vote twice |
+| [bug-new-core-2](bug-new-core-2.md) | NEW-CORE-2: in a following group, a node relied on disks whose loss a recovery had excused |
+| [bug-new-core-3](bug-new-core-3.md) | NEW-CORE-3: one lying leader kept a wiped member from rejoining |
+| [bug-new-core-4](bug-new-core-4.md) | NEW-CORE-4: after a recovery, retired keys forged a message |
+| [bug-new-core-5](bug-new-core-5.md) | NEW-CORE-5: one leaked key made a plan keep a rival of an honest member's certified batch |
+| [bug-new-core-6](bug-new-core-6.md) | NEW-CORE-6: after a loss in the governance log, a change of the roster spoils other groups' messages |
+| [bug-new-core-7](bug-new-core-7.md) | NEW-CORE-7: retired keys made a plan cut short the log that an honest member held |
+| [bug-new-core-8](bug-new-core-8.md) | NEW-CORE-8: below a base that a leaked key had made up, an honest member certified a lost rival |
+| [bug-new-core-9](bug-new-core-9.md) | NEW-CORE-9: retired keys could vouch for a batch of a later epoch |
+| [bug-new-core-10](bug-new-core-10.md) | NEW-CORE-10: a liar could make a base of batches that no node would store |
+| [bug-new-core-11](bug-new-core-11.md) | NEW-CORE-11: with a forged lower view, a lost batch passed for an ancestor of the base |
+| [bug-new-core-12](bug-new-core-12.md) | NEW-CORE-12: a forged higher view had an honest member prepare a rival of a committed batch |
+| [bug-new-core-13](bug-new-core-13.md) | NEW-CORE-13: a further recovery forgot that its base was doubted |
+| [bug-new-core-14](bug-new-core-14.md) | NEW-CORE-14: a subscriber delivered a lost batch that lay below the base |
+| [bug-new-core-15](bug-new-core-15.md) | NEW-CORE-15: a liar stopped a subscriber with a batch of a recovery that had been undone |
+| [bug-new-core-16](bug-new-core-16.md) | NEW-CORE-16: after a lost trim, nodes disagreed about every checkpoint |
+| [bug-new-core-17](bug-new-core-17.md) | NEW-CORE-17: after a lost revocation, another credential of that member can be barred (open for large losses) |
+| [bug-new-core-18](bug-new-core-18.md) | NEW-CORE-18: a head that a liar never supplied made the plan drop an honest member's lock |
+| [bug-new-core-19](bug-new-core-19.md) | NEW-CORE-19: a plan hid a loss that a receipt proved |
+| [bug-new-core-20](bug-new-core-20.md) | NEW-CORE-20: a lost branch of the governance log passed for one that has the roster's last change |
+| [bug-new-core-21](bug-new-core-21.md) | NEW-CORE-21: a liar could put a rebuilt node back on the lost branch of the governance log, every time |
+| [bug-new-core-22](bug-new-core-22.md) | NEW-CORE-22: a liar could lead another group's running nodes onto a lost branch of the governance log |
+| [bug-new-core-23](bug-new-core-23.md) | NEW-CORE-23: a node that enacted late stored a certificate with a forged view, and did not abstain |
+| [bug-new-core-25](bug-new-core-25.md) | NEW-CORE-25: a trim point under a forged view stopped a subscriber with a false `DIVERGED` |
+| [bug-new-core-26](bug-new-core-26.md) | NEW-CORE-26: a node could jump to a lost trim point and never see the checkpoint after it |
+| [bug-new-core-28](bug-new-core-28.md) | NEW-CORE-28: a lost revocation also barred the apps of decisions that were kept |
+| [bug-new-core-29](bug-new-core-29.md) | NEW-CORE-29: the fix of NEW-CORE-22 could halt a following group while group 0 was down |
+| [bug-new-core-30](bug-new-core-30.md) | NEW-CORE-30: a subscriber that had read a lost batch did not stop |
+| [bug-new-core-31](bug-new-core-31.md) | NEW-CORE-31: a node that had jumped on the word of a lost checkpoint trimmed nothing more |
+| [bug-new-core-32](bug-new-core-32.md) | NEW-CORE-32: an honest node served a false anchor, and passed for a liar |
+| [bug-new-core-33](bug-new-core-33.md) | NEW-CORE-33: a node that had taken a forged view could not serve that batch while the partition was idle |
+| [bug-new-core-34](bug-new-core-34.md) | NEW-CORE-34: a node anchored kept batches in a checkpoint that a recovery had lost |
+| [bug-new-core-35](bug-new-core-35.md) | NEW-CORE-35: a lost batch stopped a subscriber of the new log with a false `DIVERGED` |
+| [bug-new-core-36](bug-new-core-36.md) | NEW-CORE-36: creating a topic made `tally status` call a healthy group halted |
+| [bug-new-core-37](bug-new-core-37.md) | NEW-CORE-37: a following group that came back trimmed under a retention that had been lengthened |
+| [bug-new-core-38](bug-new-core-38.md) | NEW-CORE-38: a following group that came back logged a message of an app that had been revoked meanwhile |
+| [bug-new-core-39](bug-new-core-39.md) | NEW-CORE-39: a following group that could not hear of a longer retention still trimmed under the old one |
+| [bug-new-core-40](bug-new-core-40.md) | NEW-CORE-40: a following group that cannot hear its parent logs the messages of a revoked app (open) |
+| [bug-new-core-41](bug-new-core-41.md) | NEW-CORE-41: questions to the parent group piled up, so a following group trimmed late |
+| [bug-new-core-50](bug-new-core-50.md) | NEW-CORE-50: after a power cut, group 0 trimmed under a retention that had been lengthened |
+| [bug-new-core-51](bug-new-core-51.md) | NEW-CORE-51: a following group still trimmed under an old retention after an outage of its network |
+| [bug-new-core-60](bug-new-core-60.md) | NEW-CORE-60: nodes on a lost branch of the governance log cannot be rebuilt once a topic has been created (open) |
+| [bug-new-core-61](bug-new-core-61.md) | NEW-CORE-61: a recovery that a later one has undone stops a subscriber with `DIVERGED` (open while no quorum answers) |
+| [bug-new-core-62](bug-new-core-62.md) | NEW-CORE-62: after a power cut, group 0 logged messages of an app whose revocation had been confirmed |
+| [bug-new-core-63](bug-new-core-63.md) | NEW-CORE-63: a trickle of old decisions ended a node's doubt, and group 0 trimmed under the old retention |
+| [bug-new-core-64](bug-new-core-64.md) | NEW-CORE-64: a restart made a following node forget that its governance log is a lost branch |
+| [bug-new-core-70](bug-new-core-70.md) | NEW-CORE-70: after a recovery that lost nothing, group 0 logged messages of a revoked app |
+| [bug-new-core-71](bug-new-core-71.md) | NEW-CORE-71: a wiped node voted for the messages of an app whose revocation it had attested |
+| [bug-new-core-73](bug-new-core-73.md) | NEW-CORE-73: a node that lacks a decision serves a reader whose right it has ended (open) |
+| [bug-kn-locks](bug-kn-locks.md) | KN-LOCKS: a liar could save up locks without end, and overrun its share of the disks with them |
+
+## Progress and leaders
+
+| Page | What went wrong |
+|---|---|
+| [bug-new-progress-1](bug-new-progress-1.md) | NEW-PROGRESS-1: a leader with a slow line kept its partitions for good |
+| [bug-new-progress-2](bug-new-progress-2.md) | NEW-PROGRESS-2: one liar could push records out of a topic with a size limit, with no right to publish there |
+| [bug-new-progress-3](bug-new-progress-3.md) | NEW-PROGRESS-3: one app could stretch honest nodes' timeouts to seconds |
+| [bug-new-progress-4](bug-new-progress-4.md) | NEW-PROGRESS-4: a member on a narrow line fetched mostly copies while it caught up |
+| [bug-new-progress-5](bug-new-progress-5.md) | NEW-PROGRESS-5: an honest leader was accused for a slice that it had inherited and shown itself |
+| [bug-new-progress-6](bug-new-progress-6.md) | NEW-PROGRESS-6: on a very slow line a publisher never got a large message out |
+| [bug-new-progress-7](bug-new-progress-7.md) | NEW-PROGRESS-7: a censoring leader outlasts an ID that has under about 6 s to live |
+| [bug-new-progress-8](bug-new-progress-8.md) | NEW-PROGRESS-8: a liar can overrun its share of the disks by the locks of the last minutes |
+| [bug-new-progress-9](bug-new-progress-9.md) | NEW-PROGRESS-9: two spammers raise the p99 by about 1.6 times, where the story allows 1.5 |
+| [bug-new-progress-10](bug-new-progress-10.md) | NEW-PROGRESS-10: liars could depose an honest leader with requests for a checkpoint |
+| [bug-new-progress-11](bug-new-progress-11.md) | NEW-PROGRESS-11: with links cut, the p99 is about 15 ms higher than before the fixes, and misses its target |
+| [bug-new-progress-12](bug-new-progress-12.md) | NEW-PROGRESS-12: a member that had missed a view change accused the former leader |
+| [bug-new-progress-13](bug-new-progress-13.md) | NEW-PROGRESS-13: a liar could have a leader accused over a slice that it had inherited |
+| [bug-new-progress-14](bug-new-progress-14.md) | NEW-PROGRESS-14: liars could have a leader accused by keeping a new topic from it |
+| [bug-new-progress-15](bug-new-progress-15.md) | NEW-PROGRESS-15: where rounds are slow, a flood of two liars gets an honest leader accused |
+| [bug-new-progress-16](bug-new-progress-16.md) | NEW-PROGRESS-16: a censor of a new topic's first slices was never measured by them |
+| [bug-new-progress-17](bug-new-progress-17.md) | NEW-PROGRESS-17: after an outage that outlasted its ID, a message in an idle partition waited 100 s |
+| [bug-new-progress-20](bug-new-progress-20.md) | NEW-PROGRESS-20: a large survey was sent again and again, and pushed out the votes behind it |
+| [bug-new-progress-21](bug-new-progress-21.md) | NEW-PROGRESS-21: a leader that awaits the certificate of a decision is accused of being slow |
+
+## Disks and storage
+
+| Page | What went wrong |
+|---|---|
+| [bug-new-disks-1](bug-new-disks-1.md) | NEW-DISKS-1: two failed reads at a start made a node forget its last votes, and not know it |
+| [bug-new-disks-2](bug-new-disks-2.md) | NEW-DISKS-2: two failed reads made an archive pass or a move destroy a good copy |
+| [bug-new-disks-4](bug-new-disks-4.md) | NEW-DISKS-4: the scrub skipped the journal's frames |
+| [bug-new-disks-5](bug-new-disks-5.md) | NEW-DISKS-5: beyond 512 MiB of open blocks, tiny messages took many times their charge |
+| [bug-new-disks-6](bug-new-disks-6.md) | NEW-DISKS-6: after a recovery, a following group could not repair its copy of the governance log |
+| [bug-new-disks-7](bug-new-disks-7.md) | NEW-DISKS-7: a node that had lost its state served a lost branch from its own old files |
+| [bug-new-disks-8](bug-new-disks-8.md) | NEW-DISKS-8: two failed reads at a rebuild of the index took a good file out of use, and deleted its segments |
+| [bug-new-disks-9](bug-new-disks-9.md) | NEW-DISKS-9: a move put bytes that it had misread in place of a good block |
+| [bug-new-disks-10](bug-new-disks-10.md) | NEW-DISKS-10: on a full disk, a node that had lost its state still served a lost branch |
+| [bug-new-disks-11](bug-new-disks-11.md) | NEW-DISKS-11: in an exchange of many groups, two liars could take every partition ID |
+| [bug-new-disks-12](bug-new-disks-12.md) | NEW-DISKS-12: once a group has over 50,000 deleted partitions, the liars' take room for good |
+| [bug-new-disks-13](bug-new-disks-13.md) | NEW-DISKS-13: a deleted topic freed nothing for about 35 s |
+| [bug-new-disks-14](bug-new-disks-14.md) | NEW-DISKS-14: a node started with a heap that liars could fill once its group was full |
+| [bug-new-disks-20](bug-new-disks-20.md) | NEW-DISKS-20: an envelope that a recovery excuses hid a later vote from a restored disk |
+| [bug-new-disks-21](bug-new-disks-21.md) | NEW-DISKS-21: `sign` sent the only holders of a topic to an empty folder, where a supply would have saved it |
+| [bug-new-disks-22](bug-new-disks-22.md) | NEW-DISKS-22: a power cut while a history file was set aside deleted its segments |
+| [bug-new-disks-23](bug-new-disks-23.md) | NEW-DISKS-23: `sign` gave up a topic before it had asked for the other groups' copies of its creation |
+| [bug-new-disks-24](bug-new-disks-24.md) | NEW-DISKS-24: a history file that was set aside lost the segments after a missing one |
+| [bug-new-disks-25](bug-new-disks-25.md) | NEW-DISKS-25: a moment without file descriptors could end a node's reads of its history |
+| [bug-new-disks-26](bug-new-disks-26.md) | NEW-DISKS-26: the repair of a hole that the index did not know went back one batch at a time |
+| [bug-new-disks-27](bug-new-disks-27.md) | NEW-DISKS-27: rot in the index that a reader met was never mended |
+| [bug-new-disks-40](bug-new-disks-40.md) | NEW-DISKS-40: a node under its disk reserve never freed expired messages |
+| [bug-new-disks-41](bug-new-disks-41.md) | NEW-DISKS-41: a full node that has missed much frees a partition only when all that it holds there has expired |
+| [bug-st-1](bug-st-1.md) | ST-1: all publishing stopped while many files were freed |
+| [bug-st-2](bug-st-2.md) | ST-2: a node could not run on a file system with blocks above 4 KiB |
+| [bug-st-3](bug-st-3.md) | ST-3: one unreadable sector stopped the node at every start |
+| [bug-st-4](bug-st-4.md) | ST-4: shortening a retention could trim nothing |
+| [bug-st-5](bug-st-5.md) | ST-5: space was not freed |
+| [bug-st-6](bug-st-6.md) | ST-6: sorting overflowed a 2 GiB file, at every start |
+| [bug-st-7](bug-st-7.md) | ST-7: the reserve did not hold an archive pass |
+| [bug-st-8](bug-st-8.md) | ST-8: a partition with over 32,768 publisher IDs made blocks that nobody accepts |
+| [bug-st-9](bug-st-9.md) | ST-9: one busy partition held the scrub for ever |
+| [bug-st-10](bug-st-10.md) | ST-10: the archive pass hung once the state passed 1 GiB |
+| [bug-st-11](bug-st-11.md) | ST-11: a repair accepted batches of another branch |
+
+## Security and the network
+
+| Page | What went wrong |
+|---|---|
+| [bug-net-1](bug-net-1.md) | NET-1: a distant member that missed seconds of a busy partition never caught up, and called itself ready |
+| [bug-net-2](bug-net-2.md) | NET-2: a burst of large messages filled narrow links with copies, and all partitions stopped for minutes |
+| [bug-net-3](bug-net-3.md) | NET-3: a subscriber on a slow line never got past a large message |
+| [bug-net-4](bug-net-4.md) | NET-4: two fault workloads ended with messages unacknowledged, on cores that were too slow for them |
+| [bug-sec-1](bug-sec-1.md) | SEC-1: two silent name servers kept the other five members from reconnecting |
+| [bug-sec-2](bug-sec-2.md) | SEC-2: a link in the recovery folder made `tally recover` overwrite the member's private keys |
+| [bug-sec-3](bug-sec-3.md) | SEC-3: audit and export took the governance log for a topic's |
+| [bug-sec-4](bug-sec-4.md) | SEC-4: export and audit took history that retired keys had forged |
+| [bug-sec-5](bug-sec-5.md) | SEC-5: a Fetch that waited in the queue outlived the right to read |
+| [bug-sec-6](bug-sec-6.md) | SEC-6: in the browser's verifier, the files being checked could replace the roster |
+| [bug-sec-7](bug-sec-7.md) | SEC-7: one damaged TLS record left a link open and deaf, and got an honest member called MISBEHAVED |
+| [bug-sec-8](bug-sec-8.md) | SEC-8: whoever combined a charter could change it after it was signed |
+| [bug-sec-9](bug-sec-9.md) | SEC-9: any app could read the checkpoints of a closed topic |
+| [bug-sec-10](bug-sec-10.md) | SEC-10: `tally publish` logged a mangled key, dropped a header, and exited 0 |
+| [bug-sec-11](bug-sec-11.md) | SEC-11: a rival's text could steer the reader's terminal |
+| [bug-sec-12](bug-sec-12.md) | SEC-12: two commands wrote over files, a key or a receipt among them |
+
+## The Java client
+
+| Page | What went wrong |
+|---|---|
+| [bug-new-client-1](bug-new-client-1.md) | NEW-CLIENT-1: `SavedPositions.resume` undid a save that a handler had made |
+| [bug-new-client-2](bug-new-client-2.md) | NEW-CLIENT-2: a publisher dropped a message if group 0 came back later than the topic's group |
+| [bug-new-client-3](bug-new-client-3.md) | NEW-CLIENT-3: a client took the lost branch of the governance log, and a quorum seemed to confirm it |
+| [bug-new-client-4](bug-new-client-4.md) | NEW-CLIENT-4: a message signed under a clock far ahead could be logged after the publisher's later ones |
+| [bug-new-client-5](bug-new-client-5.md) | NEW-CLIENT-5: after a loss, one liar made a register read return another app's message |
+| [bug-new-client-6](bug-new-client-6.md) | NEW-CLIENT-6: a publisher waits out its clock's error if the members vouched for that clock |
+| [bug-new-client-7](bug-new-client-7.md) | NEW-CLIENT-7: after a loss, a liar could acknowledge a resend that was not logged, or have a message logged twice |
+| [bug-new-client-8](bug-new-client-8.md) | NEW-CLIENT-8: a publisher whose acknowledged messages a recovery had lost hung without a word |
+| [bug-new-client-9](bug-new-client-9.md) | NEW-CLIENT-9: messages to a topic that a recovery had lost were never answered |
+| [bug-new-client-10](bug-new-client-10.md) | NEW-CLIENT-10: RECEIPT_EXPIRED was said of a message that was never logged, if the app reused a session |
+| [bug-new-client-20](bug-new-client-20.md) | NEW-CLIENT-20: after a loss, `nextSequence` told a running publisher a number that the log had lost |
+| [bug-new-client-21](bug-new-client-21.md) | NEW-CLIENT-21: a made-up anchor passed a lost governance log off as the new one |
+| [bug-new-client-22](bug-new-client-22.md) | NEW-CLIENT-22: a process that reused a session could be acknowledged by a lost proof |
+| [bug-new-client-23](bug-new-client-23.md) | NEW-CLIENT-23: a replaced process's resend of a lost number was never answered |
+| [bug-new-client-24](bug-new-client-24.md) | NEW-CLIENT-24: a liar could still have `nextSequence` answer with a lost number |
+| [bug-new-client-25](bug-new-client-25.md) | NEW-CLIENT-25: a replaced process that had learnt of a loss fenced its successor |
+| [bug-new-client-26](bug-new-client-26.md) | NEW-CLIENT-26: a quorum in which only one member knew of a loss confirmed a lost head |
+| [bug-new-client-27](bug-new-client-27.md) | NEW-CLIENT-27: a subscriber was not told that a recovery had lost its topic |
+| [bug-new-client-28](bug-new-client-28.md) | NEW-CLIENT-28: two liars and a member that had missed a recovery could acknowledge a lost message |
+| [bug-new-client-29](bug-new-client-29.md) | NEW-CLIENT-29: an export or an audit took lost batches for the log |
+| [bug-new-client-30](bug-new-client-30.md) | NEW-CLIENT-30: a look-up that raced a trim failed at its timeout |
+| [bug-new-client-31](bug-new-client-31.md) | NEW-CLIENT-31: `poll` dropped errors beyond the 32,768th |
+| [bug-new-client-32](bug-new-client-32.md) | NEW-CLIENT-32: a message that had failed with `SEQUENCE_GAP` was logged after all |
+| [bug-new-client-33](bug-new-client-33.md) | NEW-CLIENT-33: a checkpoint was said to be due for a lost message |
+| [bug-new-client-34](bug-new-client-34.md) | NEW-CLIENT-34: two writers both replaced one version of a register |
+| [bug-new-client-35](bug-new-client-35.md) | NEW-CLIENT-35: later messages passed a resent run that the log held only in part |
+| [bug-new-client-36](bug-new-client-36.md) | NEW-CLIENT-36: messages that were in the log failed with `SEQUENCE_CONFLICT` |
+| [bug-new-client-37](bug-new-client-37.md) | NEW-CLIENT-37: a saved start at a later time gave earlier messages after a restart |
+| [bug-new-client-38](bug-new-client-38.md) | NEW-CLIENT-38: the second slice of a `sendTogether` was published behind a conflict |
+| [bug-new-client-39](bug-new-client-39.md) | NEW-CLIENT-39: a reader's first save undid a Kafka commit |
+| [bug-new-client-40](bug-new-client-40.md) | NEW-CLIENT-40: a message that was sent after its topic's creation failed with `NO_SUCH_TOPIC` |
+| [bug-new-client-41](bug-new-client-41.md) | NEW-CLIENT-41: a governance command that was logged failed with `CLOSED` |
+| [bug-new-client-42](bug-new-client-42.md) | NEW-CLIENT-42: a denied message can be logged once a recovery has lost its rival |
+| [bug-new-client-43](bug-new-client-43.md) | NEW-CLIENT-43: after a loss and a resent run, a new message was lost with `RECEIPT_EXPIRED` |
+| [bug-new-client-44](bug-new-client-44.md) | NEW-CLIENT-44: two false alarms that came with other fixes |
+| [bug-new-client-45](bug-new-client-45.md) | NEW-CLIENT-45: after a loss, `replace` overwrote a write that its caller had never seen |
+| [bug-new-client-46](bug-new-client-46.md) | NEW-CLIENT-46: after a loss, a publisher waited for a refusal that never came |
+| [bug-new-client-50](bug-new-client-50.md) | NEW-CLIENT-50: a resend that was denied was logged after a loss, though its publisher had known the number to be taken |
+| [bug-new-client-51](bug-new-client-51.md) | NEW-CLIENT-51: after a loss and a count, `replace` still overwrote a write that its caller had never seen |
+| [bug-new-client-52](bug-new-client-52.md) | NEW-CLIENT-52: after a loss, a reader that had saved a time skipped new messages in silence |
+| [bug-new-client-53](bug-new-client-53.md) | NEW-CLIENT-53: after a loss and a resend, a new message was lost with `RECEIPT_EXPIRED`, or fenced its own publisher |
+| [bug-new-client-54](bug-new-client-54.md) | NEW-CLIENT-54: after a loss, a later message overtook the resend before it, and took its number |
+| [bug-new-client-55](bug-new-client-55.md) | NEW-CLIENT-55: after a loss, a reader that had saved `Start.earliest()` skipped new messages in silence |
+| [bug-new-client-56](bug-new-client-56.md) | NEW-CLIENT-56: after a loss, thousands of resends by a running publisher are slow (open) |
+| [bug-new-client-60](bug-new-client-60.md) | NEW-CLIENT-60: after a loss, late refusals failed a resend that the log was about to take |
+| [bug-new-client-70](bug-new-client-70.md) | NEW-CLIENT-70: a lost batch that had only been fetched ahead stopped a subscriber with a false `DIVERGED` |
+| [bug-new-client-71](bug-new-client-71.md) | NEW-CLIENT-71: an app whose credential a change of the roster had voided was never told |
+| [bug-new-client-80](bug-new-client-80.md) | NEW-CLIENT-80: after a recovery that no report remembered, honest nodes served its lost batches as kept |
+| [bug-new-client-81](bug-new-client-81.md) | NEW-CLIENT-81: the wait before `DIVERGED` hid the error from `subscribe --idle`, and from a reader that pauses |
+| [bug-new-client-82](bug-new-client-82.md) | NEW-CLIENT-82: a publisher that reached only one member hung on a slice that it had signed twice |
+| [bug-new-client-83](bug-new-client-83.md) | NEW-CLIENT-83: after a recovery that loses a rival process's messages, a publisher gets a needless `OUTCOME_UNKNOWN` (open) |
+| [bug-new-client-90](bug-new-client-90.md) | NEW-CLIENT-90: a subscriber refused for ever the batches that a later recovery had brought back |
+| [bug-new-client-91](bug-new-client-91.md) | NEW-CLIENT-91: a lost checkpoint stops a subscriber whose messages are all kept (open) |
+| [bug-lib-1](bug-lib-1.md) | LIB-1: once about 900 saves had piled up, all later ones hung in silence |
+| [bug-lib-2](bug-lib-2.md) | LIB-2: after a fenced save, the next save erased confirmed positions and commits |
+| [bug-lib-3](bug-lib-3.md) | LIB-3: `Start.earliest()` skipped expired messages and reported no gap |
+| [bug-lib-6](bug-lib-6.md) | LIB-6: a silent home kept a message out, behind an older one that could not be logged |
+| [bug-lib-7](bug-lib-7.md) | LIB-7: a silent home kept a default publisher out of a partition whose time was ahead |
+| [bug-lib-8](bug-lib-8.md) | LIB-8: a lying home trickled or hid the governance log, so that a client found no topic |
+| [bug-lib-9](bug-lib-9.md) | LIB-9: a home could trickle a backlog that was read in stripes |
+| [bug-lib-10](bug-lib-10.md) | LIB-10: one liar made `Start.end()` start at offset 0 |
+| [bug-lib-11](bug-lib-11.md) | LIB-11: a home that kept changing its standing held a subscriber for ever |
+| [bug-lib-12](bug-lib-12.md) | LIB-12: a publisher that had been paused stayed with a frozen home |
+| [bug-lib-13](bug-lib-13.md) | LIB-13: a fenced publisher with a given session resent its slice for ever |
+| [bug-lib-14](bug-lib-14.md) | LIB-14: a home could hide one partition among busy ones, or from a slow reader |
+| [bug-lib-15](bug-lib-15.md) | LIB-15: closing a subscriber failed the client's other calls |
+| [bug-lib-16](bug-lib-16.md) | LIB-16: one long note made all of a reader's saved positions unreadable |
+| [bug-lib-17](bug-lib-17.md) | LIB-17: a register stored whatever the application's array held later |
+| [bug-lib-18](bug-lib-18.md) | LIB-18: a seek that raced with its topic's creation never completed |
+| [bug-lib-19](bug-lib-19.md) | LIB-19: `poll` withheld an error for as long as another partition was busy |
+| [bug-lib-20](bug-lib-20.md) | LIB-20: a handler's `Error` stranded the messages behind it |
+| [bug-lib-21](bug-lib-21.md) | LIB-21: `createTopic` said "created" of a rival's topic |
+| [bug-lib-22](bug-lib-22.md) | LIB-22: without a quorum, `offsetAt` gave a stale end |
+| [bug-lib-23](bug-lib-23.md) | LIB-23: the second of two `status()` calls said that no member answered |
+| [bug-new-library-1](bug-new-library-1.md) | NEW-LIBRARY-1: `Register.replace` could overwrite a value that `latest` had not shown |
+| [bug-new-library-2](bug-new-library-2.md) | NEW-LIBRARY-2: `proveExtension` called the start of a log expired |
+| [bug-new-library-3](bug-new-library-3.md) | NEW-LIBRARY-3: one member could make an export or an audit last for weeks |
+| [bug-new-publishing-1](bug-new-publishing-1.md) | NEW-PUBLISHING-1: two governance commands of one client could share a slice |
+
+## The Kafka gateway
+
+| Page | What went wrong |
+|---|---|
+| [bug-gw-1](bug-gw-1.md) | GW-1: an idempotent librdkafka producer's record was logged twice |
+| [bug-gw-2](bug-gw-2.md) | GW-2: one lost acknowledgement stopped an idempotent kafkajs producer for good |
+| [bug-gw-3](bug-gw-3.md) | GW-3: librdkafka was told the offsets of other people's records |
+| [bug-gw-4](bug-gw-4.md) | GW-4: librdkafka never returned to a gateway that it had left |
+| [bug-gw-5](bug-gw-5.md) | GW-5: a replaced gateway called a logged batch out of order |
+| [bug-gw-7](bug-gw-7.md) | GW-7: a partition's next owner resumed before a confirmed commit |
+| [bug-gw-8](bug-gw-8.md) | GW-8: with the app's own member down, a gateway needed minutes to take over |
+| [bug-gw-9](bug-gw-9.md) | GW-9: after a restart, a sleeping producer could not write to a topic that is limited by bytes |
+| [bug-gw-10](bug-gw-10.md) | GW-10: offsets by time named a record that was older than the time asked for |
+| [bug-gw-11](bug-gw-11.md) | GW-11: with a revoked credential, consumers hung in silence and idempotent producers only timed out |
+| [bug-gw-12](bug-gw-12.md) | GW-12: 89 bytes used up the gateway's heap, and one request stopped it for minutes |
+| [bug-gw-13](bug-gw-13.md) | GW-13: after a gateway's restart, two live consumers of a group owned one partition |
+| [bug-gw-14](bug-gw-14.md) | GW-14: the end offset could lie before a record that was just acknowledged |
+| [bug-gw-15](bug-gw-15.md) | GW-15: describing over 2,000 groups at once never succeeded |
+| [bug-gw-16](bug-gw-16.md) | GW-16: `__receipts` topics could not be read from one member |
+| [bug-gw-17](bug-gw-17.md) | GW-17: a dry run of CreateTopics approved what would be refused |
+| [bug-new-kafka-1](bug-new-kafka-1.md) | NEW-KAFKA-1: a renumbered batch could still be logged twice, in three ways |
+| [bug-new-kafka-2](bug-new-kafka-2.md) | NEW-KAFKA-2: a new kafkajs batch could be acknowledged for a trimmed one, and so be lost |
+| [bug-new-kafka-3](bug-new-kafka-3.md) | NEW-KAFKA-3: a consumer that paused a partition on a lost branch was let read on |
+| [bug-new-kafka-4](bug-new-kafka-4.md) | NEW-KAFKA-4: just after a restart, the offsets of a live group could be reset from outside |
+| [bug-new-kafka-5](bug-new-kafka-5.md) | NEW-KAFKA-5: a retry that could not be compared got a final error |
+| [bug-new-kafka-6](bug-new-kafka-6.md) | NEW-KAFKA-6: a renumbered batch was logged twice if its original had been trimmed |
+| [bug-new-kafka-7](bug-new-kafka-7.md) | NEW-KAFKA-7: a renumbered batch was logged twice if its ID had expired, or if it was the first of its epoch |
+| [bug-new-kafka-8](bug-new-kafka-8.md) | NEW-KAFKA-8: the next gateway did not know that a new epoch's numbers might hold the earlier epoch's records |
+| [bug-new-kafka-9](bug-new-kafka-9.md) | NEW-KAFKA-9: idempotent producers stopped in topics that their app may not read |
+| [bug-new-kafka-10](bug-new-kafka-10.md) | NEW-KAFKA-10: a kafkajs producer stopped for good at a retry of a trimmed batch, though the gateway knew that batch |
+| [bug-new-kafka-11](bug-new-kafka-11.md) | NEW-KAFKA-11: a native reader's first save undid a commit that crossed it |
+| [bug-new-kafka-12](bug-new-kafka-12.md) | NEW-KAFKA-12: a dry run approved topics that together exceed their member's limit |
+| [bug-new-kafka-13](bug-new-kafka-13.md) | NEW-KAFKA-13: a producer that was forgotten to make room had its retry logged twice |
+| [bug-new-kafka-14](bug-new-kafka-14.md) | NEW-KAFKA-14: the handover log dropped a run whose batch could still come again |
+| [bug-new-kafka-15](bug-new-kafka-15.md) | NEW-KAFKA-15: after a restart, a kafkajs producer stopped at a retry of a trimmed batch |
+| [bug-new-kafka-16](bug-new-kafka-16.md) | NEW-KAFKA-16: after a recovery with a loss, a gateway held its idempotent producers up without a word |
+| [bug-new-kafka-17](bug-new-kafka-17.md) | NEW-KAFKA-17: a dry run approved topics for which no group had room, and counted a name twice |
+| [bug-new-kafka-18](bug-new-kafka-18.md) | NEW-KAFKA-18: a large kafkajs batch was logged and refused, in a topic that can trim |
+| [bug-new-kafka-19](bug-new-kafka-19.md) | NEW-KAFKA-19: a gateway that outlived a recovery with a loss went on from what was lost |
+| [bug-new-kafka-20](bug-new-kafka-20.md) | NEW-KAFKA-20: one lost answer doubled a kafkajs record that had no key |
+| [bug-new-kafka-21](bug-new-kafka-21.md) | NEW-KAFKA-21: a confirmed commit was undone by the same consumer's earlier one |
+| [bug-new-kafka-22](bug-new-kafka-22.md) | NEW-KAFKA-22: a kafkajs group whose offset had expired crashed at every start |
+| [bug-new-kafka-23](bug-new-kafka-23.md) | NEW-KAFKA-23: a gateway that stopped after a loss left its successor to log a retry again |
+| [bug-new-kafka-24](bug-new-kafka-24.md) | NEW-KAFKA-24: a retry was logged twice if a recovery had lost its run, and its gateway had died |
+| [bug-new-kafka-25](bug-new-kafka-25.md) | NEW-KAFKA-25: after one timeout, a refused record stalled a librdkafka producer, or ended it |
+| [bug-new-kafka-26](bug-new-kafka-26.md) | NEW-KAFKA-26: a kafkajs record with the app's own timestamp was acknowledged in another's place |
+| [bug-new-kafka-27](bug-new-kafka-27.md) | NEW-KAFKA-27: half of a kafkajs batch was logged, though it was called out of order |
+| [bug-new-kafka-28](bug-new-kafka-28.md) | NEW-KAFKA-28: a batch was acknowledged in a topic that no Kafka client could read |
+| [bug-new-kafka-29](bug-new-kafka-29.md) | NEW-KAFKA-29: in a topic of over five partitions, a lost answer made a default kafkajs producer's sends fail |
+| [bug-new-kafka-30](bug-new-kafka-30.md) | NEW-KAFKA-30: a kafkajs record without a key is doubled if the client gives up on an answer unnoticed |
+| [bug-new-kafka-31](bug-new-kafka-31.md) | NEW-KAFKA-31: two kafkajs records that differ only in a present timestamp can be taken for each other |
+| [bug-new-kafka-40](bug-new-kafka-40.md) | NEW-KAFKA-40: a recovery that lost only the marks let a kafkajs retry into another partition |
+| [bug-new-kafka-41](bug-new-kafka-41.md) | NEW-KAFKA-41: three faults in the fix of NEW-KAFKA-24 |
+| [bug-new-kafka-42](bug-new-kafka-42.md) | NEW-KAFKA-42: without a quorum, a fetch gave an end that could be too low |
+| [bug-new-kafka-43](bug-new-kafka-43.md) | NEW-KAFKA-43: a receipt that was read without a quorum was not marked |
+| [bug-new-kafka-44](bug-new-kafka-44.md) | NEW-KAFKA-44: a retry was logged twice if a recovery had lost a whole takeover, and the earlier gateway came back |
+| [bug-new-kafka-45](bug-new-kafka-45.md) | NEW-KAFKA-45: a commit that cleared a group's last offset did not fence a reader |
+| [bug-new-kafka-46](bug-new-kafka-46.md) | NEW-KAFKA-46: a gateway that was restarted across a recovery failed running producers for 15 minutes |
+| [bug-new-kafka-47](bug-new-kafka-47.md) | NEW-KAFKA-47: kafkajs producers that paused used up their app's marks |
+| [bug-new-kafka-48](bug-new-kafka-48.md) | NEW-KAFKA-48: a kafkajs app that names its partitions cannot send a value to a second one after a pause |
+| [bug-new-kafka-49](bug-new-kafka-49.md) | NEW-KAFKA-49: the doubt after a recovery also failed producers that began later |
+| [bug-new-kafka-50](bug-new-kafka-50.md) | NEW-KAFKA-50: after a recovery, a running kafkajs producer can fail for 15 minutes |
+| [bug-new-kafka-51](bug-new-kafka-51.md) | NEW-KAFKA-51: after a lost takeover, a gateway that had never used the marks doubled a record without a key |
+| [bug-new-kafka-52](bug-new-kafka-52.md) | NEW-KAFKA-52: after a lost takeover, a kafkajs batch was acknowledged for a trimmed one |
+| [bug-new-kafka-53](bug-new-kafka-53.md) | NEW-KAFKA-53: after a lost takeover, new producers were given an ID that the lost gateway had fenced |
+| [bug-new-kafka-60](bug-new-kafka-60.md) | NEW-KAFKA-60: a kafkajs retry can still run out of tries if other sends come in between |
+| [bug-new-kafka-61](bug-new-kafka-61.md) | NEW-KAFKA-61: a failover to a second gateway doubled a busy kafkajs producer's records |
+| [bug-new-kafka-62](bug-new-kafka-62.md) | NEW-KAFKA-62: a consumer that was behind in one partition was told a false end of the others |
+| [bug-new-kafka-63](bug-new-kafka-63.md) | NEW-KAFKA-63: a fetch of receipts ignored its size limit |
+| [bug-new-kafka-70](bug-new-kafka-70.md) | NEW-KAFKA-70: after a recovery, some records of running Java producers fail |
+| [bug-new-kafka-71](bug-new-kafka-71.md) | NEW-KAFKA-71: a kafkajs heartbeat whose answer was held up was logged twice |
+| [bug-new-kafka-72](bug-new-kafka-72.md) | NEW-KAFKA-72: a kafkajs send fails if an equal record had a timestamp 27 s older |
+| [bug-new-kafka-73](bug-new-kafka-73.md) | NEW-KAFKA-73: a heartbeat turns the list of partitions, and an app's own partitioner then misplaces a key |
+| [bug-new-kafka-74](bug-new-kafka-74.md) | NEW-KAFKA-74: a gateway that was cut off gave a running consumer an old end |
+| [bug-new-kafka-80](bug-new-kafka-80.md) | NEW-KAFKA-80: a confirmed commit is undone by an earlier one that arrives late |
+| [bug-new-kafka-81](bug-new-kafka-81.md) | NEW-KAFKA-81: an app without marks had a batch acknowledged for a lost gateway's trimmed one |
+| [bug-new-kafka-82](bug-new-kafka-82.md) | NEW-KAFKA-82: a commit was dropped because another process with the same client ID had committed |
+| [bug-new-kafka-83](bug-new-kafka-83.md) | NEW-KAFKA-83: after a recovery, a Java producer got no acknowledgement for minutes |
+| [bug-new-kafka-90](bug-new-kafka-90.md) | NEW-KAFKA-90: an equal record that failed let a kafkajs retry into another partition |
+| [bug-new-kafka-91](bug-new-kafka-91.md) | NEW-KAFKA-91: a kafkajs record with a key was doubled if the app's partitioner did not go by the key |
+| [bug-new-kafka-92](bug-new-kafka-92.md) | NEW-KAFKA-92: a kafkajs try that arrived after its retry was logged too |
+| [bug-new-kafka-93](bug-new-kafka-93.md) | NEW-KAFKA-93: a kafkajs producer that connects anew cannot repeat records with keys that it deals out itself |
+| [bug-new-kafka-100](bug-new-kafka-100.md) | NEW-KAFKA-100: a gateway that was stopping after a loss failed batches for good |
+| [bug-new-kafka-101](bug-new-kafka-101.md) | NEW-KAFKA-101: a request for a producer ID could stop waiting for the claim at once |
+| [bug-gw-r1](bug-gw-r1.md) | GW-R1: a batch could be acknowledged though only its first slice was logged |
+| [bug-gw-r2](bug-gw-r2.md) | GW-R2: batches that waited for a lost claim stayed charged to their user |
+| [bug-gw-r3](bug-gw-r3.md) | GW-R3: with a short retention, a retry could be logged again |
+| [bug-new-gateway-1](bug-new-gateway-1.md) | NEW-GATEWAY-1: batches that a recovery had lost could reach a Kafka consumer unmarked |
+| [bug-new-gateway-2](bug-new-gateway-2.md) | NEW-GATEWAY-2: after a restart, a retry with new timestamps is not recognised if the app may not read the topic |
+
+## Commands, governance and recovery
+
+| Page | What went wrong |
+|---|---|
+| [bug-new-operator-1](bug-new-operator-1.md) | NEW-OPERATOR-1: a node that had reported for a recovery could still start from another data folder |
+| [bug-new-operator-2](bug-new-operator-2.md) | NEW-OPERATOR-2: a rival's file named `-h` made `tally verify *` exit 0 |
+| [bug-new-operator-3](bug-new-operator-3.md) | NEW-OPERATOR-3: a node with a wrong clock called itself ready |
+| [bug-new-operator-4](bug-new-operator-4.md) | NEW-OPERATOR-4: a node that had reported could start from a new disk if its configuration's folder could not be written |
+| [bug-new-operator-5](bug-new-operator-5.md) | NEW-OPERATOR-5: a node that was far behind was shown as current |
+| [bug-new-operator-6](bug-new-operator-6.md) | NEW-OPERATOR-6: `poll` told of only 64 partitions that had stopped |
+| [bug-new-operator-7](bug-new-operator-7.md) | NEW-OPERATOR-7: an app that may not read a topic was told that too few members had answered |
+| [bug-new-operator-9](bug-new-operator-9.md) | NEW-OPERATOR-9: without a quorum, `tally export` denied an acknowledged message, and exited 0 for a file that lacked it |
+| [bug-new-operator-10](bug-new-operator-10.md) | NEW-OPERATOR-10: once its topic had been deleted, `tally status` failed for good whenever a node was down |
+| [bug-new-operator-11](bug-new-operator-11.md) | NEW-OPERATOR-11: the makers of a fork could have an audit read nothing, and report no problem |
+| [bug-new-operator-12](bug-new-operator-12.md) | NEW-OPERATOR-12: a node on a lost branch was said to be rebuilding |
+| [bug-new-operator-13](bug-new-operator-13.md) | NEW-OPERATOR-13: a node that had yet to enact a recovery was only said to be cut off |
+| [bug-new-operator-14](bug-new-operator-14.md) | NEW-OPERATOR-14: a plan for group 0 could not be signed again after a change of keys |
+| [bug-new-operator-15](bug-new-operator-15.md) | NEW-OPERATOR-15: `export` and `audit` ignored `--only-member` |
+| [bug-new-operator-16](bug-new-operator-16.md) | NEW-OPERATOR-16: a following group on a lost branch of the governance log looked healthy |
+| [bug-new-operator-17](bug-new-operator-17.md) | NEW-OPERATOR-17: a following group on a lost branch of the governance log went on under its old rules |
+| [bug-new-operator-18](bug-new-operator-18.md) | NEW-OPERATOR-18: one liar could have `tally status` advise a recovery |
+| [bug-new-operator-19](bug-new-operator-19.md) | NEW-OPERATOR-19: an approved plan could not be signed again once a reporter's node key had changed |
+| [bug-new-operator-20](bug-new-operator-20.md) | NEW-OPERATOR-20: after the office's disk had been full, no credential could be revoked |
+| [bug-new-operator-21](bug-new-operator-21.md) | NEW-OPERATOR-21: `tally keys encrypt` left a linked key in the clear, and closed a service's key to it |
+| [bug-new-operator-22](bug-new-operator-22.md) | NEW-OPERATOR-22: the guide gave an old version of the data folder |
+| [bug-new-operator-23](bug-new-operator-23.md) | NEW-OPERATOR-23: a lone node on a lost branch of the governance log said that it was catching up |
+| [bug-new-operator-24](bug-new-operator-24.md) | NEW-OPERATOR-24: a recovery of group 0 lost a topic in silence if the copies came from a group that lagged |
+| [bug-new-operator-40](bug-new-operator-40.md) | NEW-OPERATOR-40: one flipped bit made a recovery lose the intact messages that only that member held |
+| [bug-new-operator-41](bug-new-operator-41.md) | NEW-OPERATOR-41: the guide had restored nodes started before they reported, and `sign` missed the loss that followed |
+| [bug-new-operator-42](bug-new-operator-42.md) | NEW-OPERATOR-42: a renamed or replaced authority key signed a second plan for one recovery |
+| [bug-new-operator-43](bug-new-operator-43.md) | NEW-OPERATOR-43: the advice to delete the index could destroy the only copy of intact messages |
+| [bug-new-operator-44](bug-new-operator-44.md) | NEW-OPERATOR-44: a stray file beside the authority key stopped `tally recover sign` |
+| [bug-new-operator-45](bug-new-operator-45.md) | NEW-OPERATOR-45: the guide's fallback for a forgotten recovery lost messages that could be kept |
+| [bug-new-operator-46](bug-new-operator-46.md) | NEW-OPERATOR-46: a plan silently preferred a lost branch to a later one that was only supplied |
+| [bug-new-operator-47](bug-new-operator-47.md) | NEW-OPERATOR-47: two remedies of the guide had `enact` import a lost branch |
+| [bug-new-operator-30](bug-new-operator-30.md) | NEW-OPERATOR-30: a vote to delete `MEMBER.registers` kept that member's apps from ever saving a position |
+| [bug-new-operator-31](bug-new-operator-31.md) | NEW-OPERATOR-31: `tally proposal verify` called a true history false once node keys had been changed |
+| [bug-new-commands-1](bug-new-commands-1.md) | NEW-COMMANDS-1: a node started with a heap that two liars could fill |
+| [bug-new-commands-2](bug-new-commands-2.md) | NEW-COMMANDS-2: small faults of the commands and the node's process |
+| [bug-ops-1](bug-ops-1.md) | OPS-1: one member's apps could run a node out of memory by pinging and not reading |
+| [bug-ops-3](bug-ops-3.md) | OPS-3: `tally subscribe --group` skipped messages, and exited 0 |
+| [bug-ops-7](bug-ops-7.md) | OPS-7: "Too few members answered" just after a topic was created |
+| [bug-ops-8](bug-ops-8.md) | OPS-8: `tally dev` wrote over an exchange's secret keys |
+| [bug-ops-9](bug-ops-9.md) | OPS-9: a node that booted before its name resolved stayed down |
+| [bug-ops-10](bug-ops-10.md) | OPS-10: `/ready`, the metrics and the alerts counted members with full disks as voters |
+| [bug-ops-11](bug-ops-11.md) | OPS-11: `doctor` found no problem with a frozen node, or with another program on both ports |
+| [bug-ops-12](bug-ops-12.md) | OPS-12: `tally subscribe` printed raw escapes if its input was not a terminal |
+
+## Tests, benchmarks and the promise check
+
+| Page | What went wrong |
+|---|---|
+| [bug-chk-2](bug-chk-2.md) | CHK-2: a dead or censoring leader kept out every message whose ID had under a minute to live |
+| [bug-chk-5](bug-chk-5.md) | CHK-5: an ID that the app dates from the true time is refused in a partition that was dated ahead |
+| [bug-chk-6](bug-chk-6.md) | CHK-6: a rotten block of the index stopped the node with wrong advice |
+| [bug-chk-7](bug-chk-7.md) | CHK-7: Kafka's Java producer doubled a record after it had given up on another |
+| [bug-ci-1](bug-ci-1.md) | CI-1: `kcat -L` now and then had no metadata within 5 s |
+| [bug-ci-2](bug-ci-2.md) | CI-2: killing several nodes at once deadlocked the benchmark, and keepers then killed strangers |
+| [bug-ci-3](bug-ci-3.md) | CI-3: one time in ten, a subscriber left a tampering member without naming it |
+| [bug-ci-10](bug-ci-10.md) | CI-10: a reader left a stale member as frozen, and the test of that lie failed |
+| [bug-ci-11](bug-ci-11.md) | CI-11: a liar that had lost its partitions could not smuggle, and the test of that lie failed |
+| [bug-new-sim-1](bug-new-sim-1.md) | NEW-SIM-1: a recovery did not excuse a node whose clock had been ahead |
+| [bug-new-sim-2](bug-new-sim-2.md) | NEW-SIM-2: recoveries could trim the governance log, and every empty node then crashed |
+| [bug-new-sim-3](bug-new-sim-3.md) | NEW-SIM-3: a subscriber was told that it had diverged, though nothing was lost |
+| [bug-new-sim-4](bug-new-sim-4.md) | NEW-SIM-4: after lost decisions, a topic that had been created was said not to be |
+| [bug-new-sim-5](bug-new-sim-5.md) | NEW-SIM-5: after a loss, a register was read as a lost message, even another publisher's |
+| [bug-new-sim-6](bug-new-sim-6.md) | NEW-SIM-6: a subscriber waited for ever at the head of a lost branch |
+| [bug-new-sim-7](bug-new-sim-7.md) | NEW-SIM-7: a client that had read lost decisions called honest members liars |
+| [bug-new-sim-8](bug-new-sim-8.md) | NEW-SIM-8: a lost position passed unnoticed where the new log was trimmed at its offset |
+| [bug-new-sim-9](bug-new-sim-9.md) | NEW-SIM-9: a member that held a lost topic was told to supply it, and could never sign |
+| [bug-new-sim-10](bug-new-sim-10.md) | NEW-SIM-10: a member whose head had been certified twice could not sign a recovery |
+| [bug-new-sim-11](bug-new-sim-11.md) | NEW-SIM-11: a node polled its log for every question that waited for a certificate |
+| [bug-new-sim-12](bug-new-sim-12.md) | NEW-SIM-12: a node with an old roster refused a recovery, and did not say why |
+| [bug-new-sim-13](bug-new-sim-13.md) | NEW-SIM-13: after a loss, a dead process's slice could be logged behind its successor's messages |
+| [bug-new-sim-14](bug-new-sim-14.md) | NEW-SIM-14: the simulator overlooked a flush that reached the disk just as the power failed |
+| [bug-new-sim-15](bug-new-sim-15.md) | NEW-SIM-15: while no quorum says that it is fit, a stuck slice gets an honest leader accused |
+| [bug-new-sim-16](bug-new-sim-16.md) | NEW-SIM-16: with three groups of ten, a healthy run can use up the simulator's events |
+| [bug-new-bench-1](bug-new-bench-1.md) | NEW-BENCH-1: the benchmark's clients ran out of files |
+
+## Others
+
+| Page | What went wrong |
+|---|---|
+| [bug-rec-2](bug-rec-2.md) | REC-2: retired node keys forged a message, or blocked the plan, through a recovery report |
+| [bug-rec-3](bug-rec-3.md) | REC-3: an oversized lock in a report wedged a partition, or spoiled the rebuilt nodes' copy |
+| [bug-rec-5](bug-rec-5.md) | REC-5: after a loss in the governance log, other groups stayed on the lost branch in silence |
+| [bug-rec-6](bug-rec-6.md) | REC-6: backups from before a change of the roster wedged the governance log, while `sign` showed no loss |
+| [bug-rec-7](bug-rec-7.md) | REC-7: an honest report from an old backup was called invalid |
+| [bug-rec-9](bug-rec-9.md) | REC-9: `tally audit FOLDER` called a sound folder NOT SOUND |
+| [bug-rec-10](bug-rec-10.md) | REC-10: a newcomer's check of the true roster failed once a group had been added |
+| [bug-rec-11](bug-rec-11.md) | REC-11: `tally group add` called a charter unsigned that every member had signed |
+| [bug-kn-1](bug-kn-1.md) | KN-1: a quorum of members denied a message that had been acknowledged |
+| [bug-kn-2](bug-kn-2.md) | KN-2: with clocks seconds apart, deleted topics were never trimmed and key changes never completed |
+| [bug-kn-3](bug-kn-3.md) | KN-3: in a following group, a node that had lost its disk voted twice |
+| [bug-kn-4](bug-kn-4.md) | KN-4: a message that had failed with `OVER_QUOTA` was logged after all |
+| [bug-kn-5](bug-kn-5.md) | KN-5: after a long outage the default publisher dropped the message under way, and logged the next |
+| [bug-kn-6](bug-kn-6.md) | KN-6: a publisher whose clock was ahead at its start never resumed |
+| [bug-kn-7](bug-kn-7.md) | KN-7: with no fit leader, views changed as fast as the network allowed |
+| [bug-kn-8](bug-kn-8.md) | KN-8: a liar took a new member's namespace while its admission was voted on |
+| [bug-kn-9](bug-kn-9.md) | KN-9: two liars used up two sevenths of a group's partitions for good |
+| [bug-kn-10](bug-kn-10.md) | KN-10: a subscriber with a position on a lost branch waited in silence |
+| [bug-kn-11](bug-kn-11.md) | KN-11: history took 3.4 times its charge in partitions with many rows |
+| [bug-kn-12](bug-kn-12.md) | KN-12: a member with more than about 50 nodes could not be replaced |
+| [bug-kn-13](bug-kn-13.md) | KN-13: an honest leader was accused after a power cut in which it alone had entered the next view |
