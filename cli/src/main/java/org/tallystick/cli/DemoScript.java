@@ -27,6 +27,8 @@ import org.tallystick.client.model.Start;
 import org.tallystick.client.offline.FileVerdict;
 import org.tallystick.client.offline.ProofFiles;
 import org.tallystick.ledger.evidence.ProvenOffence;
+import org.tallystick.ledger.governance.Access;
+import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.Standing;
@@ -45,6 +47,7 @@ final class DemoScript implements AutoCloseable {
 
     private static final String TOPIC = "customs-releases";
     private static final String PAYMENTS = "duty-payments";
+    private static final Access FROM_CUSTOMS_TO_ALL = new Access(AppSet.of("customs"), AppSet.EVERYONE);
     private static final String RELEASE = "Release container MSKU-4711";
     private static final String FORGERY = "Release container MSKU-6666";
     private static final String SECOND_RELEASE = "Release container TGHU-0815";
@@ -80,7 +83,7 @@ final class DemoScript implements AutoCloseable {
                 + SafeText.memberNames(roster, IntStream.range(0, 7).boxed().toList()) + ".");
 
         heading("Customs publishes a release.");
-        customs.createTopic(TOPIC, 1).join();
+        customs.createTopic(TOPIC, 1, FROM_CUSTOMS_TO_ALL).join();
         Publisher desk = customs.newPublisher(PublisherOptions.DEFAULT.withDeliveryTimeout(PATIENCE));
         Receipt receipt = publish(desk, RELEASE);
 
@@ -146,7 +149,7 @@ final class DemoScript implements AutoCloseable {
     private void nameTheLiar(Publisher desk) throws IOException {
         heading(
                 "first-bank runs doctored software. As a leader, it shows half the members one batch and half another.");
-        customs.createTopic(PAYMENTS, 3).join();
+        customs.createTopic(PAYMENTS, 3, FROM_CUSTOMS_TO_ALL).join();
         int ledByTheLiar = FIRST_BANK - customs.topic(PAYMENTS).join().firstPartition();
         Receipt receipt = desk.send(
                         OutgoingMessage.ofText(PAYMENTS, "Duty paid").withPartition(ledByTheLiar))

@@ -10,6 +10,7 @@ import org.tallystick.config.PublicFiles;
 import org.tallystick.ledger.crypto.VerifyingKey;
 import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.Change;
+import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.DeleteTopic;
 import org.tallystick.ledger.governance.Limit;
 import org.tallystick.ledger.governance.RetirePublishers;
@@ -37,7 +38,8 @@ final class ProposeCommand {
             name = "create-topic",
             description = "Create a topic named MEMBER.NAME. A quorum can let it exceed the limits.")
     void createTopic(@Mixin TopicOptions wanted, @Mixin ProposalOptions proposal) {
-        proposal.propose(wanted.command());
+        List<Change> creation = List.of(wanted.command());
+        proposal.propose((catalog, _) -> CreateTopic.withOwners(creation, catalog.roster()));
     }
 
     @Command(

@@ -5,9 +5,9 @@ import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.TopicCreation;
 import org.tallystick.client.model.TopicList;
 import org.tallystick.ledger.governance.Access;
+import org.tallystick.ledger.governance.Amounts;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Topic;
-import org.tallystick.ledger.log.Retention;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -16,46 +16,28 @@ import picocli.CommandLine.Mixin;
         description = "Create and list topics. To change or delete one, see `propose`.",
         synopsisSubcommandLabel = "COMMAND")
 final class TopicCommand {
-    @Command(description = "Create a topic. It succeeds if the topic already exists just as asked.")
+    @Command(
+            description =
+                    "Create a topic, for your member's apps alone unless you list others. It succeeds if your member has already created it just as asked.")
     void create(@Mixin TopicOptions wanted, @Mixin ProfileOptions profile) {
         CreateTopic request = wanted.command();
-        String name = request.name();
         try (TallyClient client = profile.connect()) {
             TopicCreation creation = client.createTopic(request).join();
             Topic topic = creation.topic();
-            int groups = topic.groups().size();
-            int groupsAsked = Math.min(
-                    Math.min(request.spread(), request.partitionCount()),
-                    client.roster().groups().size());
-            String shape = SafeText.count(topic.partitionCount(), "partition") + " and retention "
-                    + describe(topic.retention()) + (topic.checksSignatures() ? " (all signatures checked)" : "")
-                    + (groups > 1 || request.spread() > 1 ? ", in " + SafeText.count(groups, "group") : "")
-                    + (topic.access().equals(Access.OPEN)
-                            ? ""
-                            : ", for the publishers " + topic.access().publishers() + " and the readers "
-                                    + topic.access().readers());
-            if (topic.partitionCount() != request.partitionCount()
-                    || (creation.alreadyExisted() && groups != groupsAsked)
-                    || !topic.retention().equals(request.retention())
-                    || topic.checksSignatures() != request.checksSignatures()
-                    || !topic.access().equals(request.accessFor(topic.owner()))) {
-                throw new CommandException("The topic " + name + " already exists with " + shape
-                        + ", and was left as it is. Use it, or choose another name.");
-            }
+            String terms = topic.terms() + ".";
             System.out.println(
                     creation.alreadyExisted()
-                            ? "The topic " + name + " already exists with " + shape + "."
-                            : "Created the topic " + name + " with " + shape + ".");
+                            ? "The topic " + topic.name() + " already exists with " + terms
+                            : "Created the topic " + topic.name() + " with " + terms);
+            if (topic.groups().size() < request.spread()) {
+                System.err.println(
+                        "It is in only " + SafeText.count(topic.groups().size(), "group") + ".");
+            }
+            if (!creation.alreadyExisted() && !topic.access().equals(Access.OPEN)) {
+                System.err.println(
+                        "No other app may use it. Widening either list takes a quorum of the members: see `tally propose access`.");
+            }
         }
-    }
-
-    private static String describe(Retention retention) {
-        String age = Units.MILLIS.exactly(retention.millis());
-        if (retention.bytes() == Retention.UNLIMITED) {
-            return age;
-        }
-        String size = Units.BYTES.exactly(retention.bytes()) + " per partition";
-        return retention.millis() == Retention.UNLIMITED ? size : age + " or " + size;
     }
 
     @Command(description = "List the topics.")
@@ -69,7 +51,7 @@ final class TopicCommand {
                 table.add(
                         topic.name(),
                         topic.partitionCount(),
-                        describe(topic.retention()),
+                        Amounts.of(topic.retention()),
                         ids,
                         topic.groups().stream().map(String::valueOf).collect(Collectors.joining(",")),
                         topic.owner(),

@@ -52,16 +52,16 @@ final class TopicOptions {
     @Option(
             names = "--publishers",
             paramLabel = "LIST",
-            description =
-                    "Who may publish. Default: that member's apps if the name begins with MEMBER., and otherwise everyone."
-                            + AudienceConverter.HELP)
+            description = "Who may publish. Default: the owner's apps. Adding to it later takes a quorum."
+                    + AudienceConverter.HELP)
     private @Nullable AppSet publishers;
 
     @Option(
             names = "--readers",
             paramLabel = "LIST",
-            description = "Who may read. Default: everyone. Every member's node holds the messages all the same.")
-    private AppSet readers = AppSet.EVERYONE;
+            description =
+                    "Who may read. Default: the owner's apps. Adding to it later takes a quorum. Every member's node holds the messages all the same.")
+    private @Nullable AppSet readers;
 
     CreateTopic command() {
         return new CreateTopic(

@@ -8,6 +8,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.tallystick.config.ClientProfile;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.crypto.TagKey;
+import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Topic;
@@ -62,7 +63,12 @@ final class TestApp {
 
     /** Returns the ID of the new topic's first partition. */
     int createTopic(int member, String name, int partitions) throws InvalidProofException {
-        publish(member, slice(Catalog.GOVERNANCE_PARTITION, 0, new CreateTopic(name, partitions).encode()));
+        publish(
+                member,
+                slice(
+                        Catalog.GOVERNANCE_PARTITION,
+                        0,
+                        new CreateTopic(name, partitions).with(Access.OPEN).encode()));
         var catalog = new Catalog(roster);
         try (RawLink link = subscribe(member, Catalog.GOVERNANCE_PARTITION)) {
             var placed = new ArrayList<Topic>();

@@ -30,6 +30,7 @@ import org.tallystick.ledger.crypto.Signature;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.crypto.TagKey;
+import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Change;
 import org.tallystick.ledger.governance.CreateTopic;
@@ -223,7 +224,7 @@ final class FakeNode implements ServingHost, ShardThread {
     }
 
     void createTopic(String name, int partitions) {
-        govern(bank, new CreateTopic(name, partitions));
+        govern(bank, new CreateTopic(name, partitions).with(Access.OPEN));
         placeTopics();
     }
 

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.wire.PartitionHeight;
@@ -73,7 +74,7 @@ class ServingBoundsTest {
     @Test
     void subscriptionsAreLimited() {
         node.createTopic("wide", 10_000);
-        node.govern(node.guest, new CreateTopic("wider", 10_000));
+        node.govern(node.guest, new CreateTopic("wider", 10_000).with(Access.OPEN));
         node.placeTopics();
         node.run();
         for (int partition = 1; partition <= Subscriptions.MAX_SUBSCRIPTIONS + 1; partition++) {

@@ -13,6 +13,7 @@ import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.ApprovedRecovery;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Change;
+import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Decision;
 import org.tallystick.ledger.governance.Enactment;
 import org.tallystick.ledger.governance.Motion;
@@ -60,7 +61,12 @@ public final class Governance {
                 .thenCompose(roster -> submit(OpenMotion.sign(
                         roster.value().exchange(),
                         authority,
-                        new Motion(memberOf(authority, roster.value()), nonce, expiresAtMillis, reason, changes))));
+                        new Motion(
+                                memberOf(authority, roster.value()),
+                                nonce,
+                                expiresAtMillis,
+                                reason,
+                                CreateTopic.withOwners(changes, roster.value())))));
     }
 
     /** @param motion the {@link Motion#digest} of what the member has looked at */

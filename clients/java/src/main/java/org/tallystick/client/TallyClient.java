@@ -27,6 +27,7 @@ import org.tallystick.client.model.TopicPartition;
 import org.tallystick.config.ClientProfile;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.evidence.ProvenOffence;
+import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.PlacementProof;
 import org.tallystick.ledger.governance.Topic;
@@ -99,23 +100,38 @@ public final class TallyClient implements AutoCloseable {
         return new Subscriber(this, driver, handler);
     }
 
-    /** A topic that keeps its messages for 30 days. */
+    /** A topic that keeps its messages for 30 days, and that only the apps of this app's member may read and publish to. */
     public CompletableFuture<TopicCreation> createTopic(String name, int partitionCount) {
         return createTopic(name, partitionCount, Retention.DEFAULT);
     }
 
     /** @throws IllegalArgumentException if the name or the count is not allowed */
     public CompletableFuture<TopicCreation> createTopic(String name, int partitionCount, Retention retention) {
-        CreateTopic command;
+        return createTopic(commandFor(name, partitionCount, retention));
+    }
+
+    /** A topic for these publishers and readers. Widening either list later takes a quorum. */
+    public CompletableFuture<TopicCreation> createTopic(String name, int partitionCount, Access access) {
+        return createTopic(name, partitionCount, Retention.DEFAULT, access);
+    }
+
+    public CompletableFuture<TopicCreation> createTopic(
+            String name, int partitionCount, Retention retention, Access access) {
+        return createTopic(commandFor(name, partitionCount, retention).with(access));
+    }
+
+    private static CreateTopic commandFor(String name, int partitionCount, Retention retention) {
         try {
-            command = new CreateTopic(name, partitionCount, retention);
+            return new CreateTopic(name, partitionCount, retention);
         } catch (MalformedException e) {
             throw new IllegalArgumentException("Cannot create topic '" + name + "': " + e.getMessage() + ".", e);
         }
-        return createTopic(command);
     }
 
-    /** For a topic with any option, such as {@link CreateTopic#checksSignatures}. */
+    /**
+     * For a topic with any option, such as {@link CreateTopic#checksSignatures}. If the name is taken, the call succeeds only if the topic
+     * is this member's, and has these terms or was created with them. Otherwise it fails with {@code TOPIC_DIFFERS}.
+     */
     public CompletableFuture<TopicCreation> createTopic(CreateTopic command) {
         return call(() -> driver.engine.createTopic(command));
     }

@@ -25,6 +25,8 @@ import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.Start;
 import org.tallystick.config.ClientProfile;
+import org.tallystick.ledger.governance.Access;
+import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.wire.NodeStatus;
 import org.tallystick.ledger.wire.Standing;
 
@@ -42,7 +44,7 @@ final class FaultTestBed implements AutoCloseable {
     FaultTestBed(ExchangePlan plan) throws Exception {
         exchange = FaultyExchange.start(plan);
         try {
-            await(app(0).client.createTopic(TOPIC, PARTITIONS));
+            await(app(0).client.createTopic(new CreateTopic(TOPIC, PARTITIONS).with(Access.OPEN)));
         } catch (Exception e) {
             close();
             throw e;

@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.faults.lies.Dice;
+import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Limits;
@@ -97,7 +98,8 @@ final class RandomTraffic {
     void addTopic() {
         int partitions = dice.oneOf(List.of(1, 1, 2, 3, members, members + 2));
         var command = new CreateTopic(
-                "topic-" + topicsAskedFor++, partitions, drawRetention(), dice.chance(0.15), drawSpread());
+                        "topic-" + topicsAskedFor++, partitions, drawRetention(), dice.chance(0.15), drawSpread())
+                .with(Access.OPEN);
         exchange.createTopic(command, dice.nextInt(members), topic -> {
             topics.add(topic);
             for (int i = dice.nextInt(1, 3); i > 0; i--) {
@@ -109,7 +111,8 @@ final class RandomTraffic {
     /** A topic in which every member leads a partition in every group. An app of that member publishes to all as soon as it can. */
     void addTopicInHaste(int home, Runnable whenPublished) {
         int groups = exchange.context().checker().groupsInLog();
-        var command = new CreateTopic("topic-" + topicsAskedFor++, members * groups, drawRetention(), false, groups);
+        var command = new CreateTopic("topic-" + topicsAskedFor++, members * groups, drawRetention(), false, groups)
+                .with(Access.OPEN);
         PublisherApp publisher = exchange.publisherAt(home, true);
         exchange.createTopic(command, home, topic -> {
             topics.add(topic);
@@ -121,7 +124,8 @@ final class RandomTraffic {
     /** A topic in which every member leads a few partitions, with publishers enough to fill all of their pipelines. */
     void addBulk() {
         hasBulk = true;
-        var command = new CreateTopic("topic-" + topicsAskedFor++, 2 * members, Retention.DEFAULT, false, 1);
+        var command = new CreateTopic("topic-" + topicsAskedFor++, 2 * members, Retention.DEFAULT, false, 1)
+                .with(Access.OPEN);
         exchange.createTopic(command, dice.nextInt(members), topic -> {
             topics.add(topic);
             bulkTopic = topic;

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.consensus.env.Tuning;
 import org.tallystick.faults.lies.Lie;
+import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.Change;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Topic;
@@ -151,7 +152,7 @@ public final class SimulatedExchange {
     }
 
     public void createTopic(String name, int partitions, Retention retention, int home, Consumer<Topic> whenCreated) {
-        createTopic(new CreateTopic(name, partitions, retention), home, whenCreated);
+        createTopic(new CreateTopic(name, partitions, retention).with(Access.OPEN), home, whenCreated);
     }
 
     public void createTopic(CreateTopic command, int home, Consumer<Topic> whenCreated) {

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.consensus.env.Tuning;
 import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.faults.lies.Lie;
+import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Retention;
@@ -158,7 +159,7 @@ class GroupsTest {
 
     @Test
     void aSpreadTopicsPartitionsGoToTheEmptiestGroupsInTurn() {
-        exchange.createTopic(new CreateTopic("busy", 5, Retention.DEFAULT, false, 3), 0, topics::add);
+        exchange.createTopic(new CreateTopic("busy", 5, Retention.DEFAULT, false, 3).with(Access.OPEN), 0, topics::add);
         exchange.runUntil(() -> topics.size() > LEAF);
         Topic busy = topics.getLast();
         assertThat(IntStream.range(0, 5).map(busy::groupOf)).containsExactly(LEAF, 0, 1, LEAF, 0);

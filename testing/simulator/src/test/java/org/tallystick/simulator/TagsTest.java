@@ -11,6 +11,7 @@ import org.tallystick.consensus.message.BadSignature;
 import org.tallystick.consensus.message.Relay;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.faults.lies.Lie;
+import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Retention;
@@ -109,7 +110,8 @@ class TagsTest extends SevenMemberStory {
     @Test
     void aTopicThatChecksSignaturesKeepsOutWhatALyingLeaderAndAllTagsVouchFor() {
         var created = new ArrayList<Topic>();
-        exchange.createTopic(new CreateTopic("payments", 7, Retention.DEFAULT, true), CUSTOMS, created::add);
+        exchange.createTopic(
+                new CreateTopic("payments", 7, Retention.DEFAULT, true).with(Access.OPEN), CUSTOMS, created::add);
         exchange.runUntil(() -> !created.isEmpty());
         Topic payments = created.getFirst();
         liar(NORTH_PORT, Lie.GOOD_TAGS_ON_A_BAD_SIGNATURE);

@@ -186,23 +186,37 @@ public final class AdminEngine {
         return result;
     }
 
-    private void create(CreateTopic command, Assurance assurance, CompletableFuture<TopicCreation> result) {
+    private void create(CreateTopic asked, Assurance assurance, CompletableFuture<TopicCreation> result) {
         governance.readAll(
                 assurance,
                 (catalog, isConfirmed) -> {
-                    Topic topic = catalog.topic(command.name()).orElse(null);
-                    if (topic != null) {
-                        result.complete(new TopicCreation(topic, true));
+                    CreateTopic command = asked.ownedBy(member());
+                    if (existsAsAsked(command, catalog)) {
+                        result.complete(
+                                new TopicCreation(catalog.topic(command.name()).orElseThrow(), true));
                     } else if (objectionTo(command, catalog) == null) {
                         publish(command, result);
                     } else if (assurance == Assurance.QUORUM) {
                         result.completeExceptionally(notCreated(command, catalog));
                     } else {
                         // That one member may be hiding the decision that allows it.
-                        create(command, Assurance.QUORUM, result);
+                        create(asked, Assurance.QUORUM, result);
                     }
                 },
                 result::completeExceptionally);
+    }
+
+    private String member() {
+        return trusted.memberName(app.member());
+    }
+
+    /** The terms at its creation count too, or an app that asks at every start would fail once the members had changed them. */
+    private boolean existsAsAsked(CreateTopic command, Catalog catalog) {
+        return catalog.topic(command.name())
+                .flatMap(topic -> catalog.historyOf(topic.firstPartition()))
+                .filter(history ->
+                        command.describes(history.latest(), member()) || command.describes(history.at(0), member()))
+                .isPresent();
     }
 
     private @Nullable String objectionTo(CreateTopic command, Catalog catalog) {
@@ -210,6 +224,15 @@ public final class AdminEngine {
     }
 
     private ClientException notCreated(CreateTopic command, Catalog catalog) {
+        Topic other = catalog.topic(command.name()).orElse(null);
+        if (other != null) {
+            return new ClientException(
+                    Failure.TOPIC_DIFFERS,
+                    "The topic " + other.name() + " already exists with " + other.terms() + ". It belongs to "
+                            + other.owner()
+                            + ", and was left as it is. Use it only if that owner and those terms suit you, or else choose another name. Names that begin with '"
+                            + member() + ".' are yours.");
+        }
         return new ClientException(
                 Failure.TOPIC_NOT_CREATED,
                 "Topic '" + command.name() + "' was not created, and nothing has changed: "
@@ -220,21 +243,15 @@ public final class AdminEngine {
 
     private void publish(CreateTopic command, CompletableFuture<TopicCreation> result) {
         logCommand(command, result, (catalog, height) -> {
-            Topic topic = catalog.topic(command.name()).orElse(null);
-            if (topic == null) {
+            // A rival's command may be just ahead in the same batch, with other terms.
+            if (!existsAsAsked(command, catalog)) {
                 result.completeExceptionally(notCreated(command, catalog));
             } else {
-                // A rival's command may be just ahead in the same batch, with other terms.
-                String owner = catalog.roster().memberName(app.member());
+                Topic topic = catalog.topic(command.name()).orElseThrow();
                 int spread = Math.min(command.spread(), command.partitionCount());
                 boolean isOurs = topic.createdAtHeight() == height
-                        && topic.owner().equals(owner)
-                        && topic.access().equals(command.accessFor(owner))
-                        && topic.checksSignatures() == command.checksSignatures()
                         && topic.groups().size()
-                                == Math.min(spread, catalog.roster().groups().size())
-                        && topic.partitionCount() == command.partitionCount()
-                        && topic.retention().equals(command.retention());
+                                == Math.min(spread, catalog.roster().groups().size());
                 result.complete(new TopicCreation(topic, !isOurs));
             }
         });

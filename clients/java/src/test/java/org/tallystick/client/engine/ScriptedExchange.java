@@ -32,6 +32,7 @@ import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.evidence.ProvenOffence;
+import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.log.Authorship;
@@ -190,7 +191,9 @@ public final class ScriptedExchange {
     }
 
     public void createTopic(String name, int partitions) {
-        write(Catalog.GOVERNANCE_PARTITION, List.of(new CreateTopic(name, partitions).encode()));
+        write(
+                Catalog.GOVERNANCE_PARTITION,
+                List.of(new CreateTopic(name, partitions).with(Access.OPEN).encode()));
     }
 
     /** Logs one batch of somebody else's messages. */

@@ -4,7 +4,7 @@ import java.util.List;
 import org.tallystick.ledger.log.Retention;
 
 /** Writes amounts exactly, in the units that the command line reads. */
-final class Amounts {
+public final class Amounts {
     private Amounts() {}
 
     static String millis(long millis) {
@@ -15,11 +15,14 @@ final class Amounts {
         return exactly(bytes, List.of("B", "KiB", "MiB", "GiB", "TiB"), 1024, 1024, 1024, 1024);
     }
 
-    static String of(Retention retention) {
-        return millis(retention.millis())
-                + (retention.bytes() == Retention.UNLIMITED
-                        ? ""
-                        : ", at most " + bytes(retention.bytes()) + " a partition");
+    /** Such as "30d or 10GiB per partition". */
+    public static String of(Retention retention) {
+        String age = millis(retention.millis());
+        if (retention.bytes() == Retention.UNLIMITED) {
+            return age;
+        }
+        String size = bytes(retention.bytes()) + " per partition";
+        return retention.millis() == Retention.UNLIMITED ? size : age + " or " + size;
     }
 
     private static String exactly(long amount, List<String> units, int... steps) {

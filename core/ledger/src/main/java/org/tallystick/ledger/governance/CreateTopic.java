@@ -1,11 +1,14 @@
 package org.tallystick.ledger.governance;
 
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.roster.Names;
+import org.tallystick.ledger.roster.Roster;
 
 /**
  * Asks for a topic. An app may log it as a record by itself, for its own member and within that member's limits. As part
@@ -20,7 +23,8 @@ import org.tallystick.ledger.roster.Names;
  *     each of the topic's clients a connection to each group. Raise it for a topic too busy for one group. The gain was
  *     not measured: on paper, four groups carry under three times what one does if the busiest topic of peak.yaml is
  *     not spread. See journal/many-groups.md
- * @param publishers if null, the default: see {@link #accessFor}
+ * @param publishers if null, the client that sends the command lists the owner's apps: see {@link #ownedBy}
+ * @param readers likewise
  */
 public record CreateTopic(
         String name,
@@ -29,7 +33,7 @@ public record CreateTopic(
         boolean checksSignatures,
         int spread,
         @Nullable AppSet publishers,
-        AppSet readers)
+        @Nullable AppSet readers)
         implements Change {
     public static final int MAX_PARTITIONS = 10_000;
 
@@ -44,7 +48,7 @@ public record CreateTopic(
     }
 
     public CreateTopic(String name, int partitionCount, Retention retention, boolean checksSignatures, int spread) {
-        this(name, partitionCount, retention, checksSignatures, spread, null, AppSet.EVERYONE);
+        this(name, partitionCount, retention, checksSignatures, spread, null, null);
     }
 
     public CreateTopic(
@@ -64,13 +68,47 @@ public record CreateTopic(
         this(name, partitionCount, retention, false);
     }
 
-    /**
-     * Unless the command says who may publish, only the owner's apps may in its namespace, because readers take such a name for
-     * that member's word. Anyone may under a common name. The log applies this, so no way of creating a topic can forget it.
-     */
-    public Access accessFor(String owner) {
-        AppSet byDefault = name.startsWith(owner + ".") ? AppSet.of(owner) : AppSet.EVERYONE;
-        return new Access(publishers == null ? byDefault : publishers, readers);
+    /** The same topic, for these publishers and readers. Widening either list later takes a quorum. */
+    public CreateTopic with(Access access) {
+        return new CreateTopic(name, partitionCount, retention, checksSignatures, spread, access);
+    }
+
+    /** As a client sends it: each list that was left out has the owner's apps alone. */
+    public CreateTopic ownedBy(String owner) {
+        AppSet own = AppSet.of(owner);
+        return with(new Access(Objects.requireNonNullElse(publishers, own), Objects.requireNonNullElse(readers, own)));
+    }
+
+    /** The changes of a motion as a client signs them, with a new topic {@linkplain #ownedBy owned by} its namespace's member. */
+    public static List<Change> withOwners(List<Change> changes, Roster roster) {
+        return changes.stream()
+                .map(change -> change instanceof CreateTopic command
+                        ? TopicCreationRules.namespaceOf(command.name, roster)
+                                .map(command::ownedBy)
+                                .orElse(command)
+                        : change)
+                .toList();
+    }
+
+    /** The lists that a logged command gives its topic. Clients of level 1 left the publishers out, and their topics keep what that meant. */
+    Access accessFor(String owner) {
+        AppSet unstated = name.startsWith(owner + ".") ? AppSet.of(owner) : AppSet.EVERYONE;
+        return new Access(Objects.requireNonNullElse(publishers, unstated), loggedReaders());
+    }
+
+    /** The log has no way to leave the readers out, so a command that no client has completed opens nothing. */
+    private AppSet loggedReaders() {
+        return Objects.requireNonNullElse(readers, AppSet.NOBODY);
+    }
+
+    /** True if this command of that member could have made the topic, perhaps while there were fewer groups to spread it over. */
+    public boolean describes(Topic topic, String owner) {
+        return topic.owner().equals(owner)
+                && topic.partitionCount() == partitionCount
+                && topic.retention().equals(retention)
+                && topic.checksSignatures() == checksSignatures
+                && topic.groups().size() <= spread
+                && topic.access().equals(accessFor(owner));
     }
 
     /** Two in one motion could each fit, and not both. */
@@ -105,6 +143,6 @@ public record CreateTopic(
                 .bool(checksSignatures)
                 .u16(spread)
                 .optional(publishers)
-                .put(readers);
+                .put(loggedReaders());
     }
 }

@@ -35,6 +35,14 @@ public record Topic(
         return !name.startsWith(owner + ".");
     }
 
+    /** Its terms in words, such as "3 partitions and retention 30d, for the publishers customs and the readers customs". */
+    public String terms() {
+        return partitionCount + (partitionCount == 1 ? " partition" : " partitions") + " and retention "
+                + Amounts.of(retention) + (checksSignatures ? " (all signatures checked)" : "")
+                + (groups.size() > 1 ? ", in " + groups.size() + " groups" : "")
+                + ", for the publishers " + access.publishers() + " and the readers " + access.readers();
+    }
+
     /** The group that hosts the topic's partition {@code index}. */
     public int groupOf(int index) {
         return groups.get(Objects.checkIndex(index, partitionCount) % groups.size());

@@ -232,11 +232,11 @@ class DecisionsTest {
     }
 
     @Test
-    void aNamespaceIsClosedToOtherMembersPublishersUnlessItsOwnerSaysOtherwise() {
-        log(PORT, new CreateTopic("port.by-app", 1));
-        propose(PORT, new CreateTopic("port.by-proposal", 1));
+    void aLoggedCommandThatNamesNoPublishersClosesANamespaceToThoseOfOtherMembers() {
+        log(PORT, new CreateTopic("port.by-app", 1, Retention.DEFAULT, false, 1, null, AppSet.EVERYONE));
+        propose(PORT, new CreateTopic("port.by-proposal", 1, Retention.DEFAULT, false, 1, null, AppSet.EVERYONE));
         log(PORT, new CreateTopic("port.inbox", 1, Retention.DEFAULT, false, 1, Access.OPEN));
-        log(PORT, new CreateTopic("portal.common", 1));
+        log(PORT, new CreateTopic("portal.common", 1, Retention.DEFAULT, false, 1, null, AppSet.EVERYONE));
 
         var closed = new Access(AppSet.of("port"), AppSet.EVERYONE);
         assertThat(List.of("port.by-app", "port.by-proposal", "port.inbox", "portal.common"))

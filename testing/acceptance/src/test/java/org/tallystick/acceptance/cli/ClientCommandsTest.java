@@ -25,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.acceptance.cli.TallyProcess.Result;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientOptions;
+import org.tallystick.ledger.governance.Access;
 import org.tallystick.node.local.Founding;
 
 /** The client commands, against one {@code tally dev} of seven members. Each test has its own topic. */
@@ -57,7 +58,7 @@ class ClientCommandsTest {
     private static void createTopic(String name, int partitions) {
         try (TallyClient client =
                 TallyClient.connect(folder.resolve("exchange/client.profile"), ClientOptions.DEFAULT)) {
-            client.createTopic(name, partitions).join();
+            client.createTopic(name, partitions, Access.OPEN).join();
         }
     }
 

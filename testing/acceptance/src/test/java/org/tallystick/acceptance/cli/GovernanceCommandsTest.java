@@ -78,9 +78,12 @@ class GovernanceCommandsTest {
 
     @Test
     void aRevokedCredentialIsListedAndRefusedInEveryGroup() {
-        tally("topic create orders --partitions 2 --spread 2").succeeded();
-        tally("topic create orders --partitions 2 --spread 2").succeeded();
-        tally("topic create orders --partitions 2").failedSaying("already exists", "in 2 groups");
+        tally("topic create orders --publishers * --readers * --partitions 2 --spread 2")
+                .succeeded();
+        tally("topic create orders --publishers * --readers * --partitions 2 --spread 2")
+                .succeeded();
+        tally("topic create orders --publishers * --readers * --partitions 2")
+                .failedSaying("already exists", "in 2 groups");
         tally("credential issue kiosk" + as("south-port") + ROSTER).succeeded();
         try (TallyProcess first = start("publish orders --partition 0 --profile kiosk.profile")
                         .type("order\n");

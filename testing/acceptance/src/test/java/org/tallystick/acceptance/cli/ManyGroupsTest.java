@@ -36,6 +36,7 @@ import org.tallystick.faults.ActiveFault;
 import org.tallystick.faults.ExchangePlan;
 import org.tallystick.faults.FaultyExchange;
 import org.tallystick.faults.control.Fault;
+import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.trust.Provenance;
@@ -226,7 +227,7 @@ class ManyGroupsTest {
     private Topic create(String name) {
         sent.put(name, new ArrayList<>());
         try (TallyClient client = newClient()) {
-            return client.createTopic(name, MEMBERS).join().topic();
+            return client.createTopic(name, MEMBERS, Access.OPEN).join().topic();
         }
     }
 

@@ -49,6 +49,7 @@ import org.tallystick.config.ClientProfile;
 import org.tallystick.config.KeyFile;
 import org.tallystick.config.RosterFile;
 import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.Decision;
 import org.tallystick.ledger.governance.Enactment;
 import org.tallystick.ledger.governance.Motion;
@@ -101,7 +102,7 @@ class RosterChangesTest {
         Files.copy(files.rosterFile(), folder.resolve("latest.json"));
         Files.writeString(folder.resolve("passphrase"), PASSPHRASE + "\n");
         clerk = runtime.connect(files.issue(0, "clerk"), OPTIONS);
-        clerk.createTopic("idle", 40).join();
+        clerk.createTopic("idle", 40, Access.OPEN).join();
         // More batches than one certificate covers, so that a reader of them needs an anchor later.
         trade = new SteadyTraffic(runtime.connect(files.issue(5, "desk"), OPTIONS.withHome(1)), 300);
         Files.write(folder.resolve("old.receipt"), trade.firstReceipt().encode());
@@ -199,7 +200,7 @@ class RosterChangesTest {
         tally("roster member railway rail-0.pub rail-1.pub --authority rail.key --out rail.member")
                 .succeeded();
         String leaving = files.roster().memberName(4);
-        clerk.createTopic("debts", 1).join();
+        clerk.createTopic("debts", 1, Access.OPEN).join();
         try (TallyClient leaver = runtime.connect(files.issue(4, "treasury"), OPTIONS)) {
             leaver.newPublisher(PublisherOptions.DEFAULT.withDeliveryTimeout(PATIENCE))
                     .send(OutgoingMessage.ofText("debts", "We owe ten million"))

@@ -20,6 +20,7 @@ import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.Start;
+import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.log.Retention;
 
@@ -38,7 +39,7 @@ final class SteadyTraffic {
 
     /** @param batchesFirst how many batches its first partition gets before this returns */
     SteadyTraffic(TallyClient client, int batchesFirst) {
-        client.createTopic(new CreateTopic(TOPIC, PARTITIONS, Retention.DEFAULT, false, 2))
+        client.createTopic(new CreateTopic(TOPIC, PARTITIONS, Retention.DEFAULT, false, 2).with(Access.OPEN))
                 .join();
         publisher = client.newPublisher(PublisherOptions.DEFAULT.withDeliveryTimeout(Duration.ofMinutes(3)));
         subscribe(client, read);

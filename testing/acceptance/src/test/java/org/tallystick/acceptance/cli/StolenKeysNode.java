@@ -13,6 +13,7 @@ import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.MerklePath;
 import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.PlacementProof;
@@ -84,7 +85,11 @@ final class StolenKeysNode implements Acceptor, AutoCloseable {
 
     /** The topic's creation and the checkpoint that places it, without which no client uses a topic. */
     private CertifiedRange governanceLog() {
-        Batch creation = firstBatch(Catalog.GOVERNANCE_PARTITION, 0, 0, new CreateTopic(TOPIC, 1).encode());
+        Batch creation = firstBatch(
+                Catalog.GOVERNANCE_PARTITION,
+                0,
+                0,
+                new CreateTopic(TOPIC, 1).with(Access.OPEN).encode());
         var catalog = new Catalog(files.roster());
         Snapshot genesis = Snapshot.empty(catalog.head());
         catalog.apply(creation);

@@ -52,7 +52,7 @@ class TruthfulCommandsTest {
 
     @Test
     void anAuditIsSoundWithoutTheTopicsThatItMayNotReadAndNamesThem() {
-        tally("topic create manifests").succeeded();
+        tally("topic create manifests --readers *").succeeded();
         shell("echo manifest | tally publish manifests").succeeded();
         tally("credential issue gate --authority exchange/north-port/authority.key --roster exchange/roster.json")
                 .succeeded();

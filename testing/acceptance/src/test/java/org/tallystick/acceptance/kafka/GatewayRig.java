@@ -145,7 +145,7 @@ final class GatewayRig implements AutoCloseable {
 
     String topic(int partitions) {
         String name = name("orders");
-        client.createTopic(name, partitions).join();
+        client.createTopic(name, partitions, Access.OPEN).join();
         return name;
     }
 

@@ -46,7 +46,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.acceptance.cli.TallyProcess;
 import org.tallystick.client.Governance;
+import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.Bookmarks.Bookmark;
+import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Message;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.Access;
@@ -56,6 +58,7 @@ import org.tallystick.ledger.governance.Limit;
 import org.tallystick.ledger.governance.Revoke;
 import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.governance.SetAccess;
+import org.tallystick.ledger.governance.SetRetention;
 import org.tallystick.ledger.log.Retention;
 
 /** What the gateway itself must get right: retries, refusals, logging in, and hostile input. */
@@ -186,19 +189,27 @@ class GatewayTest {
     }
 
     @Test
-    void aTopicInAMembersNamespaceIsClosedToOthersHoweverItWasCreated() throws Exception {
+    void aNewTopicIsClosedToOtherMembersHoweverItWasCreated() throws Exception {
         String member = gatewayRig.exchange.roster().memberName(0);
-        List<String> topics =
-                List.of(member + ".library", member + ".command", member + ".kafka", member + ".proposal");
-        gatewayRig.client.createTopic(topics.get(0), 1).join();
-        gatewayRig
-                .tally("topic create " + topics.get(1) + " --profile " + gatewayRig.profile)
-                .finish()
-                .succeeded();
-        try (Admin admin = Admin.create(gatewayRig.settings())) {
-            admin.createTopics(List.of(new NewTopic(topics.get(2), 1, (short) 1)))
-                    .all()
-                    .get();
+        List<String> topics = List.of(
+                member + ".library",
+                member + ".command",
+                member + ".kafka",
+                member + ".proposal",
+                "library",
+                "command",
+                "kafka");
+        for (int first : List.of(0, 4)) {
+            gatewayRig.client.createTopic(topics.get(first), 1).join();
+            gatewayRig
+                    .tally("topic create " + topics.get(first + 1) + " --profile " + gatewayRig.profile)
+                    .finish()
+                    .succeeded();
+            try (Admin admin = Admin.create(gatewayRig.settings())) {
+                admin.createTopics(List.of(new NewTopic(topics.get(first + 2), 1, (short) 1)))
+                        .all()
+                        .get();
+            }
         }
         gatewayRig
                 .client
@@ -207,6 +218,7 @@ class GatewayTest {
                 .join();
 
         Path rival = gatewayRig.newProfile(4, "rival");
+        Path colleague = gatewayRig.newProfile(0, "colleague");
         for (String topic : topics) {
             gatewayRig
                     .tally("publish " + topic + " --profile " + rival)
@@ -214,12 +226,47 @@ class GatewayTest {
                     .finish()
                     .failedSaying("may not publish");
             gatewayRig.produce(topic, 0, 1);
-            assertThat(gatewayRig
-                            .tally("subscribe " + topic + " --from-beginning --max 1 --profile " + rival)
-                            .finish()
-                            .succeeded()
-                            .lines())
+            String read = "subscribe " + topic + " --from-beginning --max 1 --profile ";
+            gatewayRig.tally(read + rival).finish().failedSaying("may not read");
+            assertThat(gatewayRig.tally(read + colleague).finish().succeeded().lines())
                     .isEqualTo(GatewayRig.messages(0, 1));
+        }
+    }
+
+    @Test
+    void aRivalsTopicIsNotTakenForOnesOwnEvenOnTheSameTerms() {
+        var brief = new Retention(1000, Retention.UNLIMITED);
+        try (var rival = TallyClient.connect(gatewayRig.newProfile(4, "squatter"), ClientOptions.DEFAULT)) {
+            rival.createTopic("taken", 3, brief, Access.OPEN).join();
+        }
+
+        for (Retention asked : List.of(Retention.DEFAULT, brief)) {
+            assertThatThrownBy(gatewayRig.client.createTopic("taken", 3, asked, Access.OPEN)::join)
+                    .hasMessageContainingAll(
+                            "retention 1s",
+                            "belongs to " + gatewayRig.exchange.roster().memberName(4));
+        }
+    }
+
+    @Test
+    void anAppThatCreatesItsTopicAtEveryStartOutlivesAChangeOfItsTerms() {
+        String topic = gatewayRig.name(gatewayRig.exchange.roster().memberName(0) + ".ledger");
+        var longer = new Retention(2 * Retention.DEFAULT.millis(), Retention.UNLIMITED);
+        gatewayRig.client.createTopic(topic, 1).join();
+        gatewayRig
+                .client
+                .governance()
+                .propose(gatewayRig.exchange.authority(0), "audit", new SetRetention(topic, longer))
+                .join();
+
+        for (Retention asked : List.of(longer, Retention.DEFAULT)) {
+            assertThat(gatewayRig
+                            .client
+                            .createTopic(topic, 1, asked)
+                            .join()
+                            .topic()
+                            .retention())
+                    .isEqualTo(longer);
         }
     }
 

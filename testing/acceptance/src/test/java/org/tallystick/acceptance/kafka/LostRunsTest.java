@@ -21,6 +21,7 @@ import org.tallystick.acceptance.cli.TallyProcess;
 import org.tallystick.client.Register;
 import org.tallystick.client.model.Message;
 import org.tallystick.knownbugs.KnownBug;
+import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.SetCreators;
 import org.tallystick.ledger.log.Retention;
@@ -184,7 +185,10 @@ class LostRunsTest {
             Path app = gatewayRig.newProfile(OWNER, "app");
             try (TallyProcess first = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
                 String topic = gatewayRig.name("brief");
-                gatewayRig.client.createTopic(topic, 1, Retention.SHORTEST).join();
+                gatewayRig
+                        .client
+                        .createTopic(topic, 1, Retention.SHORTEST, Access.OPEN)
+                        .join();
                 produceAs(1, topic, 0, "first");
                 loseATakeover(gatewayRig, first, app, other -> produce(other, topic, 0, keyed(1, 1, "given up")));
                 produceAs(RawKafkaClient.newProducerId(port), gatewayRig.topic(1), 0, "shows the recovery");
@@ -206,7 +210,10 @@ class LostRunsTest {
             Path app = gatewayRig.newProfile(OWNER, "app");
             try (TallyProcess first = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
                 String topic = gatewayRig.name("brief");
-                gatewayRig.client.createTopic(topic, 1, Retention.SHORTEST).join();
+                gatewayRig
+                        .client
+                        .createTopic(topic, 1, Retention.SHORTEST, Access.OPEN)
+                        .join();
                 var ban = new SetCreators(gatewayRig.exchange.roster().memberName(OWNER), AppSet.NOBODY);
                 gatewayRig
                         .client

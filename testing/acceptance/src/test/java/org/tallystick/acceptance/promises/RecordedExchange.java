@@ -48,6 +48,7 @@ import org.tallystick.faults.ExchangePlan;
 import org.tallystick.faults.FaultyExchange;
 import org.tallystick.faults.control.Fault;
 import org.tallystick.ledger.crypto.PrivateKeys;
+import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Credential;
@@ -211,7 +212,7 @@ final class RecordedExchange implements AutoCloseable {
     List<TopicPartition> createTopics(List<String> topicNames, int partitionCount) {
         var created = new ArrayList<TopicPartition>();
         for (TopicCreation creation : Wait.onAll(topicNames.stream()
-                .map(name -> operator.createTopic(name, partitionCount, retention))
+                .map(name -> operator.createTopic(name, partitionCount, retention, Access.OPEN))
                 .toList())) {
             for (int index = 0; index < partitionCount; index++) {
                 var partition = new TopicPartition(creation.topic().name(), index);

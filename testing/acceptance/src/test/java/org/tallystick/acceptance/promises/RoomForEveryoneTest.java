@@ -30,6 +30,7 @@ import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.config.ClientProfile;
+import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.Change;
 import org.tallystick.ledger.governance.Courier;
 import org.tallystick.ledger.governance.Decision;
@@ -77,8 +78,8 @@ class RoomForEveryoneTest {
                 var exchange = new LocalExchange(files, SmallDisks.launch())) {
             exchange.startAll();
             try (TallyClient app = connect(files, BANK, "app")) {
-                Wait.on(app.createTopic("bulk", 7));
-                Wait.on(app.createTopic("releases", 1));
+                Wait.on(app.createTopic("bulk", 7, Access.OPEN));
+                Wait.on(app.createTopic("releases", 1, Access.OPEN));
                 Publisher flood = app.newPublisher(IMPATIENT);
                 for (int i = 0;
                         succeeds(flood.send(
@@ -122,14 +123,14 @@ class RoomForEveryoneTest {
                 TallyClient other = connect(exchange.folder(), 0, "other")) {
             ExchangeFolder files = exchange.folder();
             String bank = files.roster().memberName(BANK);
-            Wait.on(other.createTopic("releases", 1));
+            Wait.on(other.createTopic("releases", 1, Access.OPEN));
             enact(
                     files,
                     new SetLimit(Limit.RETAINED_BYTES, bank, Limits.MIB),
                     new SetLimit(Limit.GOVERNANCE_BYTES, bank, 4 * Limits.KIB));
             Publisher flood = flooder.newPublisher(IMPATIENT);
             Wait.on(flood.send(OutgoingMessage.of("releases", new byte[Limits.MIB])));
-            for (int topics = 0; succeeds(flooder.createTopic("topic-" + topics, 1)); topics++) {
+            for (int topics = 0; succeeds(flooder.createTopic("topic-" + topics, 1, Access.OPEN)); topics++) {
                 assertThat(topics)
                         .as("commands of over 200 bytes in a quarter of 4 KiB")
                         .isLessThan(5);
@@ -137,7 +138,7 @@ class RoomForEveryoneTest {
             exchange.nodes().forEach(node -> node.stop());
             exchange.startAll();
 
-            ClientException overLog = Wait.onFailure(flooder.createTopic("one-more", 1));
+            ClientException overLog = Wait.onFailure(flooder.createTopic("one-more", 1, Access.OPEN));
             assertThat(overLog.failure()).isEqualTo(Failure.OVER_QUOTA);
             assertThat(overLog).hasMessageContainingAll("has room for this by 20", "governance-bytes");
             assertThat(Wait.onFailure(flood.send(OutgoingMessage.ofText("releases", "more"))))
@@ -152,7 +153,7 @@ class RoomForEveryoneTest {
                     files,
                     new SetLimit(Limit.RETAINED_BYTES, bank, 2L * Limits.MIB),
                     new SetLimit(Limit.GOVERNANCE_BYTES, bank, Limits.MIB));
-            Wait.on(flooder.createTopic("one-more", 1));
+            Wait.on(flooder.createTopic("one-more", 1, Access.OPEN));
             Wait.on(flooder.newPublisher(PublisherOptions.DEFAULT).send(OutgoingMessage.ofText("releases", "more")));
         }
     }
@@ -170,7 +171,7 @@ class RoomForEveryoneTest {
                     .as("a quarter at its own node, and 8 at the others")
                     .hasValue(MAX_CLIENTS / 4 + 3 * 8);
             try (TallyClient honest = connect(files, BANK, "payments")) {
-                Wait.on(honest.createTopic("payments", 1));
+                Wait.on(honest.createTopic("payments", 1, Access.OPEN));
             }
             IntStream.range(0, 4).forEach(_ -> hoard(thief, files.issue(BANK, "stolen"), held));
             assertThat(held).as("all of the member's").hasValue(MAX_CLIENTS + 3 * MAX_CLIENTS / 2);
@@ -185,12 +186,13 @@ class RoomForEveryoneTest {
             }
             Wait.until("the nodes have closed the revoked apps' connections", () -> held.get() == 0);
             try (TallyClient revoked = TallyClient.connect(first, ClientOptions.DEFAULT)) {
-                assertThat(Wait.onFailure(revoked.createTopic("loot", 1)).failure())
+                assertThat(Wait.onFailure(revoked.createTopic("loot", 1, Access.OPEN))
+                                .failure())
                         .isEqualTo(Failure.REVOKED);
             }
             hoard(thief, first, held);
             try (TallyClient honest = connect(files, BANK, "payments")) {
-                Wait.on(honest.createTopic("more-payments", 1));
+                Wait.on(honest.createTopic("more-payments", 1, Access.OPEN));
             }
             Wait.until("the nodes have closed the new ones too", () -> held.get() == 0);
         }
@@ -220,7 +222,7 @@ class RoomForEveryoneTest {
 
             try (TallyClient app = TallyClient.connect(
                     exchange.folder().issue(BANK, "app"), ClientOptions.DEFAULT.withOnlyMember(BANK))) {
-                Wait.on(app.createTopic("releases", 1));
+                Wait.on(app.createTopic("releases", 1, Access.OPEN));
             }
         } finally {
             for (Socket socket : silent) {

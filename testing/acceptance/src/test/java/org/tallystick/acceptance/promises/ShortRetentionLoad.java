@@ -16,6 +16,7 @@ import org.tallystick.client.model.MessageHandler;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Start;
+import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.log.Retention;
 
 /** Publishes 0, 1, 2 and so on to a topic that keeps them for a second, so that the log is trimmed all the time. */
@@ -31,7 +32,7 @@ final class ShortRetentionLoad implements AutoCloseable {
     ShortRetentionLoad(RecordedExchange recordedExchange) {
         this.recordedExchange = recordedExchange;
         TallyClient client = recordedExchange.connect(recordedExchange.newApp(0), ClientOptions.DEFAULT);
-        Wait.on(client.createTopic(TOPIC, 1, new Retention(1000, Retention.UNLIMITED)));
+        Wait.on(client.createTopic(TOPIC, 1, new Retention(1000, Retention.UNLIMITED), Access.OPEN));
         publisher = client.newPublisher(PublisherOptions.DEFAULT);
         publishing =
                 CompletableFuture.runAsync(this::publish, Thread.ofPlatform().daemon()::start);

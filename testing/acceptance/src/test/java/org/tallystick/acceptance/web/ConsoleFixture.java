@@ -54,8 +54,9 @@ final class ConsoleFixture implements AutoCloseable {
     /** Returns the receipt of a hostile message, which is in partition 0 of "notices". */
     Receipt furnish() {
         TallyClient desk = app(0, "release-desk");
-        BUSY_TOPICS.forEach(name -> desk.createTopic(name, PARTITIONS_PER_TOPIC).join());
-        desk.createTopic("notices", 1).join();
+        BUSY_TOPICS.forEach(name ->
+                desk.createTopic(name, PARTITIONS_PER_TOPIC, Access.OPEN).join());
+        desk.createTopic("notices", 1, Access.OPEN).join();
         Publisher publisher = desk.newPublisher(PublisherOptions.DEFAULT);
         publisher
                 .send(OutgoingMessage.of("notices", new byte[] {(byte) 0xff, 0, 1}))

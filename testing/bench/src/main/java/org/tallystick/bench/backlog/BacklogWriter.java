@@ -22,6 +22,7 @@ import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.crypto.Accumulator;
 import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.log.Authorship;
@@ -120,7 +121,10 @@ final class BacklogWriter {
     /** Nobody uses a topic until a checkpoint has placed it, and a lone member cannot make one. */
     private void createTopic(int partitions) {
         Snapshot start = Snapshot.empty(heads[Catalog.GOVERNANCE_PARTITION]);
-        Batch creation = batch(Catalog.GOVERNANCE_PARTITION, 0, new CreateTopic(TOPIC, partitions).encode());
+        Batch creation = batch(
+                Catalog.GOVERNANCE_PARTITION,
+                0,
+                new CreateTopic(TOPIC, partitions).with(Access.OPEN).encode());
         certify(List.of(List.of(creation)));
 
         var catalog = new Catalog(roster);

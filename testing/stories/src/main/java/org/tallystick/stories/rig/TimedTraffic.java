@@ -32,6 +32,8 @@ import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.ledger.governance.Access;
+import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.simulator.world.World;
 
@@ -64,8 +66,9 @@ final class TimedTraffic {
             created = created.thenCompose(_ -> ask(
                     owner,
                     () -> all(share.stream()
-                            .map(topic ->
-                                    owner.engine.createTopic(topic.name(), topic.partitions(), Retention.FOREVER)))));
+                            .map(topic -> owner.engine.createTopic(
+                                    new CreateTopic(topic.name(), topic.partitions(), Retention.FOREVER)
+                                            .with(Access.OPEN))))));
         }
         return created;
     }

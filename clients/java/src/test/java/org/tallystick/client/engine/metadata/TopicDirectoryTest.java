@@ -35,7 +35,7 @@ class TopicDirectoryTest {
     @Test
     void creatingATopicTwiceSaysThatItExistsAndLogsNothing() {
         TopicCreation first = exchange.await(app.engine.createTopic("cargo", 3));
-        TopicCreation second = exchange.await(exchange.app().engine.createTopic("cargo", 9));
+        TopicCreation second = exchange.await(exchange.app().engine.createTopic("cargo", 3));
 
         assertThat(first.alreadyExisted()).isFalse();
         assertThat(second).isEqualTo(new TopicCreation(first.topic(), true));

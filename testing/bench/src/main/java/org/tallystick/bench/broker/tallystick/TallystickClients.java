@@ -18,6 +18,7 @@ import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Identity;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.TopicCreation;
+import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.Change;
 import org.tallystick.ledger.governance.Courier;
 import org.tallystick.ledger.governance.CreateTopic;
@@ -120,7 +121,8 @@ final class TallystickClients implements BenchClients {
         try (TallyClient client = connect(new Identity("topic-creator", owner), clientOptions)) {
             List<CompletableFuture<TopicCreation>> creations = topics.stream()
                     .map(topic -> client.createTopic(new CreateTopic(
-                            topic.name(), topic.partitions(), retentionOf(topic), false, spreadOf(topic))))
+                                    topic.name(), topic.partitions(), retentionOf(topic), false, spreadOf(topic))
+                            .with(Access.OPEN)))
                     .toList();
             for (int i = 0; i < creations.size(); i++) {
                 TopicSpec wanted = topics.get(i);
