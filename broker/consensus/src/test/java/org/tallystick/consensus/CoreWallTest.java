@@ -16,6 +16,7 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -30,12 +31,30 @@ import org.tallystick.consensus.env.Environment;
 import org.tallystick.consensus.rules.Chain;
 import org.tallystick.ledger.governance.Catalog;
 
-/** An auditor who has read the safety core need not read the heuristics. These rules keep that true. */
+/** An auditor who has read all that safety rests on need not read the heuristics. These rules keep that true. */
 class CoreWallTest {
     private static final String ROOT = "org.tallystick.consensus";
     private static final String CORE = ROOT + ".core";
     private static final String RULES = ROOT + ".rules";
-    private static final int MAX_LINES = 3_500;
+    private static final int MAX_LINES = 13_000;
+
+    /** The core, what it may use, what checks its inputs, and what restarts it after a loss beyond f. */
+    private static final List<String> SAFETY_PACKAGES =
+            List.of("core", "rules", "durable", "message", "inspect", "recovery");
+
+    /** These lie among the heuristics, but tell the core what peers hold, or keep it from acting on outdated governance. */
+    private static final List<String> SAFETY_CLASSES = List.of(
+            "Replica",
+            "health/Heartbeats",
+            "health/HeightTable",
+            "health/Lag",
+            "health/OwedDecisions",
+            "health/Peer",
+            "health/Peers",
+            "catchup/GovernanceBranch",
+            "catchup/GovernanceFetcher",
+            "catchup/LostGovernance",
+            "catchup/ParentCheck");
 
     private static final JavaClasses CODE = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
@@ -67,14 +86,20 @@ class CoreWallTest {
     }
 
     @Test
-    void theCoreIsSmallEnoughToAuditInAnAfternoon() throws IOException {
-        long lines = 0;
-        try (Stream<Path> files = Files.list(Path.of("src/main/java", CORE.split("\\.")))) {
-            for (Path file : files.toList()) {
-                lines += Files.readAllLines(file).stream()
-                        .filter(line -> !line.startsWith("import "))
-                        .count();
+    void allThatSafetyRestsOnIsSmallEnoughToAudit() throws IOException {
+        Path sources = Path.of("src/main/java", ROOT.split("\\."));
+        var files = new ArrayList<Path>();
+        SAFETY_CLASSES.forEach(name -> files.add(sources.resolve(name + ".java")));
+        for (String name : SAFETY_PACKAGES) {
+            try (Stream<Path> inPackage = Files.walk(sources.resolve(name))) {
+                inPackage.filter(Files::isRegularFile).forEach(files::add);
             }
+        }
+        long lines = 0;
+        for (Path file : files) {
+            lines += Files.readAllLines(file).stream()
+                    .filter(line -> !line.startsWith("import "))
+                    .count();
         }
 
         assertThat(lines)
