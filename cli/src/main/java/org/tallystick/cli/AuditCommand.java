@@ -11,6 +11,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.TopicList;
+import org.tallystick.config.AtomicFile;
 import org.tallystick.config.ClientProfile;
 import org.tallystick.config.Folders;
 import org.tallystick.config.RosterFile;
@@ -119,8 +120,8 @@ final class AuditCommand implements Callable<Integer> {
                         + " may not read. Its readers are " + topic.access().readers() + ".");
             }
             for (ProvenOffence found : report.summary().cases()) {
-                Files.createDirectories(evidenceFolder.toAbsolutePath());
-                Path file = Files.write(evidenceFolder.resolve(found.fileName()), found.toFile(roster));
+                Path file = evidenceFolder.resolve(found.fileName());
+                AtomicFile.write(file, found.toFile(roster), AtomicFile.FOR_ALL);
                 System.out.println("EVIDENCE  " + file + ": " + found.charge() + ". It was handed to "
                         + SafeText.count(client.report(found).join(), "member") + ".");
             }

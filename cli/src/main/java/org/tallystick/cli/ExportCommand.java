@@ -6,12 +6,14 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.client.offline.FileVerdict;
+import org.tallystick.config.SyncedFiles;
 import org.tallystick.ledger.audit.AuditReport;
 import org.tallystick.ledger.audit.AuditedLog;
 import org.tallystick.ledger.audit.ChainAudit;
@@ -80,6 +82,7 @@ final class ExportCommand implements Callable<Integer> {
             var report = new AuditReport();
             ChainAudit.Extent extent = export(client, log, placement, first, last + 1, report);
             requireConsent(extent, first, last);
+            SyncedFiles.sync(List.of(out));
             System.out.println("Wrote " + out + ", from " + log.name() + ".\n"
                     + VerdictText.describe(
                             new FileVerdict.OfExport(placement.placement(), extent, extent.isConclusive())));

@@ -4,8 +4,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
+import org.tallystick.config.SyncedFiles;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;
@@ -32,13 +32,12 @@ final class GovernanceLogFile {
 
     static void write(Path file, Roster roster, List<CertifiedRange> history) {
         try {
-            Files.write(
+            SyncedFiles.create(
                     file,
                     new ByteWriter()
                             .list(EpochProof.chainOf(roster))
                             .list(history)
-                            .toArray(),
-                    StandardOpenOption.CREATE_NEW);
+                            .toArray());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

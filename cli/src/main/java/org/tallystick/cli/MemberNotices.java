@@ -1,13 +1,13 @@
 package org.tallystick.cli;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.tallystick.client.model.MemberChange;
 import org.tallystick.client.model.MemberListener;
+import org.tallystick.config.AtomicFile;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.Standing;
@@ -50,7 +50,8 @@ final class MemberNotices implements MemberListener {
     public void onEvidence(ProvenOffence found) {
         System.err.println("Evidence: " + found.charge() + ". The members are being told.");
         try {
-            Path file = Files.write(Path.of(found.fileName()), found.toFile(roster.get()));
+            Path file = Path.of(found.fileName());
+            AtomicFile.write(file, found.toFile(roster.get()), AtomicFile.FOR_ALL);
             System.err.println("Check it with: tally verify " + file + " --roster FILE");
         } catch (IOException e) {
             System.err.println("It could not be saved here: " + CommandException.describe(e));

@@ -3,12 +3,8 @@ package org.tallystick.cli;
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.FileAlreadyExistsException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,7 +59,10 @@ final class PublishCommand implements Callable<Integer> {
 
     // Off by default, because splitting binary input at line feeds could destroy it. Turn it on to publish lines in
     // another encoding, or with control characters. The gain was not measured, and no journal entry covers this switch.
-    @Option(names = "--any-lines", description = "Split stdin at line feeds even if it is not UTF-8 text.")
+    @Option(
+            names = "--any-lines",
+            description =
+                    "Split stdin at line feeds even if it is not UTF-8 text. Every other byte is kept, also a byte order mark and carriage returns.")
     private boolean splitsAnything;
 
     // Off by default, because it costs CPU at both ends and saves nothing on small or encrypted messages. Turn it on to
@@ -98,9 +97,7 @@ final class PublishCommand implements Callable<Integer> {
             throw new CommandException("Nothing was published: write each header as NAME=VALUE.");
         }
         Input input = openInput();
-        if (receipts != null) {
-            Files.createDirectories(receipts);
-        }
+        ReceiptFolder folder = receipts == null ? null : new ReceiptFolder(receipts, topicName);
         try (TallyClient client = profile.connect()) {
             TopicArguments.find(client, topicName, partition);
             PublisherOptions ids =
@@ -109,7 +106,7 @@ final class PublishCommand implements Callable<Integer> {
                     client.newPublisher(ids.withCompression(compression).withDeliveryTimeout(profile.timeout()));
             // On a thread of its own, so that a failure is reported even while stdin is silent.
             Thread.ofPlatform().daemon().name("stdin").start(() -> sendLines(publisher, input));
-            long acknowledged = awaitOutcomes();
+            long acknowledged = awaitOutcomes(folder);
             System.out.println("Published " + SafeText.count(acknowledged, "message") + " to " + topicName + ".");
             return 0;
         }
@@ -125,9 +122,12 @@ final class PublishCommand implements Callable<Integer> {
             throw new CommandException("Give only one of --whole and --any-lines.");
         }
         if (!isWhole) {
-            InputStream in =
-                    splitsAnything ? System.in : TextInput.checkedInAdvance(new FileInputStream(FileDescriptor.in));
-            return new LineSplitter(in, Content.MAX_VALUE_BYTES)::next;
+            LineSplitter lines = splitsAnything
+                    ? LineSplitter.ofBytes(System.in, Content.MAX_VALUE_BYTES)
+                    : LineSplitter.ofText(
+                            TextInput.checkedInAdvance(new FileInputStream(FileDescriptor.in)),
+                            Content.MAX_VALUE_BYTES);
+            return lines::next;
         }
         byte[] value = System.in.readNBytes(Content.MAX_VALUE_BYTES + 1);
         if (value.length > Content.MAX_VALUE_BYTES) {
@@ -167,20 +167,29 @@ final class PublishCommand implements Callable<Integer> {
         return message;
     }
 
-    private long awaitOutcomes() throws InterruptedException {
+    private long awaitOutcomes(@Nullable ReceiptFolder folder) throws InterruptedException {
         long acknowledged = 0;
-        for (var next = outcomes.take(); next.isPresent(); next = outcomes.take()) {
-            try {
+        try (folder) {
+            for (var next = outcomes.take(); next.isPresent(); next = outcomes.take()) {
                 Receipt receipt = next.get().join();
                 acknowledged++;
-                save(receipt);
-            } catch (CompletionException e) {
-                throw new CommandException("Line " + (acknowledged + 1) + " was not acknowledged. "
-                        + Tally.unwrap(e).getMessage() + "\n" + progress(acknowledged));
-            } catch (IOException e) {
-                throw new CommandException("The receipt for line " + acknowledged + " could not be saved: "
-                        + CommandException.describe(e) + "\n" + progress(acknowledged));
+                if (folder != null) {
+                    folder.save(receipt);
+                    // Stdin may now be silent for days.
+                    if (outcomes.isEmpty()) {
+                        folder.sync();
+                    }
+                }
             }
+        } catch (CompletionException e) {
+            Throwable cause = Tally.unwrap(e);
+            // A fault of the input names its own line, which may lie beyond others that were not sent.
+            String line =
+                    cause instanceof CommandException ? "" : "Line " + (acknowledged + 1) + " was not acknowledged. ";
+            throw new CommandException(line + cause.getMessage() + "\n" + progress(acknowledged));
+        } catch (IOException e) {
+            throw new CommandException("The receipts up to line " + acknowledged + " could not all be saved: "
+                    + CommandException.describe(e) + "\n" + progress(acknowledged));
         }
         return acknowledged;
     }
@@ -189,27 +198,5 @@ final class PublishCommand implements Callable<Integer> {
         boolean sentMore = outcomes.stream().anyMatch(Optional::isPresent);
         return SafeText.count(acknowledged, "line") + " had been acknowledged."
                 + (sentMore ? " Later lines may be in the log too: read the topic before sending them again." : "");
-    }
-
-    private void save(Receipt receipt) throws IOException {
-        if (receipts != null) {
-            // A topic's name may be as long as a file's.
-            String name = topicName.substring(0, Math.min(topicName.length(), 200)) + "-" + receipt.partition() + "-"
-                    + receipt.offset();
-            // A receipt in the way may be all that proves a lost message, or another exchange's. Both are kept.
-            for (int copy = 1; ; copy++) {
-                Path file = receipts.resolve(name + (copy == 1 ? "" : "." + copy) + ".receipt");
-                try {
-                    Files.write(file, receipt.encode(), StandardOpenOption.CREATE_NEW);
-                    if (copy > 1) {
-                        System.err.println(name + ".receipt was there already, and was left alone. The new receipt is "
-                                + file + ". If both are of this exchange, it has lost the earlier message.");
-                    }
-                    return;
-                } catch (FileAlreadyExistsException taken) {
-                    // The next number is tried.
-                }
-            }
-        }
     }
 }

@@ -1,14 +1,13 @@
 package org.tallystick.cli;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.concurrent.Callable;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.LogSpan;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.config.SyncedFiles;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -42,7 +41,7 @@ final class ReceiptCommand implements Callable<Integer> {
                         + span.start().nextOffset() + ", and its next message will get "
                         + span.end().nextOffset() + ".");
             });
-            Files.write(out, receipt.encode(), StandardOpenOption.CREATE_NEW);
+            SyncedFiles.create(out, receipt.encode());
             System.out.println("Wrote " + out + ". Check it with `tally verify`.");
             return 0;
         }

@@ -2,9 +2,7 @@ package org.tallystick.cli;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -12,6 +10,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.Governance;
 import org.tallystick.client.TallyClient;
+import org.tallystick.config.SyncedFiles;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.Catalog;
@@ -124,7 +123,7 @@ final class SigningOptions {
             return;
         }
         try {
-            Files.write(out, signed.encode(), StandardOpenOption.CREATE_NEW);
+            SyncedFiles.create(out, signed.encode());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -23,6 +23,8 @@ final class TextInput extends InputStream {
     /** The start of a character that the last read cut in two. */
     private ByteBuffer unfinished = ByteBuffer.allocate(0);
 
+    private long lineNumber = 1;
+
     TextInput(InputStream in) {
         this.in = in;
     }
@@ -64,10 +66,22 @@ final class TextInput extends InputStream {
                 .put(bytes, from, length)
                 .flip();
         CharBuffer text = CharBuffer.allocate(unfinished.remaining());
-        if (decoder.reset().decode(unfinished, text, isEnd).isError()
-                || text.flip().chars().anyMatch(c -> c < ' ' && ALLOWED_CONTROLS.indexOf(c) < 0)) {
-            throw new CommandException("The input is not UTF-8 text, and splitting it at line feeds could destroy it."
-                    + " Pass --whole to publish all of it as one message, or --any-lines to split it all the same.");
+        boolean isMalformed = decoder.reset().decode(unfinished, text, isEnd).isError();
+        for (text.flip(); text.hasRemaining(); ) {
+            char c = text.get();
+            if (c < ' ' && ALLOWED_CONTROLS.indexOf(c) < 0) {
+                throw notText();
+            }
+            lineNumber += c == '\n' ? 1 : 0;
         }
+        if (isMalformed) {
+            throw notText();
+        }
+    }
+
+    private CommandException notText() {
+        return new CommandException(
+                "Line " + lineNumber + " is not UTF-8 text, and splitting such input at line feeds could destroy it."
+                        + " Save it as UTF-8, pass --whole to publish all of it as one message, or pass --any-lines to split it all the same.");
     }
 }

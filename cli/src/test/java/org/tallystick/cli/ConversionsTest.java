@@ -44,7 +44,7 @@ class ConversionsTest {
     void aLineMayBeAsLongAsTheLimitAndNoLonger() throws IOException {
         String input = "x".repeat(100_000) + "\n\n" + "y".repeat(100_001);
         var lineSplitter =
-                new LineSplitter(new ByteArrayInputStream(input.getBytes(StandardCharsets.US_ASCII)), 100_000);
+                LineSplitter.ofBytes(new ByteArrayInputStream(input.getBytes(StandardCharsets.US_ASCII)), 100_000);
 
         assertThat(lineSplitter.next()).hasSize(100_000);
         assertThat(lineSplitter.next()).isEmpty();

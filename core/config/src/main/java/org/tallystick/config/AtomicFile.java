@@ -28,7 +28,7 @@ public final class AtomicFile {
     public static void write(Path file, byte[] content, String permissions) throws IOException {
         boolean exists = Files.exists(file);
         Path target = exists ? file.toRealPath() : file;
-        Path folder = Files.createDirectories(JsonFile.folderOf(target));
+        Path folder = SyncedFiles.createFolders(JsonFile.folderOf(target));
         boolean isPosix = folder.getFileSystem().supportedFileAttributeViews().contains("posix");
         // A temporary file starts out readable by its owner alone.
         Path draft = Files.createTempFile(folder, ".draft", null);
@@ -47,11 +47,7 @@ public final class AtomicFile {
         } finally {
             Files.deleteIfExists(draft);
         }
-        if (isPosix) {
-            try (var channel = FileChannel.open(folder, StandardOpenOption.READ)) {
-                channel.force(true);
-            }
-        }
+        SyncedFiles.syncFolder(folder);
     }
 
     private static void copyOwner(Path from, Path to) throws IOException {
@@ -86,5 +82,6 @@ public final class AtomicFile {
                 throw e;
             }
         }
+        SyncedFiles.syncFolder(JsonFile.folderOf(file));
     }
 }
