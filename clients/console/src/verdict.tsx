@@ -2,7 +2,7 @@
 
 import type { ComponentChildren } from "preact";
 import type { EvidenceVerdict, Examination, ExportVerdict, ReceiptVerdict } from "../../verifier-js/src/index.js";
-import type { ReceiptContents } from "../../verifier-js/src/verdict.js";
+import type { ReceiptContents, UnsignedReceiptVerdict } from "../../verifier-js/src/verdict.js";
 import { moment, whole } from "./format.js";
 import { Payload, visible } from "./payload.js";
 
@@ -11,6 +11,8 @@ const OFFENCES = {
   "double-vote": "voted for two different batches in one place",
   "two-proposals": "as leader, backed two different batches in one place",
 };
+
+const RETIRED_KEYS = "It rests on retired keys. Anybody who has obtained them since could have made it.";
 
 function Facts({ of }: { of: Record<string, ComponentChildren> }) {
   return (
@@ -25,7 +27,7 @@ function Facts({ of }: { of: Record<string, ComponentChildren> }) {
   );
 }
 
-function receiptFacts(verdict: ReceiptVerdict, { record, signers }: ReceiptContents) {
+function receiptFacts(verdict: ReceiptVerdict | UnsignedReceiptVerdict, { record, signers }: ReceiptContents) {
   return {
     Message: <Payload start={record} length={record.length} isCommand={false} />,
     Topic: verdict.topic,
@@ -61,6 +63,16 @@ export function VerdictCard({ file, examination }: { file: string; examination: 
       {words} <bdi class="faint">{visible(file)}</bdi>
     </h3>
   );
+  if (verdict.kind === "unsigned-receipt") {
+    return (
+      <article class="verdict warn">
+        {heading("Logged, but not signed")}
+        <p>Its sender put a wrong signature on it. That this app published it is the quorum's word only.</p>
+        {!verdict.conclusive && <p>{RETIRED_KEYS}</p>}
+        <Facts of={receiptFacts(verdict, contents!)} />
+      </article>
+    );
+  }
   if (!verdict.valid) {
     return (
       <article class="verdict bad">
@@ -79,7 +91,7 @@ export function VerdictCard({ file, examination }: { file: string; examination: 
   return (
     <article class={`verdict ${verdict.conclusive && !hasUnsigned ? "good" : "warn"}`}>
       {heading(`✓ Valid ${verdict.kind}${verdict.conclusive ? "" : ", but not conclusive"}`)}
-      {!verdict.conclusive && <p>It rests on retired keys. Anybody who has obtained them since could have made it.</p>}
+      {!verdict.conclusive && <p>{RETIRED_KEYS}</p>}
       {hasUnsigned && <p>{verdict.unsigned} of its messages are in the log without a right signature by their app.</p>}
       <Facts of={facts} />
     </article>

@@ -5,7 +5,7 @@ import { isSignedByItsApp, MOST_RECORD_BYTES, readSignedSlice, sliceLeaf } from 
 import { checkIssued, checkProvenance, readProvenance } from "./provenance.js";
 import type { Roster } from "./roster.js";
 import { climb, leafHash, readPath } from "./tree.js";
-import type { Examination } from "./verdict.js";
+import type { Examination, ReceiptVerdict } from "./verdict.js";
 import { type Bytes, hex, must, Reader, same } from "./wire.js";
 
 export function checkReceipt(afterFirstLine: Bytes, known: Roster): Examination {
@@ -35,29 +35,24 @@ export function checkReceipt(afterFirstLine: Bytes, known: Roster): Examination 
   const { roster, place, conclusive: isPlacedConclusively } = checkProvenance(known, receipt.provenance, header);
   const conclusive = checkCertifiedHeader(roster, certified) && isPlacedConclusively;
   const member = checkIssued(roster, slice, header);
-  must(isSignedByItsApp(slice, roster.exchange), "the publisher's signature is wrong");
 
-  return {
-    verdict: {
-      valid: true,
-      kind: "receipt",
-      conclusive,
-      partitionId: header.partition,
-      ...place,
-      publisher: { member, app: slice.app },
-      offset: String(header.firstOffset + BigInt(recordsBefore + inSlice.index)),
-      timeMillis: String(header.timeMillis),
-      chainHash: hex(header.hash),
-
-      instance: String(slice.instance),
-      expiresAtMillis: String(slice.expiresAtMillis),
-      sequence: String(slice.firstSequence + BigInt(inSlice.index)),
-      recordHash: hex(recordHash),
-    },
-    contents: {
-      record,
-
-      signers: signersOf(roster, header.group, certified.certificate),
-    },
+  const verdict: ReceiptVerdict = {
+    valid: true,
+    kind: "receipt",
+    conclusive,
+    partitionId: header.partition,
+    ...place,
+    publisher: { member, app: slice.app },
+    offset: String(header.firstOffset + BigInt(recordsBefore + inSlice.index)),
+    timeMillis: String(header.timeMillis),
+    chainHash: hex(header.hash),
+    instance: String(slice.instance),
+    expiresAtMillis: String(slice.expiresAtMillis),
+    sequence: String(slice.firstSequence + BigInt(inSlice.index)),
+    recordHash: hex(recordHash),
   };
+  const contents = { record, signers: signersOf(roster, header.group, certified.certificate) };
+  if (isSignedByItsApp(slice, roster.exchange)) return { verdict, contents };
+  const reason = "the message is logged, but the publisher's signature is wrong";
+  return { verdict: { ...verdict, valid: false, kind: "unsigned-receipt", reason }, contents };
 }

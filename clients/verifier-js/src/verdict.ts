@@ -28,6 +28,13 @@ export interface ReceiptVerdict extends Valid, Place {
   recordHash: string;
 }
 
+/** The message is logged, but under a wrong signature, so its publisher is the quorum's word only. */
+export interface UnsignedReceiptVerdict extends Omit<ReceiptVerdict, "valid" | "kind"> {
+  valid: false;
+  kind: "unsigned-receipt";
+  reason: string;
+}
+
 export interface ExportVerdict extends Valid, Place {
   kind: "export";
   firstOffset: string;
@@ -46,9 +53,14 @@ export interface EvidenceVerdict extends Valid {
   culprits: { member: number; name: string; retired: boolean }[];
 }
 
-export type Verdict = ReceiptVerdict | ExportVerdict | EvidenceVerdict | { valid: false; reason: string };
+export type Verdict =
+  | ReceiptVerdict
+  | UnsignedReceiptVerdict
+  | ExportVerdict
+  | EvidenceVerdict
+  | { valid: false; kind?: undefined; reason: string };
 
-/** What a valid receipt shows besides its verdict. */
+/** What a receipt shows besides its verdict. */
 export interface ReceiptContents {
   record: Uint8Array;
 

@@ -34,7 +34,7 @@ final class AnchorCommand implements Callable<Integer> {
         try (TallyClient client = profile.connect()) {
             for (Path file : files) {
                 try {
-                    Receipt anchored = client.anchor(Receipt.verified(Files.readAllBytes(file), client.roster()))
+                    Receipt anchored = client.anchor(Receipt.logged(Files.readAllBytes(file), client.roster()))
                             .join();
                     AtomicFile.write(
                             file,

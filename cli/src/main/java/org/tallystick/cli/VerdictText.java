@@ -28,6 +28,10 @@ final class VerdictText {
     static final String RETIRED_KEYS = "NOT CONCLUSIVE. It rests on keys that have since been retired, so whoever has"
             + " obtained those could have made it. It is as good as the way in which it was kept.";
 
+    private static final String UNSIGNED =
+            "The message is logged, but its sender put a wrong signature on it. That this app published it"
+                    + " is the quorum's word only, and the app can disown it. A topic made with --check-signatures takes no such message.";
+
     private static final int MAX_SHOWN_BYTES = 1024;
 
     private VerdictText() {}
@@ -49,7 +53,7 @@ final class VerdictText {
         }
         if (asJson) {
             System.out.println(verdict.toJson());
-            return !(verdict instanceof FileVerdict.Invalid);
+            return verdict.isValid();
         }
         String valid = "VALID  " + SafeText.printable(file) + "\n";
         System.out.println(
@@ -61,13 +65,16 @@ final class VerdictText {
                                 + describe(of.receipt(), of.roster())
                                 + caveat(of.isConclusive())
                                 + (of.isConclusive() ? "" : " `tally anchor` ties a true one to the present keys.");
+                    case FileVerdict.OfUnsignedReceipt of ->
+                        "UNSIGNED  " + SafeText.printable(file) + "\n" + describe(of.receipt(), of.roster()) + "\n  "
+                                + UNSIGNED + caveat(of.isConclusive());
                     case FileVerdict.OfExport of -> valid + describe(of);
                     case FileVerdict.OfEvidence of -> valid + describe(of.found());
                 });
         if (verdict instanceof FileVerdict.Invalid) {
             System.err.println("It proves nothing. It has been altered, or is not from the exchange of this roster.");
         }
-        return !(verdict instanceof FileVerdict.Invalid);
+        return verdict.isValid();
     }
 
     private static FileVerdict check(Path file, Roster roster) throws IOException {
@@ -153,7 +160,7 @@ final class VerdictText {
 
     private static String signersOf(Receipt verified, Roster roster) {
         try {
-            return String.join(", ", verified.signerNames(roster));
+            return String.join(", ", verified.examine(roster).signerNames());
         } catch (InvalidProofException e) {
             throw new IllegalStateException("A receipt that was valid no longer is", e);
         }

@@ -39,6 +39,14 @@ import org.tallystick.ledger.trust.Provenance;
  */
 public record Receipt(Provenance provenance, byte[] record, MerklePath path, SliceProof proof) implements Encodable {
     private static final byte[] MAGIC = "tallystick-receipt-1\n".getBytes(StandardCharsets.US_ASCII);
+    private static final String WRONG_SIGNATURE = "the publisher's signature is wrong";
+
+    /**
+     * What a receipt proves besides that its message is logged.
+     *
+     * @param isSigned false if the sender put a wrong signature under good tags. Who published it is then the quorum's word only.
+     */
+    public record Findings(boolean isSigned, boolean isConclusive, List<String> signerNames) {}
 
     public TopicPartition topicPartition() {
         return new TopicPartition(topic(), partition());
@@ -115,7 +123,7 @@ public record Receipt(Provenance provenance, byte[] record, MerklePath path, Sli
      * hosts this partition of this topic certified it at this offset. The keys may have been retired since: see {@link #isConclusive}.
      */
     public void verify(Roster roster) throws InvalidProofException {
-        verifiedBy(roster);
+        check(isSignedIn(verifiedBy(roster).roster()), WRONG_SIGNATURE);
     }
 
     /**
@@ -125,7 +133,10 @@ public record Receipt(Provenance provenance, byte[] record, MerklePath path, Sli
      * @throws InvalidProofException if it does not verify at all
      */
     public boolean isConclusive(Roster roster) throws InvalidProofException {
-        Verifier verifier = verifiedBy(roster);
+        return signed(roster).isConclusive();
+    }
+
+    private boolean isConclusiveFor(Verifier verifier) {
         try {
             verifier.verify(proof);
             return provenance.isConclusive(verifier);
@@ -136,7 +147,22 @@ public record Receipt(Provenance provenance, byte[] record, MerklePath path, Sli
 
     /** The names of the members whose node keys certify it. A successor may have certified a batch from before its time. */
     public List<String> signerNames(Roster roster) throws InvalidProofException {
-        return verifiedBy(roster).signersOf(group(), proof.batch().certificate());
+        return signed(roster).signerNames();
+    }
+
+    /** Checks all that {@link #verify} does, but reports a wrong signature of the publisher instead of failing. */
+    public Findings examine(Roster roster) throws InvalidProofException {
+        Verifier verifier = verifiedBy(roster);
+        return new Findings(
+                isSignedIn(verifier.roster()),
+                isConclusiveFor(verifier),
+                verifier.signersOf(group(), proof.batch().certificate()));
+    }
+
+    private Findings signed(Roster roster) throws InvalidProofException {
+        Findings findings = examine(roster);
+        check(findings.isSigned(), WRONG_SIGNATURE);
+        return findings;
     }
 
     /** The same receipt, tied to later checkpoints of its partition and of the governance log, and so to their keys. */
@@ -151,7 +177,7 @@ public record Receipt(Provenance provenance, byte[] record, MerklePath path, Sli
         return new Receipt(Provenance.of(roster, placement, partitionId()), record, path, anchored);
     }
 
-    /** Returns a verifier that knows every key in it. */
+    /** Checks all but the publisher's signature, and returns a verifier that knows every key in it. */
     private Verifier verifiedBy(Roster known) throws InvalidProofException {
         SliceHeader header = proof.header();
         BatchHeader batch = proof.batch().header();
@@ -166,21 +192,31 @@ public record Receipt(Provenance provenance, byte[] record, MerklePath path, Sli
         check(
                 authorship.credential(header).wasValidIn(batch.epoch(), roster, new SignatureCache(1)),
                 "the publisher's credential is not from the member that then held its seat");
-        check(
-                header.publisher()
-                        .app()
-                        .keys()
-                        .signing()
-                        .verifies(authorship.signedMessage(roster.exchange(), header), authorship.signature()),
-                "the publisher's signature is wrong");
         return verifier;
+    }
+
+    /** The certificate covers the signature, so whoever holds a receipt cannot make it look unsigned. */
+    private boolean isSignedIn(Roster roster) {
+        Authorship authorship = proof.authorship();
+        return publisher()
+                .app()
+                .keys()
+                .signing()
+                .verifies(authorship.signedMessage(roster.exchange(), proof.header()), authorship.signature());
     }
 
     /** Reads and verifies a receipt file. Every kind of damage is an exception that says what is wrong. */
     public static Receipt verified(byte[] file, Roster roster) throws InvalidProofException {
+        Receipt receipt = logged(file, roster);
+        check(receipt.isSignedIn(roster), WRONG_SIGNATURE);
+        return receipt;
+    }
+
+    /** The same, but it also takes a message that is logged under a wrong signature: see {@link #examine}. */
+    public static Receipt logged(byte[] file, Roster roster) throws InvalidProofException {
         try {
             Receipt receipt = decode(file);
-            receipt.verify(roster);
+            receipt.verifiedBy(roster);
             return receipt;
         } catch (MalformedException e) {
             throw new InvalidProofException("the file is damaged or is not a receipt: " + e.getMessage());

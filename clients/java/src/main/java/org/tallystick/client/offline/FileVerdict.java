@@ -16,6 +16,10 @@ public sealed interface FileVerdict {
     /** As docs/reference/formats.md gives them, for comparing verifiers. */
     Map<String, Object> fields();
 
+    default boolean isValid() {
+        return !(this instanceof Invalid || this instanceof OfUnsignedReceipt);
+    }
+
     default String toJson() {
         return new ObjectMapper().valueToTree(fields()).toString();
     }
@@ -49,6 +53,18 @@ public sealed interface FileVerdict {
             fields.put("expiresAtMillis", Long.toString(publisher.expiresAtMillis()));
             fields.put("sequence", Long.toString(receipt.sequence()));
             fields.put("recordHash", Records.hashOf(receipt.record()).toString());
+            return fields;
+        }
+    }
+
+    /** The message is logged, but under a wrong signature, so who published it is the quorum's word only. */
+    record OfUnsignedReceipt(Receipt receipt, Roster roster, boolean isConclusive) implements FileVerdict {
+        @Override
+        public Map<String, Object> fields() {
+            Map<String, Object> fields = new OfReceipt(receipt, roster, isConclusive).fields();
+            fields.put("valid", false);
+            fields.put("kind", "unsigned-receipt");
+            fields.put("reason", "the message is logged, but the publisher's signature is wrong");
             return fields;
         }
     }

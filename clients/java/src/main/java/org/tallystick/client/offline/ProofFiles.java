@@ -43,8 +43,7 @@ public final class ProofFiles {
         in.reset();
         try {
             if (start.startsWith(RECEIPT_LINE)) {
-                Receipt receipt = Receipt.verified(whole(in), roster);
-                return new FileVerdict.OfReceipt(receipt, receipt.latestRoster(roster), receipt.isConclusive(roster));
+                return checkReceipt(whole(in), roster);
             } else if (start.startsWith(ProvenOffence.FIRST_LINE)) {
                 return new FileVerdict.OfEvidence(ProvenOffence.fromFile(whole(in), roster));
             } else if (start.startsWith(ExportWriter.FIRST_LINE)) {
@@ -54,6 +53,15 @@ public final class ProofFiles {
         } catch (InvalidProofException e) {
             return new FileVerdict.Invalid(String.valueOf(e.getMessage()));
         }
+    }
+
+    private static FileVerdict checkReceipt(byte[] file, Roster roster) throws InvalidProofException {
+        Receipt receipt = Receipt.logged(file, roster);
+        Receipt.Findings findings = receipt.examine(roster);
+        Roster latest = receipt.latestRoster(roster);
+        return findings.isSigned()
+                ? new FileVerdict.OfReceipt(receipt, latest, findings.isConclusive())
+                : new FileVerdict.OfUnsignedReceipt(receipt, latest, findings.isConclusive());
     }
 
     private static byte[] whole(InputStream in) throws IOException, InvalidProofException {

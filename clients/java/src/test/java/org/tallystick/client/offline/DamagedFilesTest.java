@@ -41,7 +41,8 @@ class DamagedFilesTest {
     void splicesAndExtremeNumbersProveNothingNew() throws Exception {
         List<ProofVector> vectors = List.copyOf(VectorsTest.all().values());
         Set<String> truths = vectors.stream()
-                .filter(ProofVector::isValid)
+                .filter(proofVector ->
+                        proofVector.isValid() || proofVector.expected().contains("unsigned-receipt"))
                 .map(proofVector -> claimOf(ProofFiles.check(proofVector.bytes(), proofVector.roster())))
                 .collect(Collectors.toSet());
         var random = new Random(1);

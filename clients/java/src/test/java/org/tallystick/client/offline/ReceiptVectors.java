@@ -161,8 +161,16 @@ final class ReceiptVectors extends ProofVector.Maker {
             invalid(
                     "publisher-" + name,
                     proofFactory.receipt(proofFactory.certified(batch)).encode(),
-                    "publisher's signature");
+                    "\"kind\":\"unsigned-receipt\",\"conclusive\":true");
         });
+        SliceProof proof = receipt.proof();
+        Authorship signed = proof.authorship();
+        var spoilt = new Authorship(signed.path(), signed.issuerSignature(), signed.issuerSignature());
+        var disowned = new SliceProof(proof.header(), spoilt, proof.recordsBefore(), proof.path(), proof.batch());
+        invalid(
+                "signature-spoilt-afterwards",
+                new Receipt(receipt.provenance(), receipt.record(), receipt.path(), disowned).encode(),
+                "{\"valid\":false,\"reason\":");
     }
 
     static Slice underBadKey(ProofFactory proofFactory, VerifyingKey key) {

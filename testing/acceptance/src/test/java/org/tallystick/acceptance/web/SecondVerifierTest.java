@@ -120,6 +120,14 @@ class SecondVerifierTest {
         assertThat(NodeJs.run((cli + "docs/vectors/receipts/plain.receipt").split(" ")))
                 .contains("fingerprint", "\"valid\":true");
         assertThat(NodeJs.run("bash", "-c", cli + "LICENSE; echo exit $?")).contains("\"valid\":false", "exit 1");
+        String unsigned = "docs/vectors/receipts/publisher-key-neutral.receipt; echo exit $?";
+        assertThat(NodeJs.run("bash", "-c", cli + unsigned)).contains("\"valid\":false", "unsigned-receipt", "exit 1");
+        assertThat(NodeJs.run(
+                        "bash",
+                        "-c",
+                        "TALLY_NO_BUILD=1 ./tally verify --roster docs/vectors/roster-harbour-0.json " + unsigned))
+                .contains("UNSIGNED  docs", "Disowned", "quorum's word only", "exit 1")
+                .doesNotContain("VALID", "proves nothing");
         assertThat(NodeJs.run("bash", "-c", cli + "missing; echo exit $?"))
                 .contains("Cannot check", "exit 2")
                 .doesNotContain("    at ");
