@@ -7,8 +7,10 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.SavedPositions;
@@ -54,12 +56,17 @@ final class SubscribeCommand implements Callable<Integer> {
     private @Nullable Long sinceMillis;
 
     // Off by default, because expired messages cannot be had again, and what follows them still can. Turn it on in a
-    // script that must not go on past a missed message. The gain was not measured, and no journal entry covers this
-    // switch.
+    // script that must not go on past a missed message. See journal/bugs/subscribe-exits-0-after-a-gap.md.
     @Option(
             names = "--fail-on-gap",
-            description = "Exit 1 if messages expired before they were read. Default: say so on stderr, and go on.")
+            description = "Stop at once if messages expired before they were read. Default: say so on stderr, go on,"
+                    + " and exit 1 at the end.")
     private boolean failOnGap;
+
+    /** The partitions in which the group has a position, or this run has come to one. */
+    private final Set<TopicPartition> begun = new HashSet<>();
+
+    private @Nullable Gap firstMissed;
 
     @Option(names = "--max", paramLabel = "N", description = "Exit after this many messages.")
     private long max = Long.MAX_VALUE;
@@ -99,6 +106,7 @@ final class SubscribeCommand implements Callable<Integer> {
                 SavedPositions saved = group == null ? null : client.savedPositions(group)) {
             Topic topic = TopicArguments.find(client, topicName, partition);
             if (saved != null) {
+                begun.addAll(saved.load().join().byPartition().keySet());
                 saved.resume(subscriber, topic, start).join();
             } else if (partition == null) {
                 subscriber.subscribe(topicName, start).join();
@@ -109,13 +117,16 @@ final class SubscribeCommand implements Callable<Integer> {
                 System.err.println("Waiting for new messages in " + topicName + ".");
             }
             print(subscriber, saved);
-            return 0;
         } catch (IOException e) {
-            if (SafeOutput.isReaderGone(e)) {
-                return 0;
+            if (!SafeOutput.isReaderGone(e)) {
+                throw new CommandException("The output could not be written: " + CommandException.describe(e));
             }
-            throw new CommandException("The output could not be written: " + CommandException.describe(e));
         }
+        if (firstMissed != null) {
+            throw new CommandException("The output is not complete: messages expired before they were read, first in "
+                    + firstMissed.topicPartition() + ". Read more often, or have the topic keep its messages longer.");
+        }
+        return 0;
     }
 
     private Start start() {
@@ -153,7 +164,7 @@ final class SubscribeCommand implements Callable<Integer> {
             if (System.nanoTime() - renewedAtNanos > RENEWAL.toNanos()) {
                 renewedAtNanos = renew(saved);
             }
-            List<Message> messages = poll(subscriber);
+            List<Message> messages = poll(subscriber, saved);
             // A partition whose position is contradicted is silent until its error comes, and is not idle.
             if (messages.isEmpty() && idle != null && !subscriber.isHeldUp().join()) {
                 if (max == Long.MAX_VALUE) {
@@ -164,6 +175,7 @@ final class SubscribeCommand implements Callable<Integer> {
             List<Message> taken = messages.subList(0, (int) Math.min(messages.size(), max - printed));
             for (Message message : taken) {
                 write(message, out, isTerminal);
+                begun.add(message.topicPartition());
                 printed++;
             }
             out.flush();
@@ -197,7 +209,7 @@ final class SubscribeCommand implements Callable<Integer> {
         out.write('\n');
     }
 
-    private List<Message> poll(Subscriber subscriber) {
+    private List<Message> poll(Subscriber subscriber, @Nullable SavedPositions saved) {
         while (true) {
             try {
                 return subscriber.poll(idle == null ? Duration.ofMinutes(1) : idle);
@@ -208,6 +220,14 @@ final class SubscribeCommand implements Callable<Integer> {
                             + " now starts at offset " + gap.toOffset() + ". The messages before it have expired.");
                 }
                 System.err.println("Gap: " + gap);
+                // Whoever asks for the first message that is still kept has not missed those before it.
+                boolean isBeforeTheStart = begun.add(gap.topicPartition()) && fromBeginning;
+                if (firstMissed == null && !isBeforeTheStart) {
+                    firstMissed = gap;
+                }
+                if (saved != null) {
+                    saved.save(List.of(gap.resumeAt())).join();
+                }
             }
         }
     }

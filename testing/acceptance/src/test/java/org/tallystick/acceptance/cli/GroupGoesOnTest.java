@@ -3,6 +3,7 @@ package org.tallystick.acceptance.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
@@ -11,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.tallystick.acceptance.cli.TallyProcess.Result;
 import org.tallystick.client.SavedPositions;
 import org.tallystick.client.Subscriber;
 import org.tallystick.client.TallyClient;
@@ -94,6 +96,33 @@ class GroupGoesOnTest {
             rig.tally("subscribe quiet --group quiet --max 0").succeeded();
 
             assertThat(saved.load().join()).isEqualTo(before.asNextNativeSave());
+        }
+    }
+
+    @Test
+    void aRunThatMissedMessagesPrintsWhatFollowsThemAndFails() {
+        rig.tally("topic create brief --retention 1s").succeeded();
+        String subscribe = "subscribe brief --from-beginning --idle 1";
+        rig.tally(subscribe + " --group late").succeeded();
+        rig.shell("echo missed | tally publish brief").succeeded();
+        long deadline = System.nanoTime() + Duration.ofMinutes(2).toNanos();
+        while (!rig.tally(subscribe).succeeded().err().contains("Gap:")) {
+            assertThat(System.nanoTime() - deadline).as("the message expires").isNegative();
+        }
+
+        Result late = rig.tally(subscribe + " --group late");
+        assertThat(late.exitCode()).isOne();
+        assertThat(late.err()).contains("Gap: Offsets 0 to 0", "The output is not complete");
+        rig.tally(subscribe + " --group late").succeeded();
+        rig.tally(subscribe + " --group new").succeeded();
+        rig.tally(subscribe + " --group new").succeeded();
+
+        try (TallyProcess reader = rig.start("subscribe brief --offset 0 --max 1")) {
+            reader.awaitOutput("Gap:");
+            rig.shell("echo next | tally publish brief").succeeded();
+            Result read = reader.finish();
+            assertThat(read.lines()).containsExactly("next");
+            assertThat(read.exitCode()).isOne();
         }
     }
 
