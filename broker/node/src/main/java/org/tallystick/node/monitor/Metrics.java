@@ -1,5 +1,6 @@
 package org.tallystick.node.monitor;
 
+import com.sun.management.ThreadMXBean;
 import io.micrometer.core.instrument.Clock;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -201,6 +202,12 @@ public final class Metrics {
                                 .orElse(Duration.ZERO)
                                 .toMillis()
                         / 1e3);
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        total(
+                "jvm.allocated.bytes",
+                "Bytes allocated on the heap.",
+                Tags.empty(),
+                threads::getTotalThreadAllocatedBytes);
         // Read when scraped. The library's own meter would run code after every collection.
         for (GarbageCollectorMXBean collector : ManagementFactory.getGarbageCollectorMXBeans()) {
             Tags tags = Tags.of("gc", collector.getName());

@@ -41,6 +41,11 @@ public interface BenchClients extends AutoCloseable {
     boolean readBack(int member, long[] ends, BenchSubscriber.Listener listener)
             throws IOException, InterruptedException;
 
+    /** Each time so far that a client began to use a member, by {@link System#nanoTime}. Empty if the library does not tell. */
+    default List<MemberUse> memberUses() {
+        return List.of();
+    }
+
     @Override
     void close();
 }

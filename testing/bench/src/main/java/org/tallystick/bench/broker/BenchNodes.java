@@ -54,8 +54,8 @@ public interface BenchNodes extends AutoCloseable {
     @Override
     void close();
 
-    record Counters(long bytesSent, long leaderChanges, long signatureChecks, long signings) {
-        public static final Counters NONE = new Counters(0, 0, 0, 0);
+    record Counters(long bytesSent, long leaderChanges, long signatureChecks, long signings, long bytesAllocated) {
+        public static final Counters NONE = new Counters(0, 0, 0, 0, 0);
 
         /** Applies the operation to each counter of this and the other. */
         public Counters combine(Counters other, LongBinaryOperator operation) {
@@ -63,7 +63,8 @@ public interface BenchNodes extends AutoCloseable {
                     operation.applyAsLong(bytesSent, other.bytesSent),
                     operation.applyAsLong(leaderChanges, other.leaderChanges),
                     operation.applyAsLong(signatureChecks, other.signatureChecks),
-                    operation.applyAsLong(signings, other.signings));
+                    operation.applyAsLong(signings, other.signings),
+                    operation.applyAsLong(bytesAllocated, other.bytesAllocated));
         }
     }
 }

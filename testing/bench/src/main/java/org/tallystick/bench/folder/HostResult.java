@@ -13,6 +13,7 @@ import org.tallystick.bench.workload.FaultSpec;
  */
 public record HostResult(
         int cores,
+        boolean dataInMemory,
         List<Double> machineBusy,
         List<MemberSeries> members,
         List<FaultRecord> faults,
@@ -38,7 +39,9 @@ public record HostResult(
             long bytesSent,
             long leaderChanges,
             long signatureChecks,
-            long signings) {}
+            long signings,
+            long bytesWritten,
+            long bytesAllocated) {}
 
     /**
      * A fault that was applied.

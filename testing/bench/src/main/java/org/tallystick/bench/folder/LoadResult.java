@@ -1,6 +1,7 @@
 package org.tallystick.bench.folder;
 
 import java.util.List;
+import org.tallystick.bench.broker.MemberUse;
 
 /**
  * What one load process reports, besides its timings and its history.
@@ -19,6 +20,7 @@ public record LoadResult(
         long[] ends,
         List<Gap> gaps,
         List<Late> late,
+        List<MemberUse> memberUses,
         List<String> errors) {
 
     /**
@@ -51,9 +53,16 @@ public record LoadResult(
      * @param coreWaitSeconds how long all its threads together waited for a core
      * @param busiestThread the share of the second for which the busiest thread ran or waited for a core
      * @param longestWait the largest share of the second for which one thread waited for a core
+     * @param generatorSeconds the part of its CPU time that went into making and offering messages, and into recording answers
      */
     public record Second(
-            double cpuSeconds, double coreWaitSeconds, double busiestThread, double longestWait, double rssMb) {}
+            double cpuSeconds,
+            double coreWaitSeconds,
+            double busiestThread,
+            double longestWait,
+            double rssMb,
+            long bytesAllocated,
+            double generatorSeconds) {}
 
     /** After the deadline, a subscriber moved on by so many messages. */
     public record Late(int subscriber, int partition, long messages) {}

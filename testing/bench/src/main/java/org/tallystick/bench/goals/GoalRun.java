@@ -8,7 +8,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.tallystick.bench.folder.Json;
 import org.tallystick.bench.machine.DiskSpeed;
 import org.tallystick.bench.workload.Workload;
 
@@ -85,28 +84,6 @@ record GoalRun(Goal goal, Side side, Path root, Path checkout, Map<String, Strin
         }
         command.addAll(List.of("--out", out.toString()));
 
-        Path result = out.resolve(resultName);
-        Path console = out.resolve("console.txt");
-        Files.deleteIfExists(result);
-        Process run = new ProcessBuilder(command)
-                .directory(root.toFile())
-                .redirectErrorStream(true)
-                .redirectOutput(console.toFile())
-                .start();
-        Thread stopper = new Thread(run::destroy);
-        Runtime.getRuntime().addShutdownHook(stopper);
-        int exitCode = run.waitFor();
-        Runtime.getRuntime().removeShutdownHook(stopper);
-        if (!Files.exists(result)) {
-            List<String> said = Files.readAllLines(console);
-            throw new IOException("%s %s ended with code %d and no result. %s ends:%n%s"
-                    .formatted(
-                            goal.name(),
-                            side.label,
-                            exitCode,
-                            console,
-                            String.join("\n", said.subList(Math.max(0, said.size() - 8), said.size()))));
-        }
-        return Json.MAPPER.readTree(result.toFile());
+        return BenchProcess.run(command, root, out.resolve(resultName));
     }
 }

@@ -9,7 +9,7 @@ import java.util.stream.DoubleStream;
  *
  * @param runs all of the goal's, on every side
  */
-record RateSearch(Side side, List<RunLine> runs) {
+record RateSearch(Side side, List<RunLine> runs, double p99Ms) {
     static final double P99_MS = 100;
     /** Kafka may be as slow as the workload's timeout allows, so long as it does not keep falling behind. */
     private static final double KAFKA_P99_MS = 30_000;
@@ -18,12 +18,16 @@ record RateSearch(Side side, List<RunLine> runs) {
     /** Scales closer than this are within the noise, so the lower is repeated instead. */
     private static final double FINEST_STEP = 1.15;
 
+    RateSearch(Side side, List<RunLine> runs) {
+        this(side, runs, P99_MS);
+    }
+
     boolean held(RunLine run) {
         boolean isWhole = run.get("failed") + run.get("undelivered") + run.get("violations") + run.get("problems") == 0;
         return isWhole
                 && (side == Side.KAFKA_FSYNC
                         ? run.get("growth") <= TOLERATED_GROWTH && run.get("p99_ms") <= KAFKA_P99_MS
-                        : run.get("p99_ms") < P99_MS);
+                        : run.get("p99_ms") < p99Ms);
     }
 
     private boolean isHeld(double scale) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.tallystick.bench.report.LatencyWindows;
+import org.tallystick.bench.workload.Workload;
 
 /** Works out a run's figures from its {@code report.json}. It reads loosely, as an older commit may have written that. */
 final class RunFigures {
@@ -82,6 +83,41 @@ final class RunFigures {
                 IntStream.range(0, seconds / WINDOW_SECONDS)
                         .mapToDouble(window -> latencies.p99Ms(window * WINDOW_SECONDS, (window + 1) * WINDOW_SECONDS))
                         .toArray());
+    }
+
+    /** What a comparison of two versions shows besides {@link #usual}. A figure that an older report lacks is left out. */
+    void compared(double p99Ms) {
+        List<JsonNode> nodes = report.path("members").valueStream().toList();
+        double[] nodeCores = Arrays.stream(sumBySecond(nodes, "cpu_seconds"))
+                .map(sum -> sum / nodes.size())
+                .toArray();
+        double[] offered = sumBySecond(report.path("streams").valueStream().toList(), "offered");
+        RateSteps rates = RateSteps.of(warmup, seconds, offered, nodeCores, latencies);
+        line.put("node_us", 1e6 / line.get("per_cpu_s") / Workload.MEMBERS);
+        line.put("fixed_cores", rates.fixedCores());
+        line.put("further_us", rates.microsPerFurtherMessage());
+        line.put("held_rate", rates.highestRateWithin(p99Ms));
+        for (int i = 0; rates.steps().size() > 1 && i < rates.steps().size(); i++) {
+            RateSteps.Step step = rates.steps().get(i);
+            line.put("p99_ms_at_" + RunLine.format(step.rate(), 2), step.p99Ms());
+            line.put("cores_at_" + RunLine.format(step.rate(), 2), step.nodeCores());
+        }
+        report.at("/costs/bytes_per_message").forEachEntry((name, value) -> line.put(name + "_bytes", number(value)));
+        for (JsonNode fault : faults) {
+            String name = fault.path("do").asText() + "_" + fault.path("at").asText();
+            line.put(name + "_max_ms", number(fault.at("/during/all/max_ms")));
+            line.put(name + "_others_ratio", number(fault.at("/during/others/ratio")));
+            line.put(name + "_after_max_ms", number(fault.at("/after/all/max_ms")));
+        }
+    }
+
+    private double[] sumBySecond(List<JsonNode> series, String figure) {
+        return IntStream.range(0, seconds)
+                .mapToDouble(second -> series.stream()
+                        .mapToDouble(each ->
+                                each.path("seconds").path(second).path(figure).doubleValue())
+                        .sum())
+                .toArray();
     }
 
     /**

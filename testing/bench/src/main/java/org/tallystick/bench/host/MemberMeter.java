@@ -21,6 +21,7 @@ final class MemberMeter {
     private volatile double diskMb;
     private long pid = -1;
     private double cpuSeconds;
+    private long bytesWritten;
     private double peakRssMb;
     private BenchNodes.Counters counters = BenchNodes.Counters.NONE;
 
@@ -47,11 +48,14 @@ final class MemberMeter {
         double cpu = 0;
         double waited = 0;
         double rss = 0;
+        long written = 0;
         OptionalLong running = nodes.pid(member);
         Optional<ProcessUsage> usage = running.isPresent() ? ProcessUsage.of(running.getAsLong()) : Optional.empty();
         if (usage.isPresent()) {
             cpu = usage.get().cpuSeconds() - (running.getAsLong() == pid ? cpuSeconds : 0);
             waited = waits.read(Path.of("/proc/" + running.getAsLong())).waited();
+            written = usage.get().bytesWritten() - (running.getAsLong() == pid ? bytesWritten : 0);
+            bytesWritten = usage.get().bytesWritten();
             rss = usage.get().rssMb();
             pid = running.getAsLong();
             cpuSeconds = usage.get().cpuSeconds();
@@ -68,7 +72,9 @@ final class MemberMeter {
                 rise.bytesSent(),
                 rise.leaderChanges(),
                 rise.signatureChecks(),
-                rise.signings());
+                rise.signings(),
+                written,
+                rise.bytesAllocated());
     }
 
     HostResult.MemberSeries series() {

@@ -26,6 +26,7 @@ public final class NodeHost {
     private final RunLayout layout;
     private final BenchNodes nodes;
     private final List<Integer> members;
+    private final Path data;
     private final DiskGuard disk;
     private @Nullable String problem;
 
@@ -35,6 +36,7 @@ public final class NodeHost {
         this.layout = layout;
         this.nodes = nodes;
         this.members = members;
+        this.data = data;
         disk = new DiskGuard(() -> data.toFile().getUsableSpace());
     }
 
@@ -87,6 +89,7 @@ public final class NodeHost {
                 folder.hostResultFile(Collections.min(members)),
                 new HostResult(
                         MachineSize.cores(),
+                        MachineSize.isInMemory(data),
                         machineBusy,
                         meters.stream().map(MemberMeter::series).toList(),
                         faults,

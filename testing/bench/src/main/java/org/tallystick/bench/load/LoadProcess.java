@@ -89,7 +89,7 @@ public final class LoadProcess {
             RunClock clock = RunClock.await(folder, layout.workload());
             started.complete(clock);
             assignDrivers(clock, seen, publishers, subscribers);
-            result = drive(clock, seen);
+            result = drive(clock, seen, clients);
         }
         Json.write(folder.loadResultFile(process), result);
     }
@@ -154,13 +154,17 @@ public final class LoadProcess {
         }
     }
 
-    private LoadResult drive(RunClock clock, Observations seen) throws IOException, InterruptedException {
+    private LoadResult drive(RunClock clock, Observations seen, BenchClients clients)
+            throws IOException, InterruptedException {
         var running = new ArrayList<CompletableFuture<Void>>();
+        var threads = new ArrayList<Thread>();
         for (PublisherDriver driver : drivers) {
             running.add(CompletableFuture.runAsync(
-                    driver, task -> Thread.ofPlatform().name("driver").daemon().start(task)));
+                    driver,
+                    task -> threads.add(
+                            Thread.ofPlatform().name("driver").daemon().start(task))));
         }
-        var usage = new OwnUsage();
+        var usage = new OwnUsage(threads, seen.recordingNanos);
         var seconds = new ArrayList<LoadResult.Second>();
         clock.sleepUntil(0);
         usage.sample();
@@ -177,7 +181,7 @@ public final class LoadProcess {
         // Closed first, so that the result is no older than the history.
         seen.close();
         seen.drain.await(clock, layout.workload());
-        return seen.result(clock, lateness(), seconds);
+        return seen.result(clock, lateness(), seconds, clients.memberUses());
     }
 
     /** The clients may have taken every file for a moment. That belongs in the report, and must not end the run. */

@@ -3,10 +3,12 @@ package org.tallystick.bench.load;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.bench.broker.MemberUse;
 import org.tallystick.bench.folder.LoadResult;
 import org.tallystick.bench.folder.RowFile;
 import org.tallystick.bench.folder.RunClock;
@@ -18,15 +20,17 @@ import org.tallystick.checker.history.Recorder;
 /** Where all clients of a load process write down what happens to them. Thread-safe. */
 final class Observations implements AutoCloseable {
     private static final int MAX_ERRORS_KEPT = 10;
+    private static final int ONE_TIMED_IN = 64;
 
     final Recorder history;
     /** Rows of publisher, partition, offset, intended time and latency. */
     final RowFile acknowledgements;
-    /** Rows of subscriber, partition, the publisher's home, intended time and latency. */
+    /** Rows of subscriber, partition, publisher, intended time and latency. */
     final RowFile deliveries;
 
     final Drain drain = new Drain();
     final LongAdder acknowledged = new LongAdder();
+    final LongAdder recordingNanos = new LongAdder();
     final LongAdder owed = new LongAdder();
     final LongAdder received = new LongAdder();
     final LongAdder dropped = new LongAdder();
@@ -64,6 +68,17 @@ final class Observations implements AutoCloseable {
         }
     }
 
+    /** Runs what records an answer. Every so many are timed, to estimate what the generator itself costs on the library's threads. */
+    void timed(Runnable recording) {
+        if (ThreadLocalRandom.current().nextInt(ONE_TIMED_IN) != 0) {
+            recording.run();
+            return;
+        }
+        long began = System.nanoTime();
+        recording.run();
+        recordingNanos.add(ONE_TIMED_IN * (System.nanoTime() - began));
+    }
+
     synchronized void gap(LoadResult.Gap gap) {
         gaps.add(gap);
     }
@@ -75,7 +90,9 @@ final class Observations implements AutoCloseable {
         }
     }
 
-    synchronized LoadResult result(RunClock clock, List<String> lateness, List<LoadResult.Second> seconds) {
+    synchronized LoadResult result(
+            RunClock clock, List<String> lateness, List<LoadResult.Second> seconds, List<MemberUse> uses) {
+        long offsetMicros = clock.micros() - System.nanoTime() / 1000;
         return new LoadResult(
                 clock.cutMicros(),
                 clock.endMicros(),
@@ -92,6 +109,7 @@ final class Observations implements AutoCloseable {
                 IntStream.range(0, ends.length()).mapToLong(ends::get).toArray(),
                 List.copyOf(gaps),
                 drain.result(),
+                uses.stream().map(use -> use.laterBy(offsetMicros)).toList(),
                 List.copyOf(firstErrors));
     }
 

@@ -54,6 +54,10 @@ final class Send implements BenchPublisher.Outcome {
 
     @Override
     public void acknowledged(long loggedSequence, long offset, byte @Nullable [] chainHash) {
+        driver.seen.timed(() -> record(offset, chainHash));
+    }
+
+    private void record(long offset, byte @Nullable [] chainHash) {
         long now = driver.clock.micros();
         if (now >= driver.clock.endMicros()) {
             return;

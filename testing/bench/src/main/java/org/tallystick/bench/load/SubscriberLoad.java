@@ -49,6 +49,10 @@ final class SubscriberLoad implements BenchSubscriber.Listener {
 
     @Override
     public void delivered(BenchSubscriber.Delivery delivery) {
+        seen.timed(() -> record(delivery));
+    }
+
+    private void record(BenchSubscriber.Delivery delivery) {
         long now = clock.join().micros();
         if (seen.drain.isLate(
                 plan.index(), delivery.partition(), 1, now, clock.join().endMicros())) {
@@ -65,7 +69,7 @@ final class SubscriberLoad implements BenchSubscriber.Listener {
             seen.deliveries.append(
                     plan.index(),
                     delivery.partition(),
-                    layout.homeOf(stamp.publisher()),
+                    stamp.publisher(),
                     stamp.intendedMicros(),
                     Math.max(0, now - stamp.intendedMicros()));
         }

@@ -4,6 +4,7 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -45,6 +46,11 @@ public final class MachineSize {
     public static double busyShare() {
         double load = SYSTEM.getCpuLoad();
         return load >= 0 ? load : 0;
+    }
+
+    /** If so, a sync costs nothing there, and a run says nothing about disks. */
+    public static boolean isInMemory(Path folder) throws IOException {
+        return List.of("tmpfs", "ramfs").contains(Files.getFileStore(folder).type());
     }
 
     /** The space that a folder really takes, which for sparse files is less than their lengths. */

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** What a process has used so far, and holds now. */
-public record ProcessUsage(double cpuSeconds, double rssMb, double peakRssMb) {
+public record ProcessUsage(double cpuSeconds, double rssMb, double peakRssMb, long bytesWritten) {
     /** Linux reports CPU time in these units, whatever its timer runs at. */
     private static final double TICKS_PER_SECOND = 100;
 
@@ -21,17 +21,24 @@ public record ProcessUsage(double cpuSeconds, double rssMb, double peakRssMb) {
             double ticks = Double.parseDouble(fields[11]) + Double.parseDouble(fields[12]);
             List<String> status = Files.readAllLines(proc.resolve("status"));
             double rss = megabytes(status, "VmRSS:");
-            return Optional.of(
-                    new ProcessUsage(ticks / TICKS_PER_SECOND, rss, Math.max(rss, megabytes(status, "VmHWM:"))));
+            return Optional.of(new ProcessUsage(
+                    ticks / TICKS_PER_SECOND,
+                    rss,
+                    Math.max(rss, megabytes(status, "VmHWM:")),
+                    number(Files.readAllLines(proc.resolve("io")), "write_bytes:")));
         } catch (IOException gone) {
             return Optional.empty();
         }
     }
 
     private static double megabytes(List<String> status, String key) {
-        return status.stream()
+        return number(status, key) / 1024.0;
+    }
+
+    private static long number(List<String> lines, String key) {
+        return lines.stream()
                 .filter(line -> line.startsWith(key))
-                .mapToDouble(line -> Long.parseLong(line.replaceAll("[^0-9]", "")) / 1024.0)
+                .mapToLong(line -> Long.parseLong(line.replaceAll("[^0-9]", "")))
                 .sum();
     }
 }

@@ -1,10 +1,12 @@
 package org.tallystick.bench.report;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.bench.broker.BenchClients;
 import org.tallystick.bench.folder.Latencies;
 import org.tallystick.bench.schedule.PublisherPlan;
 import org.tallystick.bench.schedule.RunLayout;
@@ -14,8 +16,8 @@ import org.tallystick.bench.workload.Interval;
 import org.tallystick.bench.workload.Workload;
 
 /**
- * The figures of one fault. A delivery is affected if a listed member led its partition when the fault began, or is the
- * home of its publisher or its subscriber.
+ * The figures of one fault. A delivery is affected if a listed member led its partition when the fault began, or was then
+ * in use by its publisher or its subscriber.
  */
 final class FaultFigures implements TrafficListener {
     private static final int MARGIN_SECONDS = 15;
@@ -32,6 +34,11 @@ final class FaultFigures implements TrafficListener {
     private final int[] leaders;
     private final int @Nullable [] leadersAfter;
     private final boolean[] listed = new boolean[Workload.MEMBERS];
+    private final ClientMoves moves;
+    private final BitSet publishersThere = new BitSet();
+    private final BitSet subscribersThere = new BitSet();
+    private final SlowestByStep aroundStart;
+    private final SlowestByStep aroundEnd;
     private final long warmupMicros;
     private final long fromMicros;
     private final long toMicros;
@@ -52,7 +59,13 @@ final class FaultFigures implements TrafficListener {
     private final Resumption sinceEnd;
 
     /** @param leaders by partition, who led it when the fault began; -1 where unknown */
-    FaultFigures(RunLayout layout, FaultSpec fault, long fired, int[] leaders, int @Nullable [] leadersAfter) {
+    FaultFigures(
+            RunLayout layout,
+            FaultSpec fault,
+            long fired,
+            int[] leaders,
+            int @Nullable [] leadersAfter,
+            ClientMoves moves) {
         this.layout = layout;
         this.fault = fault;
         this.fired = fired;
@@ -63,6 +76,11 @@ final class FaultFigures implements TrafficListener {
         warmupMicros = Workload.micros(layout.workload().warmup());
         fromMicros = during.fromMicros();
         toMicros = during.toMicros();
+        this.moves = moves;
+        layout.publishers().forEach(each -> publishersThere.set(each.index(), usesListed(each.identity())));
+        layout.subscribers().forEach(each -> subscribersThere.set(each.index(), usesListed(each.identity())));
+        aroundStart = new SlowestByStep(fromMicros);
+        aroundEnd = new SlowestByStep(toMicros);
         double last = layout.workload().seconds();
         var shown =
                 new Interval(Math.max(0, during.from() - MARGIN_SECONDS), Math.min(last, during.to() + MARGIN_SECONDS));
@@ -71,6 +89,10 @@ final class FaultFigures implements TrafficListener {
         othersDuring = seconds((int) Math.max(0, Math.ceil(Math.min(last, during.to()) - during.from()) + 1));
         sinceStart = new Resumption(layout);
         sinceEnd = new Resumption(layout);
+    }
+
+    private boolean usesListed(BenchClients.Identity client) {
+        return moves.usesAnyOf(client, fault.members(), fromMicros);
     }
 
     private static Latencies[] seconds(int count) {
@@ -90,7 +112,7 @@ final class FaultFigures implements TrafficListener {
             if (intendedMicros >= toMicros) {
                 sinceEnd.awaited(partition, subscriber.copy(), intendedMicros);
             }
-            boolean isAffected = isAffected(subscriber, partition, publisher.home());
+            boolean isAffected = isAffected(subscriber, partition, publisher.index());
             if (!isAffected) {
                 others.at((int) (intendedMicros / SECOND)).expect(1);
             } else if (fault.during().contains(intendedMicros)) {
@@ -105,8 +127,12 @@ final class FaultFigures implements TrafficListener {
 
     @Override
     public void delivered(
-            SubscriberPlan subscriber, int partition, int publisherHome, long intendedMicros, long latencyMicros) {
+            SubscriberPlan subscriber, int partition, int publisher, long intendedMicros, long latencyMicros) {
         long arrivalMicros = intendedMicros + latencyMicros;
+        if (subscriber.isLive()) {
+            aroundStart.delivered(intendedMicros, latencyMicros);
+            aroundEnd.delivered(intendedMicros, latencyMicros);
+        }
         if (subscriber.isLive() && arrivalMicros >= toMicros) {
             sinceEnd.awaited(partition, subscriber.copy(), Math.max(toMicros, intendedMicros));
             sinceEnd.delivered(partition, subscriber.copy(), arrivalMicros);
@@ -114,11 +140,11 @@ final class FaultFigures implements TrafficListener {
         if (!isNear(intendedMicros)) {
             return;
         }
-        series(partition).delivered(subscriber, partition, publisherHome, intendedMicros, latencyMicros);
+        series(partition).delivered(subscriber, partition, publisher, intendedMicros, latencyMicros);
         if (!subscriber.isLive()) {
             return;
         }
-        boolean isAffected = isAffected(subscriber, partition, publisherHome);
+        boolean isAffected = isAffected(subscriber, partition, publisher);
         if (!isAffected) {
             others.at((int) (intendedMicros / SECOND)).record(latencyMicros);
         } else if (fault.during().contains(intendedMicros)) {
@@ -138,8 +164,8 @@ final class FaultFigures implements TrafficListener {
         }
     }
 
-    private boolean isAffected(SubscriberPlan subscriber, int partition, int publisherHome) {
-        return isLedByListed(partition) || listed[publisherHome] || listed[subscriber.home()];
+    private boolean isAffected(SubscriberPlan subscriber, int partition, int publisher) {
+        return isLedByListed(partition) || publishersThere.get(publisher) || subscribersThere.get(subscriber.index());
     }
 
     /** Says where a sample belongs, if anywhere. */
@@ -221,8 +247,27 @@ final class FaultFigures implements TrafficListener {
                         .count(),
                 (int) Arrays.stream(leaders).filter(leader -> leader < 0).count(),
                 othersDeposed(),
+                new RunReport.Timeline(
+                        leaving(layout.publishers().stream().map(PublisherPlan::identity)),
+                        leaving(layout.subscribers().stream().map(SubscriberPlan::identity)),
+                        aroundStart.millis(),
+                        aroundEnd.millis()),
                 split(ledByListed),
                 split(ledByOthers));
+    }
+
+    private RunReport.Leaving leaving(Stream<BenchClients.Identity> clients) {
+        List<BenchClients.Identity> there = clients.filter(this::usesListed).toList();
+        double[] millis = there.stream()
+                .flatMapToLong(client -> moves.leftAt(client, fault.members(), fromMicros).stream())
+                .filter(at -> at < toMicros)
+                .mapToDouble(at -> (at - fromMicros) / 1000.0)
+                .sorted()
+                .toArray();
+        return millis.length == 0
+                ? new RunReport.Leaving(there.size(), 0, Double.NaN, Double.NaN, Double.NaN)
+                : new RunReport.Leaving(
+                        there.size(), millis.length, millis[0], millis[millis.length / 2], millis[millis.length - 1]);
     }
 
     private RunReport.Phase phase(CourseFigures course, int from, int to) {

@@ -97,6 +97,7 @@ final class GeneratorFigures {
         return new RunReport.Generator(
                 !reasons.isEmpty(),
                 reasons,
+                lateness.percentileMs(50),
                 lateP99Ms,
                 lateness.percentileMs(100),
                 loads.stream()

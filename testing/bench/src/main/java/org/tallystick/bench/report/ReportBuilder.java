@@ -50,7 +50,11 @@ public final class ReportBuilder {
         streams = layout.streams().stream()
                 .map(stream -> new StreamFigures(layout, stream))
                 .toList();
-        faults = layout.workload().faults().stream().map(this::figuresOf).toList();
+        var moves = new ClientMoves(
+                loads.stream().flatMap(load -> load.memberUses().stream()).toList());
+        faults = layout.workload().faults().stream()
+                .map(fault -> figuresOf(fault, moves))
+                .toList();
         floor = layout.workload().rttMs().isEmpty()
                 ? null
                 : new FloorFigures(
@@ -70,7 +74,7 @@ public final class ReportBuilder {
         return reportBuilder;
     }
 
-    private FaultFigures figuresOf(FaultSpec fault) {
+    private FaultFigures figuresOf(FaultSpec fault, ClientMoves moves) {
         List<HostResult.FaultRecord> records = HostResult.recordsOf(fault, hosts);
         int[] leaders =
                 mostNamed(records.stream().map(HostResult.FaultRecord::leaders).toList());
@@ -79,7 +83,7 @@ public final class ReportBuilder {
                 .map(HostResult.FaultRecord::leadersAfter)
                 .filter(each -> each.length > 0)
                 .toList();
-        return new FaultFigures(layout, fault, fired, leaders, after.isEmpty() ? null : mostNamed(after));
+        return new FaultFigures(layout, fault, fired, leaders, after.isEmpty() ? null : mostNamed(after), moves);
     }
 
     /** Machines may disagree about a leader that is just changing. */
@@ -128,11 +132,11 @@ public final class ReportBuilder {
         List<SubscriberPlan> subscribers = layout.subscribers();
         List<PublisherPlan> publishers = layout.publishers();
         for (int process = 0; process < loads.size(); process++) {
-            RowFile.read(folder.deliveriesFile(process), (index, partition, home, intended, latency) -> {
+            RowFile.read(folder.deliveriesFile(process), (index, partition, publisher, intended, latency) -> {
                 SubscriberPlan subscriber = subscribers.get((int) index);
                 for (TrafficListener trafficListener :
                         listeners.get(subscriber.stream().index())) {
-                    trafficListener.delivered(subscriber, (int) partition, (int) home, intended, latency);
+                    trafficListener.delivered(subscriber, (int) partition, (int) publisher, intended, latency);
                 }
             });
             for (LoadResult.Gap gap : loads.get(process).gaps()) {
@@ -203,6 +207,7 @@ public final class ReportBuilder {
                 plan.scale(),
                 plan.clientScale(),
                 plan.shareVerification(),
+                hosts.stream().anyMatch(HostResult::dataInMemory),
                 workload.seed(),
                 Math.min(workload.seconds(), cutMicros() / 1e6),
                 workload.warmup(),
@@ -255,7 +260,19 @@ public final class ReportBuilder {
                 Math.round(checks),
                 checks / messages,
                 Math.round(signings),
-                signings / messages);
+                signings / messages,
+                1e6 * ofAllLoads(LoadResult.Second::generatorSeconds) / messages,
+                new RunReport.Bytes(
+                        allAfterWarmup(members, HostResult.Second::bytesWritten) / Workload.MEMBERS / messages,
+                        allAfterWarmup(members, HostResult.Second::bytesSent) / Workload.MEMBERS / messages,
+                        allAfterWarmup(members, HostResult.Second::bytesAllocated) / Workload.MEMBERS / messages,
+                        ofAllLoads(LoadResult.Second::bytesAllocated) / messages));
+    }
+
+    private double ofAllLoads(ToDoubleFunction<LoadResult.Second> amount) {
+        return loads.stream()
+                .mapToDouble(load -> afterWarmup(load.seconds(), amount))
+                .sum();
     }
 
     private double allAfterWarmup(List<HostResult.MemberSeries> members, ToDoubleFunction<HostResult.Second> amount) {

@@ -41,6 +41,7 @@ public record RunReport(
             double scale,
             double clientScale,
             boolean shareVerification,
+            boolean dataInMemory,
             long seed,
             double seconds,
             double warmup,
@@ -97,7 +98,12 @@ public record RunReport(
             long signatureChecks,
             double signatureChecksPerMessage,
             long signings,
-            double signingsPerMessage) {}
+            double signingsPerMessage,
+            double generatorCpuMicrosPerMessage,
+            Bytes bytesPerMessage) {}
+
+    /** What one member wrote to its disk, sent and allocated, and what all clients allocated. */
+    public record Bytes(double written, double sent, double allocated, double clientsAllocated) {}
 
     /** The delivery latency that distance alone would give the same traffic. */
     public record Floor(
@@ -228,8 +234,16 @@ public record RunReport(
             int partitionsLed,
             int partitionsWithUnknownLeader,
             @Nullable Integer othersDeposed,
+            Timeline timeline,
             Split ledByListed,
             Split ledByOthers) {}
+
+    /** The lists have the slowest delivery of each 100 ms, from half a second before the fault's start or end until 5 s after. */
+    public record Timeline(
+            Leaving publishers, Leaving subscribers, List<Long> slowestMsAroundStart, List<Long> slowestMsAroundEnd) {}
+
+    /** How many clients used a listed member, and how many of those moved during the fault, how long after its start. */
+    public record Leaving(int clients, int moved, double firstMs, double medianMs, double lastMs) {}
 
     public record Split(Period during, List<Period> seconds) {}
 
@@ -237,6 +251,7 @@ public record RunReport(
     public record Generator(
             boolean bottleneck,
             List<String> reasons,
+            @JsonProperty("late_p50_ms") double lateP50Ms,
             @JsonProperty("late_p99_ms") double lateP99Ms,
             double lateMaxMs,
             double peakRssMb,

@@ -33,7 +33,7 @@ final class Series implements TrafficListener {
 
     @Override
     public void delivered(
-            SubscriberPlan subscriber, int partition, int publisherHome, long intendedMicros, long latencyMicros) {
+            SubscriberPlan subscriber, int partition, int publisher, long intendedMicros, long latencyMicros) {
         update(intendedMicros, messageOutcomes -> messageOutcomes.delivered(subscriber.isLive(), latencyMicros));
     }
 

@@ -56,9 +56,9 @@ final class StreamFigures implements TrafficListener {
 
     @Override
     public void delivered(
-            SubscriberPlan subscriber, int partition, int publisherHome, long intendedMicros, long latencyMicros) {
+            SubscriberPlan subscriber, int partition, int publisher, long intendedMicros, long latencyMicros) {
         int index = partition - stream.firstPartition();
-        series.delivered(subscriber, partition, publisherHome, intendedMicros, latencyMicros);
+        series.delivered(subscriber, partition, publisher, intendedMicros, latencyMicros);
         count(deliveredByClock, intendedMicros + latencyMicros);
         positions[index][subscriber.copy()]++;
         if (!subscriber.isLive()) {

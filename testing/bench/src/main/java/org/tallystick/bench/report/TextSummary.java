@@ -41,9 +41,10 @@ public final class TextSummary {
                         number(summary.brokerPeakRssMb()),
                         number(summary.diskPeakMb()),
                         count(summary.leaderChanges())));
-        lines.add("  clients     %s CPU s; generator late by %s at p99"
+        lines.add("  clients     %s CPU s; generator late by %s at the median, with its 1 ms tick, and %s at p99"
                 .formatted(
                         number(summary.clientCpuSeconds()),
+                        millis(report.generator().lateP50Ms()),
                         millis(report.generator().lateP99Ms())));
         findings(report).forEach((label, text) -> lines.add("  %-11s %s".formatted(label, text)));
         report.faults().forEach(fault -> lines.add(fault(fault)));
@@ -59,9 +60,20 @@ public final class TextSummary {
         RunReport.Costs costs = report.costs();
         findings.put(
                 "cost",
-                "%s messages per broker CPU-second; clients use %s us of CPU per message"
+                "%s messages per broker CPU-second; clients use %s us of CPU per message, of which the generator takes %s"
                         .formatted(
-                                number(costs.messagesPerBrokerCpuSecond()), number(costs.clientCpuMicrosPerMessage())));
+                                number(costs.messagesPerBrokerCpuSecond()),
+                                number(costs.clientCpuMicrosPerMessage()),
+                                number(costs.generatorCpuMicrosPerMessage())));
+        RunReport.Bytes bytes = costs.bytesPerMessage();
+        findings.put(
+                "bytes",
+                "for a message, a member wrote %s to disk, sent %s and allocated %s; clients allocated %s"
+                        .formatted(
+                                number(bytes.written()),
+                                number(bytes.sent()),
+                                number(bytes.allocated()),
+                                number(bytes.clientsAllocated())));
         findings.put(
                 "core waits",
                 "the brokers' threads waited %s s for a core, and the clients' %s s"
@@ -126,14 +138,15 @@ public final class TextSummary {
     }
 
     static String setting(RunReport.Run run) {
-        return "scale %s, client scale %s, %s publishers, %s subscribers, %s partitions, verification %s"
+        return "scale %s, client scale %s, %s publishers, %s subscribers, %s partitions, verification %s, data %s"
                 .formatted(
                         number(run.scale()),
                         number(run.clientScale()),
                         count(run.publishers()),
                         count(run.subscribers()),
                         count(run.partitions()),
-                        run.shareVerification() ? "shared within each process" : "not shared");
+                        run.shareVerification() ? "shared within each process" : "not shared",
+                        run.dataInMemory() ? "in memory" : "on disk");
     }
 
     static List<String> warnings(RunReport report) {
@@ -179,14 +192,30 @@ public final class TextSummary {
 
     private static String fault(RunReport.FaultReport fault) {
         return "  %-11s %s at %s s: fired %s, resumed in %s, longest %s; worst p99 %s, the others' %s"
-                .formatted(
-                        fault.action(),
-                        Formats.members(fault.members()),
-                        number(fault.at()),
-                        count(fault.fired()),
-                        millis(fault.resumeMs()),
-                        millis(fault.during().all().maxMs()),
-                        window(fault.during().all()),
-                        window(fault.during().others()));
+                        .formatted(
+                                fault.action(),
+                                Formats.members(fault.members()),
+                                number(fault.at()),
+                                count(fault.fired()),
+                                millis(fault.resumeMs()),
+                                millis(fault.during().all().maxMs()),
+                                window(fault.during().all()),
+                                window(fault.during().others()))
+                + leaving("publishers", fault.timeline().publishers())
+                + leaving("subscribers", fault.timeline().subscribers());
+    }
+
+    private static String leaving(String who, RunReport.Leaving leaving) {
+        return leaving.moved() == 0
+                ? ""
+                : "%n%14s%d of %d %s there moved: the first after %s, half after %s, the last after %s"
+                        .formatted(
+                                "",
+                                leaving.moved(),
+                                leaving.clients(),
+                                who,
+                                millis(leaving.firstMs()),
+                                millis(leaving.medianMs()),
+                                millis(leaving.lastMs()));
     }
 }

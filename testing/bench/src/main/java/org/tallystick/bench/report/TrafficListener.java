@@ -7,8 +7,7 @@ import org.tallystick.bench.schedule.SubscriberPlan;
 interface TrafficListener {
     void offered(PublisherPlan publisher, int partition, long intendedMicros);
 
-    void delivered(
-            SubscriberPlan subscriber, int partition, int publisherHome, long intendedMicros, long latencyMicros);
+    void delivered(SubscriberPlan subscriber, int partition, int publisher, long intendedMicros, long latencyMicros);
 
     void acknowledged(PublisherPlan publisher, int partition, long offset, long intendedMicros, long latencyMicros);
 }

@@ -35,7 +35,7 @@ final class BacklogCommand implements Callable<Integer> {
         if (out == null || !(gigabytes > 0) || partitions < 1) {
             throw new IllegalArgumentException("Name a folder and a size: tally bench backlog --gb 20 --out DIR");
         }
-        try (var workspace = new RunWorkspace(out, false)) {
+        try (var workspace = new RunWorkspace(out, false, List.of())) {
             if (workspace.folder().root().toFile().getUsableSpace() < (2 * gigabytes + 2) * (1 << 30)) {
                 throw new IOException(
                         "This needs twice the payload free on the disk, and 2 GB more. Use a smaller --gb.");

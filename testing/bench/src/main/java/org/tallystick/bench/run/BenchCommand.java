@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.bench.folder.Plan;
+import org.tallystick.bench.goals.CompareCommand;
 import org.tallystick.bench.goals.TargetsCommand;
+import org.tallystick.bench.machine.CorePinning;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -17,7 +19,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "tally bench",
         sortOptions = false,
-        subcommands = {BacklogCommand.class, TargetsCommand.class},
+        subcommands = {CompareCommand.class, BacklogCommand.class, TargetsCommand.class},
         description = "Starts an exchange, runs a workload, checks the history, reports and cleans up.",
         commandListHeading = "%nThe parts of a run, for several machines (see docs/guides/benchmarks.md):%n",
         footer = "%nExit code: 0 if the promises held, 1 on a violation, 2 if the run could not be completed.")
@@ -37,6 +39,12 @@ public final class BenchCommand extends RunSteps implements Callable<Integer> {
     // measured, and no journal entry covers this switch.
     @Option(names = "--keep", description = "Leaves the nodes' data and the history in DIR/work.")
     private boolean keep;
+
+    // Off by default, because a node then cannot borrow idle cores, so the machine carries less. Turn it on to measure
+    // faults: a frozen node lends its cores to nobody, as on machines of their own. See
+    // journal/comparing-two-commits.md.
+    @Option(names = "--pin", description = "Gives each node cores of its own, and the clients the rest.")
+    private boolean pins;
 
     @Option(
             names = {"-h", "--help"},
@@ -71,7 +79,8 @@ public final class BenchCommand extends RunSteps implements Callable<Integer> {
                     "Name a workload and a folder: tally bench workloads/peak.yaml --out DIR. See --help for more.");
         }
         Plan plan = options.plan(workload, List.of());
-        try (var workspace = new RunWorkspace(out, keep)) {
+        try (CorePinning pinning = pins ? CorePinning.start(plan.nodeCount()) : null;
+                var workspace = new RunWorkspace(out, keep, pinning == null ? List.of() : pinning.commandPrefix())) {
             return new LocalRun(plan, workspace).run(out);
         }
     }

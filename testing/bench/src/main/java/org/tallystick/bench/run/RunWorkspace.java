@@ -50,12 +50,14 @@ final class RunWorkspace implements AutoCloseable {
 
     private final RunFolder folder;
     private final Path logs;
+    private final List<String> commandPrefix;
     private final @Nullable Process sweeper;
     private final List<Child> children = new ArrayList<>();
     private final Thread onSignal = new Thread(this::cleanUp);
     private boolean closed;
 
-    RunWorkspace(Path out, boolean keep) throws IOException {
+    RunWorkspace(Path out, boolean keep, List<String> commandPrefix) throws IOException {
+        this.commandPrefix = commandPrefix;
         folder = new RunFolder(out.resolve("work"));
         if (Files.exists(folder.root())) {
             throw new IOException(
@@ -96,7 +98,7 @@ final class RunWorkspace implements AutoCloseable {
         }
         var classpath = new StringBuilder(System.getProperty("java.class.path"));
         moreJars.forEach(jar -> classpath.append(File.pathSeparator).append(jar));
-        var command = new ArrayList<String>();
+        var command = new ArrayList<>(commandPrefix);
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(JAVA_OPTIONS);
         command.addAll(javaOptions);

@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.Test;
 
 class OwnUsageTest {
@@ -15,7 +17,7 @@ class OwnUsageTest {
         private OutOfFiles() {}
 
         public static void main(String[] args) {
-            var usage = new OwnUsage();
+            var usage = new OwnUsage(List.of(), new LongAdder());
             usage.sample();
             var open = new ArrayList<FileInputStream>();
             try {

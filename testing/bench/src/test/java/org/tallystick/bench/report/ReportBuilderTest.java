@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.bench.Workloads;
+import org.tallystick.bench.broker.MemberUse;
 import org.tallystick.bench.folder.Cohort;
 import org.tallystick.bench.folder.HostResult;
 import org.tallystick.bench.folder.Json;
@@ -55,6 +56,7 @@ class ReportBuilderTest {
     private Predicate<PlannedMessage> accepts = _ -> true;
     private HistoryVerdict verdict = new HistoryVerdict(Map.of(), Map.of(), List.of(), 0, 0, 0, 0, 0, 0, 0, 0);
     private long latenessMicros = 100;
+    private List<MemberUse> memberUses = List.of();
     private double longestWait = 0.1;
     private List<LoadResult.Late> afterTheDeadline = List.of();
     private ToLongFunction<PlannedMessage> ackMicros = _ -> 5000;
@@ -98,7 +100,7 @@ class ReportBuilderTest {
                     long latency = broker.latency(message, publisher, reader);
                     if (latency != NEVER) {
                         deliveries.append(
-                                reader.index(), partition, publisher.home(), message.intendedMicros(), latency);
+                                reader.index(), partition, publisher.index(), message.intendedMicros(), latency);
                     }
                 }
             }
@@ -118,10 +120,11 @@ class ReportBuilderTest {
                         105 * SECOND,
                         new LoadResult.Counts(0, 0, 0, 0, 0, 0, 0),
                         Collections.nCopies(100, late.encodeFinite()),
-                        Collections.nCopies(105, new LoadResult.Second(2, 0.5, 0.5, longestWait, 100)),
+                        Collections.nCopies(105, new LoadResult.Second(2, 0.5, 0.5, longestWait, 100, 4000, 0.5)),
                         ends,
                         List.of(),
                         afterTheDeadline,
+                        memberUses,
                         List.of()));
         int[] leaders = IntStream.range(0, layout.partitionCount())
                 .map(partition -> partition % 7)
@@ -130,13 +133,16 @@ class ReportBuilderTest {
                 folder.hostResultFile(0),
                 new HostResult(
                         8,
+                        true,
                         List.of(),
                         Workload.ALL_MEMBERS.stream()
                                 .map(m -> new HostResult.MemberSeries(
                                         m,
                                         1024.0 * m,
                                         Collections.nCopies(
-                                                105, new HostResult.Second(m, 2 * m, 1, m, 0, m, 10 * m, m))))
+                                                105,
+                                                new HostResult.Second(
+                                                        m, 2 * m, 1, m, 0, m, 10 * m, m, 200_000, 600_000))))
                                 .toList(),
                         List.of(new HostResult.FaultRecord(
                                 0,
@@ -388,6 +394,43 @@ class ReportBuilderTest {
                 .isCloseTo(500, withinPercentage(1));
         assertThat(fault.at("/led_by_others/during/delivery/p50_ms").doubleValue())
                 .isCloseTo(10, withinPercentage(1));
+    }
+
+    @Test
+    void aClientIsAffectedByTheMemberThatItUsesAndTheTimelineShowsWhenItLeft() throws IOException {
+        var layout = new RunLayout(WorkloadParser.parse(Workloads.yaml(LIVE, PAUSE)));
+        PublisherPlan guest = layout.publishers().stream()
+                .filter(each -> each.home() != 3)
+                .findFirst()
+                .orElseThrow();
+        String name = guest.identity().name();
+        memberUses = List.of(new MemberUse(name, 0, 3, 10 * SECOND), new MemberUse(name, 0, 5, 40_250_000));
+
+        RunReport report = run(
+                LIVE,
+                PAUSE,
+                (message, publisher, _) -> publisher.index() == guest.index() && message.intendedMicros() >= 40 * SECOND
+                        ? 400_000
+                        : 10_000);
+
+        RunReport.FaultReport fault = report.faults().getFirst();
+        assertThat(fault.othersP99Ms()).isCloseTo(10, withinPercentage(1));
+        assertThat(fault.timeline().publishers().moved()).isEqualTo(1);
+        assertThat(fault.timeline().publishers().lastMs()).isEqualTo(250);
+        assertThat(fault.timeline().slowestMsAroundStart())
+                .startsWith(10L, 10L, 10L, 10L, 10L)
+                .contains(400L);
+    }
+
+    @Test
+    void theReportSaysWhereTheDataWasAndWhatAMessageCostInBytes() throws IOException {
+        RunReport report = run(LIVE, "", (_, _, _) -> 10_000);
+
+        assertThat(TextSummary.of(report)).contains("data in memory");
+        assertThat(report.costs().bytesPerMessage().written()).isCloseTo(1050, withinPercentage(5));
+        assertThat(report.costs().bytesPerMessage().allocated()).isCloseTo(3150, withinPercentage(5));
+        assertThat(report.costs().generatorCpuMicrosPerMessage())
+                .isCloseTo(report.costs().clientCpuMicrosPerMessage() / 4, withinPercentage(1));
     }
 
     @Test

@@ -31,7 +31,7 @@ final class KafkaBrokerProcess implements MemberProcess.Controls {
 
     BenchNodes.Counters counters() {
         BrokerCounters counters = BrokerCounters.read(countersFile);
-        return new BenchNodes.Counters(counters.bytesSent(), counters.leadershipsGained(), 0, 0);
+        return new BenchNodes.Counters(counters.bytesSent(), counters.leadershipsGained(), 0, 0, 0);
     }
 
     /** The exit status, if it has ever ended without being killed here. */

@@ -46,7 +46,8 @@ final class NodeCounters {
                 bytesSent,
                 status.leaderChanges(),
                 status.counters().getOrDefault("signatures.checked", 0L),
-                status.counters().getOrDefault("signatures.made", 0L));
+                status.counters().getOrDefault("signatures.made", 0L),
+                status.counters().getOrDefault("jvm.allocated.bytes", 0L));
         // Answers that waited for a frozen node may arrive in any order.
         total = earlierProcesses.combine(ofThisProcess, Long::sum).combine(total, Math::max);
     }

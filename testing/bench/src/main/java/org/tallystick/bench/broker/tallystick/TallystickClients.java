@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.tallystick.bench.broker.BenchClients;
 import org.tallystick.bench.broker.BenchPublisher;
 import org.tallystick.bench.broker.BenchSubscriber;
+import org.tallystick.bench.broker.MemberUse;
 import org.tallystick.bench.broker.TopicSpec;
 import org.tallystick.client.ClientRuntime;
 import org.tallystick.client.Governance;
@@ -43,20 +44,26 @@ final class TallystickClients implements BenchClients {
     private final Options options;
     private final ClientOptions clientOptions;
     private final ClientRuntime runtime;
+    private final MoveLog moves = new MoveLog();
     private final PartitionNumbers partitionNumbers;
 
     TallystickClients(ExchangeFolder exchange, Options options) {
         this.exchange = exchange;
         this.options = options;
-        ClientOptions separate =
-                ClientOptions.DEFAULT.withRequestTimeout(REQUEST_TIMEOUT).withListener(new MoveLog());
+        ClientOptions separate = ClientOptions.DEFAULT.withRequestTimeout(REQUEST_TIMEOUT);
         clientOptions = options.shareVerification() ? separate.withProofs(new ProofCache(SHARED_SIGNATURES)) : separate;
         runtime = new ClientRuntime(options.threads());
         partitionNumbers = new PartitionNumbers(options.topics());
     }
 
     private TallyClient connect(Identity identity, ClientOptions chosen) {
-        return runtime.connect(exchange.issue(identity.home(), identity.name()), chosen);
+        return runtime.connect(
+                exchange.issue(identity.home(), identity.name()), chosen.withListener(moves.of(identity.name())));
+    }
+
+    @Override
+    public List<MemberUse> memberUses() {
+        return moves.uses();
     }
 
     @Override
