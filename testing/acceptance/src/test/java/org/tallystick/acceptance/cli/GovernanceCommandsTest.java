@@ -131,7 +131,9 @@ class GovernanceCommandsTest {
         tally("propose limit topics 1 --authority exchange/client.profile").failedSaying("client.profile");
         tally("proposal submit exchange/roster.json").failedSaying("holds no signed proposal or vote");
 
-        assertThat(tally("proposal verify").succeeded().out()).isEqualTo(before);
+        // The count of records must stay. The height need not, as a checkpoint comes a minute after any record.
+        assertThat(tally("proposal verify").succeeded().out())
+                .startsWith(before.substring(0, before.indexOf("The history ends")));
     }
 
     @Test
