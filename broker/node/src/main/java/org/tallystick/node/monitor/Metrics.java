@@ -59,7 +59,12 @@ public final class Metrics {
 
     /** The registry for all the meters of one node. */
     public static PrometheusMeterRegistry newRegistry(Seat seat) {
-        return configure(new PrometheusMeterRegistry(PrometheusConfig.DEFAULT), seat);
+        PrometheusMeterRegistry meters = configure(new PrometheusMeterRegistry(PrometheusConfig.DEFAULT), seat);
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        FunctionCounter.builder("jvm.allocated.bytes", threads, ThreadMXBean::getTotalThreadAllocatedBytes)
+                .description("Bytes allocated on the heap.")
+                .register(meters);
+        return meters;
     }
 
     private static PrometheusMeterRegistry configure(PrometheusMeterRegistry registry, Seat seat) {
@@ -202,12 +207,6 @@ public final class Metrics {
                                 .orElse(Duration.ZERO)
                                 .toMillis()
                         / 1e3);
-        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-        total(
-                "jvm.allocated.bytes",
-                "Bytes allocated on the heap.",
-                Tags.empty(),
-                threads::getTotalThreadAllocatedBytes);
         // Read when scraped. The library's own meter would run code after every collection.
         for (GarbageCollectorMXBean collector : ManagementFactory.getGarbageCollectorMXBeans()) {
             Tags tags = Tags.of("gc", collector.getName());
