@@ -125,11 +125,22 @@ export function isSignedByItsApp(slice: SignedSlice, exchange: Bytes): boolean {
   return verifyEd25519(slice.signingKey, request, signature);
 }
 
+const LATEST_LEVEL = 2;
+
+/** Gives the epoch. Files are verified by the same rules at both levels. */
+function readLevelAndEpoch(reader: Reader): number {
+  const both = reader.u32();
+  const level = both >>> 24;
+  must(level !== 1, "level 1 must be written as 0");
+  must(level <= LATEST_LEVEL, `a batch is of format level ${level}, and this release reads levels up to ${LATEST_LEVEL}`);
+  return both & 0xffffff;
+}
+
 export function readHeader(reader: Reader): Header {
   const start = reader.position;
   return {
     group: reader.u16(),
-    epoch: reader.u32(),
+    epoch: readLevelAndEpoch(reader),
     partition: reader.u32(),
     height: reader.u64(),
     firstOffset: reader.u64(),

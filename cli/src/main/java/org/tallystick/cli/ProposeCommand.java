@@ -17,6 +17,7 @@ import org.tallystick.ledger.governance.Right;
 import org.tallystick.ledger.governance.SetAccess;
 import org.tallystick.ledger.governance.SetAppRate;
 import org.tallystick.ledger.governance.SetCreators;
+import org.tallystick.ledger.governance.SetLevel;
 import org.tallystick.ledger.governance.SetLimit;
 import org.tallystick.ledger.governance.SetPublisherBudget;
 import org.tallystick.ledger.governance.SetRetention;
@@ -163,6 +164,19 @@ final class ProposeCommand {
             @Mixin ProposalOptions proposal) {
         Limit limit = LimitCommand.named(name);
         proposal.propose(new SetLimit(limit, member, LimitCommand.parse(limit, value)));
+    }
+
+    @Command(description = "Raise the exchange's format level by one, for good. It takes every member's approval.")
+    void level(
+            @Parameters(paramLabel = "LEVEL", description = "Upgrade your nodes to a release that knows it first.")
+                    int level,
+            // Off by default, because a quorum may include two liars, and the nodes of members who have not upgraded
+            // stop. It gains an upgrade that one member cannot veto. Turn it on when a member refuses or is gone for
+            // good. See journal/format-levels.md.
+            @Option(names = "--by-quorum", description = "Let a quorum decide. Nodes that lack the level then stop.")
+                    boolean isByQuorum,
+            @Mixin ProposalOptions proposal) {
+        proposal.propose(new SetLevel(level, isByQuorum));
     }
 
     @Command(name = "app-rate", description = "Hold one of your own apps to a rate. It takes effect at once.")

@@ -22,6 +22,8 @@ import org.tallystick.ledger.governance.Motion;
 import org.tallystick.ledger.governance.MotionEffect;
 import org.tallystick.ledger.governance.MotionVote;
 import org.tallystick.ledger.governance.OpenMotion;
+import org.tallystick.ledger.governance.SetLevel;
+import org.tallystick.ledger.log.FormatLevel;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -106,6 +108,13 @@ final class SigningOptions {
 
     /** Anybody can enact what a quorum has approved, so this is the last point at which an honest member can wait. */
     private void checkBeforeApproving(Motion motion, GovernanceSource source) {
+        for (Change change : motion.changes()) {
+            if (change instanceof SetLevel raise && raise.target() > FormatLevel.LATEST) {
+                throw new CommandException("Nothing was signed, because this release knows format levels up to "
+                        + FormatLevel.LATEST + ", and its nodes would stop at level " + raise.target()
+                        + ". Upgrade your nodes first, and then use the new release's `tally`.");
+            }
+        }
         if (!SeatChangeBuilder.isAskedBy(motion) || overlaps) {
             return;
         }

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tallystick.config.ConfigException;
+import org.tallystick.ledger.governance.UnknownLevelException;
 import org.tallystick.node.logs.LogLines;
 import org.tallystick.storage.device.StorageException;
 import org.tallystick.transport.Transport;
@@ -16,7 +17,7 @@ public final class NodeMain {
     /** The node had to stop: its disk failed or is full, or it has a bug. */
     public static final int EXIT_FAILED = 1;
 
-    /** The node did not start, because of its configuration, its ports, or too little heap or too few files. */
+    /** The node did not start, because of its configuration, its release, its ports, or too little heap or too few files. */
     public static final int EXIT_MISCONFIGURED = 2;
 
     private static final Logger LOG = LoggerFactory.getLogger(NodeMain.class);
@@ -83,6 +84,9 @@ public final class NodeMain {
     private static void onFailure(Thread thread, Throwable failure) {
         if (failure instanceof StorageException) {
             halt(EXIT_FAILED, failure.getMessage(), null);
+        }
+        if (failure instanceof UnknownLevelException) {
+            halt(EXIT_MISCONFIGURED, failure.getMessage(), null);
         }
         halt(
                 EXIT_FAILED,

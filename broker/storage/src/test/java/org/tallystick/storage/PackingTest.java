@@ -13,6 +13,7 @@ import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Signature;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
+import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.storage.journal.AppNumbers;
@@ -68,7 +69,8 @@ class PackingTest {
         var batch = new Batch(
                 new BatchHeader(
                         0xffff,
-                        Integer.MAX_VALUE,
+                        FormatLevel.LATEST,
+                        0xffffff,
                         1,
                         most,
                         most,

@@ -39,6 +39,7 @@ final class BatchRules {
         BatchHeader header = batch.header();
         long clock = slot.round.arrivedAtWallMillis;
         if (header.governanceHeight() < Math.max(partition.createdAt, partitions.minGovernanceHeight())
+                || header.level() != partitions.catalog().levelFor(partition.id, header.governanceHeight())
                 // Readers name a publisher's member by the batch's epoch (P10).
                 || header.epoch() != epochs.at(header.governanceHeight())
                 || (partition.id == Catalog.GOVERNANCE_PARTITION

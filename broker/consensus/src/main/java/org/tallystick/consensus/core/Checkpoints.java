@@ -8,6 +8,7 @@ import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Placements;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Checkpoint;
+import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.Retention;
 
 /**
@@ -56,12 +57,19 @@ public final class Checkpoints {
                 || partition.chain.sequences().hasEndedRows(governanceHeight);
     }
 
-    /** True if one is due at once: after new keys, a recovery or a date far ahead, or because no receipt can name a new topic yet. */
+    /** True if one is due at once: after new keys, a recovery, an upgrade or a date far ahead, or because no receipt can name a new topic yet. */
     public boolean isCalledFor(Partition partition, long clockMillis, long governanceHeight) {
         return (!hasRekeyCheckpoint(partition) && epochs.rekeyHeight() <= governanceHeight)
                 || placementsOf(partition).lastGrowthUpTo(governanceHeight) > partition.chain.checkpointedUnder()
                 || isResuming(partition)
+                || hasUnstatedLevel(partition)
                 || hasUnstatedTime(partition, clockMillis);
+    }
+
+    /** True for a governance log that an earlier release has left. Its next batch is the record of the upgrade. */
+    private boolean hasUnstatedLevel(Partition partition) {
+        return partition.id == Catalog.GOVERNANCE_PARTITION
+                && partitions.catalog().level() < FormatLevel.SECOND;
     }
 
     /**
@@ -93,7 +101,10 @@ public final class Checkpoints {
             Partition partition, LogSummary atTip, long timeMillis, long clockMillis, long governanceHeight) {
         Placements placements = placementsOf(partition);
         boolean isFirstOfEpoch = atTip.checkpointedIn() < epochs.at(governanceHeight);
-        long dueSince = isFirstOfEpoch || isResuming(partition) || hasUnstatedTime(partition, clockMillis)
+        long dueSince = isFirstOfEpoch
+                        || isResuming(partition)
+                        || hasUnstatedLevel(partition)
+                        || hasUnstatedTime(partition, clockMillis)
                 ? Long.MAX_VALUE
                 : placements.lastGrowthUpTo(governanceHeight);
         Retention retention = partition.retentionAt(governanceHeight);

@@ -142,6 +142,7 @@ public final class Partitions {
         var created = new ArrayList<Partition>();
         int groupsBefore = catalog.roster().groups().size();
         List<Topic> topics = catalog.apply(batch);
+        catalog.requireKnownLevel();
         for (Topic changed : catalog.changedAtHead()) {
             changed.partitionsIn(seat.groupId())
                     .mapToObj(byId::get)

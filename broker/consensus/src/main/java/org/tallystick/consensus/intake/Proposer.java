@@ -183,6 +183,7 @@ public final class Proposer {
         Seat seat = env.seat();
         long governanceHeight = governanceHeightFor(partition);
         int epoch = core.epochs().at(governanceHeight);
+        int level = partitions.catalog().levelFor(partition.id, governanceHeight);
         long checkpointMillis = core.checkpoints().timeFor(partition, env.wallMillis());
         Checkpoint checkpoint = checkpointSchedule.mayPropose(partition, governanceHeight)
                 ? core.checkpoints()
@@ -197,12 +198,13 @@ public final class Proposer {
             return new Proposal.Entry(
                     partition.view(),
                     Batch.checkpointAfter(
-                            partition.chain.tip(),
-                            seat.groupId(),
-                            epoch,
-                            checkpointMillis,
-                            governanceHeight,
-                            checkpoint),
+                                    partition.chain.tip(),
+                                    seat.groupId(),
+                                    epoch,
+                                    checkpointMillis,
+                                    governanceHeight,
+                                    checkpoint)
+                            .atLevel(level),
                     List.of());
         }
         List<Submission> chosen = hasRecordsToPropose(partition) ? choose(partition) : List.of();
@@ -216,7 +218,13 @@ public final class Proposer {
             authenticators[i] = chosen.get(i).authenticator();
         }
         Batch batch = Batch.after(
-                partition.chain.tip(), seat.groupId(), epoch, env.wallMillis(), governanceHeight, List.of(slices));
+                        partition.chain.tip(),
+                        seat.groupId(),
+                        epoch,
+                        env.wallMillis(),
+                        governanceHeight,
+                        List.of(slices))
+                .atLevel(level);
         return new Proposal.Entry(partition.view(), batch, List.of(authenticators));
     }
 

@@ -20,7 +20,11 @@ import org.tallystick.storage.device.StorageException;
  */
 public record FolderStamp(Digest exchange, int group, int member, long salt) {
     public static final String FILE = "stamp";
-    private static final int VERSION = 11;
+    private static final int VERSION = 12;
+
+    /** That of level 1. Its files are read as they are, and the new stamp keeps the release that wrote them from misreading later ones. */
+    private static final int OLDEST_VERSION = 11;
+
     private static final long MAGIC = 0x54414c4c5953544bL; // "TALLYSTK"
     private static final int COPY_BYTES = 4096;
     private static final int USED_BYTES = 128;
@@ -52,11 +56,11 @@ public record FolderStamp(Digest exchange, int group, int member, long salt) {
             throw unknownOwner(disk, "is damaged");
         }
         int version = in.u16();
-        if (version != VERSION) {
+        if (version < OLDEST_VERSION || version > VERSION) {
             throw new StorageException("""
-                    %s says that the data is in format %d, and this release reads format %d.
+                    %s says that the data is in format %d, and this release reads formats %d to %d.
                     Nothing was changed. Start the release that wrote it. Do not delete the folder: it holds this node's votes.\
-                    """.formatted(disk.describe(FILE), version, VERSION));
+                    """.formatted(disk.describe(FILE), version, OLDEST_VERSION, VERSION));
         }
         return new FolderStamp(Digest.read(in), in.u16(), in.u8(), in.i64());
     }

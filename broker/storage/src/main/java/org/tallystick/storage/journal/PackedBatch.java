@@ -68,7 +68,7 @@ public final class PackedBatch {
         VarLongs.write(out, header.partition());
         VarLongs.write(out, header.sliceCount());
         VarLongs.write(out, header.group());
-        VarLongs.write(out, header.epoch());
+        VarLongs.write(out, header.levelAndEpoch());
         VarLongs.write(out, header.height());
         VarLongs.write(out, header.firstOffset());
         VarLongs.write(out, header.recordCount());
@@ -135,9 +135,12 @@ public final class PackedBatch {
     private static BatchHeader readHeader(ByteReader in) {
         int partition = VarLongs.readUpTo(in, Integer.MAX_VALUE);
         int sliceCount = VarLongs.readUpTo(in, Limits.MAX_BATCH_SLICES);
+        int group = VarLongs.readUpTo(in, 0xffff);
+        int levelAndEpoch = VarLongs.readUpTo(in, Integer.MAX_VALUE);
         return new BatchHeader(
-                VarLongs.readUpTo(in, 0xffff),
-                VarLongs.readUpTo(in, Integer.MAX_VALUE),
+                group,
+                BatchHeader.levelIn(levelAndEpoch),
+                BatchHeader.epochIn(levelAndEpoch),
                 partition,
                 VarLongs.read(in),
                 VarLongs.read(in),

@@ -3,7 +3,7 @@ package org.tallystick.ledger.codec;
 import java.util.List;
 
 /** Bytes from a peer, client or disk that do not follow the format. Reject them; never stop the node for them. */
-public final class MalformedException extends RuntimeException {
+public sealed class MalformedException extends RuntimeException permits UnknownVersionException {
     private static final long serialVersionUID = 1;
 
     public MalformedException(String problem) {

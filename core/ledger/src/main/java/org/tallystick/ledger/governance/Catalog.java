@@ -21,6 +21,7 @@ import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Checkpoint;
 import org.tallystick.ledger.log.EndedRows;
+import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.roster.AppId;
@@ -46,6 +47,7 @@ public final class Catalog implements EndedRows.Decisions {
     /** On average, within one slice. */
     public static final int MAX_COMMAND_BYTES = 512;
 
+    private final Levels levels = new Levels();
     private final TopicTable topicTable = new TopicTable();
     private final AgreedLimits agreedLimits;
     private final GovernanceShares shares = new GovernanceShares(this);
@@ -90,6 +92,7 @@ public final class Catalog implements EndedRows.Decisions {
             throw new IllegalArgumentException("Governance batch " + batch.height() + " does not follow " + head);
         }
         head = batch.head();
+        levels.begin(batch.header());
         changedAtHead.clear();
         shares.charge(batch.slices());
         Checkpoint checkpoint = batch.checkpoint();
@@ -106,6 +109,7 @@ public final class Catalog implements EndedRows.Decisions {
                 }
             }
         }
+        levels.end(batch.header());
         if (revisedAtHeight == head.height()) {
             revisions.put(revisedAtHeight, head.hash());
         }
@@ -210,6 +214,31 @@ public final class Catalog implements EndedRows.Decisions {
 
     public ChainHead head() {
         return head;
+    }
+
+    /** The {@link FormatLevel} at the head. While a batch is being applied, it is that batch's. It may be one that this release lacks. */
+    public int level() {
+        return levels.present();
+    }
+
+    /** The level once the log had that height. A batch that is locked or certified goes by its own header instead. */
+    public int levelAt(long governanceHeight) {
+        return levels.at(governanceHeight);
+    }
+
+    /**
+     * The level of a partition's new batch that names this height. The governance log goes by its own head, so its level never falls. No
+     * batch is begun at level 1, so a recovery that loses the upgrade's record brings it back with its own checkpoint.
+     */
+    public int levelFor(int partition, long governanceHeight) {
+        return Math.max(partition == GOVERNANCE_PARTITION ? level() : levelAt(governanceHeight), FormatLevel.SECOND);
+    }
+
+    /** @throws UnknownLevelException if the members have voted in a level that this release lacks */
+    public void requireKnownLevel() {
+        if (level() > FormatLevel.LATEST) {
+            throw new UnknownLevelException(level(), head.height());
+        }
     }
 
     public AgreedLimits rules() {
@@ -346,6 +375,10 @@ public final class Catalog implements EndedRows.Decisions {
 
     private int seatOf(String member) {
         return roster.memberNames().indexOf(member);
+    }
+
+    void voteIn(int level) {
+        levels.voteIn(level);
     }
 
     void revise() {

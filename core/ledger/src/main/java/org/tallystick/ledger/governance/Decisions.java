@@ -49,6 +49,9 @@ public final class Decisions {
     /** Returns why the record has no effect, or null if it has one. */
     @Nullable
     String open(OpenMotion record) {
+        if (record.motion().changes().stream().anyMatch(change -> change.level() > catalog.level())) {
+            return "it asks for a kind of change that level " + catalog.level() + " does not have";
+        }
         MotionVote approval = record.approval();
         if (numbers.containsKey(approval.motion())) {
             return "the proposal is in the log already";

@@ -11,7 +11,9 @@ public record MotionEffect(List<ChangeEffect> effects, int quorum, int members) 
     public static MotionEffect of(List<Change> changes, Catalog catalog) {
         Group group = catalog.roster().group(GroupTree.ROOT);
         return new MotionEffect(
-                changes.stream().map(change -> change.effectOn(catalog)).toList(), group.quorum(), group.size());
+                changes.stream().map(change -> change.effectOn(catalog)).toList(),
+                changes.stream().anyMatch(Change::needsAllMembers) ? group.size() : group.quorum(),
+                group.size());
     }
 
     /** Why no number of votes can bring it about, or null. */

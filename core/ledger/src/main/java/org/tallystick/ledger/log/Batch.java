@@ -63,7 +63,7 @@ public final class Batch implements Encodable {
         this.checkpoint = checkpoint;
     }
 
-    /** Makes the batch that follows {@code parent}. Time and governance height are raised to the parent's if lower. */
+    /** Makes the batch that follows {@code parent}, at level 2. Time and governance height are raised to the parent's if lower. */
     public static Batch after(
             ChainHead parent, int group, int epoch, long timeMillis, long governanceHeight, List<Slice> slices) {
         var contents = Contents.of(slices);
@@ -87,6 +87,16 @@ public final class Batch implements Encodable {
                 headerAfter(parent, group, epoch, timeMillis, governanceHeight, 0, 0, checkpoint.hash()), checkpoint);
     }
 
+    /** The same contents under a header that states that level. */
+    public Batch atLevel(int level) {
+        if (level == header.level()) {
+            return this;
+        }
+        return checkpoint == null
+                ? new Batch(header.atLevel(level), slices)
+                : new Batch(header.atLevel(level), checkpoint);
+    }
+
     private static BatchHeader headerAfter(
             ChainHead parent,
             int group,
@@ -98,6 +108,7 @@ public final class Batch implements Encodable {
             Digest root) {
         return new BatchHeader(
                 group,
+                FormatLevel.SECOND,
                 epoch,
                 parent.partition(),
                 parent.height() + 1,

@@ -1,11 +1,13 @@
 package org.tallystick.ledger.log;
 
+import static org.tallystick.ledger.codec.MalformedException.require;
 import static org.tallystick.ledger.codec.MalformedException.requireU32;
 import static org.tallystick.ledger.codec.MalformedException.requireU64;
 
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.codec.UnknownVersionException;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.Sha256;
 
@@ -13,11 +15,13 @@ import org.tallystick.ledger.crypto.Sha256;
  * One link of a partition's hash chain. It names no view, so a batch keeps its hash when a new leader proposes it again.
  * It names no exchange either: the chain starts from {@link ChainHead#genesis}, which does.
  *
+ * @param level the {@link FormatLevel} whose rules the batch was judged under
  * @param height counts from 1
  * @param governanceHeight the state of the governance log that the batch was judged under
  */
 public record BatchHeader(
         int group,
+        int level,
         int epoch,
         int partition,
         long height,
@@ -34,9 +38,47 @@ public record BatchHeader(
 
     public static final int BYTES = 112;
 
+    private static final int EPOCH_BITS = 24;
+
     public BatchHeader {
+        if (level > FormatLevel.LATEST) {
+            throw new UnknownVersionException("a batch is of format level " + level
+                    + ", and this release reads levels up to " + FormatLevel.LATEST);
+        }
+        require(level >= FormatLevel.FIRST && epoch >>> EPOCH_BITS == 0, "a batch's level or epoch is out of range");
         requireU32(epoch | partition | recordCount);
         requireU64(height | firstOffset | timeMillis | governanceHeight);
+    }
+
+    /** The two share four bytes. Level 1 had no such field, so it is written as 0. */
+    public int levelAndEpoch() {
+        return level == FormatLevel.FIRST ? epoch : level << EPOCH_BITS | epoch;
+    }
+
+    public static int levelIn(int levelAndEpoch) {
+        int written = levelAndEpoch >>> EPOCH_BITS;
+        require(written != FormatLevel.FIRST, "level 1 must be written as 0");
+        return Math.max(written, FormatLevel.FIRST);
+    }
+
+    public static int epochIn(int levelAndEpoch) {
+        return levelAndEpoch & ((1 << EPOCH_BITS) - 1);
+    }
+
+    BatchHeader atLevel(int other) {
+        return new BatchHeader(
+                group,
+                other,
+                epoch,
+                partition,
+                height,
+                firstOffset,
+                recordCount,
+                sliceCount,
+                timeMillis,
+                governanceHeight,
+                slicesRoot,
+                parent);
     }
 
     /** The chain hash at this batch. */
@@ -49,9 +91,12 @@ public record BatchHeader(
     }
 
     public static BatchHeader read(ByteReader in) {
+        int group = in.u16();
+        int levelAndEpoch = in.u32();
         return new BatchHeader(
-                in.u16(),
-                in.u32(),
+                group,
+                levelIn(levelAndEpoch),
+                epochIn(levelAndEpoch),
                 in.u32(),
                 in.u64(),
                 in.u64(),
@@ -66,7 +111,7 @@ public record BatchHeader(
     @Override
     public void write(ByteWriter out) {
         out.u16(group)
-                .u32(epoch)
+                .u32(levelAndEpoch())
                 .u32(partition)
                 .i64(height)
                 .i64(firstOffset)

@@ -20,6 +20,7 @@ import org.tallystick.ledger.crypto.VerifyingKey;
 import org.tallystick.ledger.governance.Decision.State;
 import org.tallystick.ledger.log.Authorship;
 import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Records;
@@ -57,8 +58,9 @@ class DecisionsTest {
                     .map(name -> new NodeEntry(
                             PrivateKeys.generate(random).publicKeys(), new Address(name, 1), new Address(name, 2)))
                     .toList())));
-    private final Catalog catalog = new Catalog(roster);
+    private Catalog catalog = new Catalog(roster);
     private long timeMillis;
+    private int level = FormatLevel.SECOND;
 
     DecisionsTest() {
         var access = new Access(AppSet.of("customs", "port/cranes"), AppSet.of("customs", "bank"));
@@ -385,6 +387,57 @@ class DecisionsTest {
         assertThat(stateOf(rival)).isEqualTo(State.FAILED);
     }
 
+    @Test
+    void aNewLevelTakesEveryMemberAndHoldsFromTheEndOfThatBatch() {
+        Motion motion = propose(CUSTOMS, new SetLevel(3, false));
+        approve(motion, 1, 2, 3, 4, 5);
+        assertThat(catalog.level()).isEqualTo(2);
+
+        approve(motion, 6);
+
+        long height = catalog.head().height();
+        assertThat(catalog.levelFor(1, height - 1)).isEqualTo(2);
+        assertThat(catalog.levelFor(1, height)).isEqualTo(3);
+        assertThat(catalog.levelFor(Catalog.GOVERNANCE_PARTITION, height - 1)).isEqualTo(3);
+    }
+
+    @Test
+    void oneMemberCanRejectANewLevelUnlessAQuorumOverridesIt() {
+        Motion ofAll = propose(CUSTOMS, new SetLevel(3, false));
+        reject(ofAll, BANK);
+        assertThat(stateOf(ofAll)).isEqualTo(State.REJECTED);
+
+        Motion overriding = propose(CUSTOMS, new SetLevel(3, true));
+        reject(overriding, BANK);
+        approve(overriding, 1, 2, 4);
+        assertThat(catalog.level()).isEqualTo(2);
+        approve(overriding, 5);
+        assertThat(catalog.level()).isEqualTo(3);
+    }
+
+    @Test
+    void aLevelNeverFallsAndIsNeverSkipped() {
+        for (int target : List.of(1, 2, 4)) {
+            assertThat(stateOf(propose(CUSTOMS, new SetLevel(target, true)))).isEqualTo(State.FAILED);
+        }
+    }
+
+    @Test
+    void aChangeThatWasLoggedBeforeItsLevelHasNoEffectAndTakesNoNumber() {
+        catalog = new Catalog(roster);
+        level = FormatLevel.FIRST;
+        Motion early = motionOf(CUSTOMS, new SetLevel(2, true));
+
+        assertThat(log(CUSTOMS, OpenMotion.sign(roster.exchange(), authorities.get(CUSTOMS), early)))
+                .hasSize(1);
+        Motion next = propose(CUSTOMS, new SetAppRate("customs", "desk", Limits.MIB));
+        level = FormatLevel.SECOND;
+        approve(early, 1, 2, 3, 4, 5, 6);
+
+        assertThat(catalog.decisions().all()).extracting(Decision::motion).containsExactly(next);
+        assertThat(List.of(catalog.levelAt(2), catalog.levelAt(3))).containsExactly(1, 2);
+    }
+
     private Change newAuthorityForTheBank() {
         var holder = new Member("bank", SigningKey.generate(random).verifyingKey());
         return new ChangeSeat(new SeatChange(1, BANK, holder, true, List.of()));
@@ -443,7 +496,7 @@ class DecisionsTest {
                 records);
         var objections = new ArrayList<String>();
         catalog.apply(
-                Batch.after(catalog.head(), 0, 0, timeMillis, 0, List.of(slice)),
+                Batch.after(catalog.head(), 0, 0, timeMillis, 0, List.of(slice)).atLevel(level),
                 (app, objection) -> objections.add(objection));
         return objections;
     }

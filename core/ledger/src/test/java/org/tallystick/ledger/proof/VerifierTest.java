@@ -27,6 +27,7 @@ import org.tallystick.ledger.log.Authorship;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.Slice;
@@ -63,7 +64,7 @@ class VerifierTest {
 
     @Test
     void noGroupButTheFirstCanCertifyTheGovernanceLog() {
-        var usurped = new BatchHeader(1, 0, 0, 1, 0, 1, 1, 1000, 0, first.hash(), first.hash());
+        var usurped = new BatchHeader(1, FormatLevel.LATEST, 0, 0, 1, 0, 1, 1, 1000, 0, first.hash(), first.hash());
         var proof = new QuorumProof(
                 Phase.ATTEST, new Leaf(0, 0, 1, usurped.hash()), certificate.path(), certificate.votes());
         assertRejected(() -> verifier.verify(new CertifiedHeader(List.of(usurped), proof)), "only group 0");

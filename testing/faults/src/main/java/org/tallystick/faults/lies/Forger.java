@@ -273,6 +273,7 @@ final class Forger {
         BatchHeader real = truth.header();
         var moved = new BatchHeader(
                 real.group(),
+                real.level(),
                 real.epoch(),
                 real.partition(),
                 real.height(),

@@ -20,7 +20,7 @@ record ReceiptHeader(
         int start = in.position();
         return new ReceiptHeader(
                 in.u16(),
-                in.u32(),
+                readEpoch(in),
                 in.u32(),
                 in.u64(),
                 in.u64(),
@@ -31,6 +31,15 @@ record ReceiptHeader(
                 in.hash(),
                 in.hash(),
                 WireOutput.hash(2, in.since(start)));
+    }
+
+    /** Its top byte is the format level, where level 1 is written as 0. */
+    private static int readEpoch(WireInput in) throws InvalidReceiptException {
+        int level = in.u8();
+        if (level != 0 && level != 2) {
+            throw new InvalidReceiptException("a batch is of a format level that the checker cannot read");
+        }
+        return in.u8() << 16 | in.u16();
     }
 
     boolean follows(ReceiptHeader previous) {

@@ -1,0 +1,154 @@
+package org.tallystick.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.Proposal;
+import org.tallystick.consensus.message.RecoveryBases;
+import org.tallystick.consensus.message.Statement;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.governance.SetLevel;
+import org.tallystick.ledger.governance.UnknownLevelException;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.Checkpoint;
+import org.tallystick.ledger.log.FormatLevel;
+import org.tallystick.ledger.log.Submission;
+import org.tallystick.ledger.proof.Bundle;
+import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.LeafSet;
+import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.proof.QuorumProof;
+import org.tallystick.ledger.proof.SignedVote;
+
+/** Group 0 starts from disks that hold batches of level 1, and later meets a level that it does not know. */
+class UpgradeFromLevelOneTest {
+    private static final long SECOND = 1_000_000;
+    private static final int MEMBERS = MemoryExchange.MEMBERS;
+    private static final int GOVERNANCE = Catalog.GOVERNANCE_PARTITION;
+
+    private final MemoryExchange exchange = new MemoryExchange(1);
+    private final Batch old = first(GOVERNANCE, 0, slice(GOVERNANCE)).atLevel(FormatLevel.FIRST);
+
+    @Test
+    void aNewExchangeLogsNothingUnaskedAndIsAtLevelTwoFromItsFirstRecord() {
+        exchange.runFor(30 * SECOND);
+        assertThat(log(GOVERNANCE)).isEmpty();
+
+        exchange.govern(new CreateTopic("topic", 1));
+
+        assertThat(levels(GOVERNANCE)).containsExactly(2, 2);
+    }
+
+    @Test
+    void anOldExchangeLogsItsUpgradeOnceAndUnasked() {
+        restartAll(new JournalRecord.Held(old), new JournalRecord.Adopted(proof(Phase.ATTEST)));
+
+        assertThat(levels(GOVERNANCE)).containsExactly(1, 2);
+    }
+
+    @Test
+    void aLockOfLevelOneIsFinishedWithTheSameBytes() {
+        restartAll(
+                new JournalRecord.Held(old),
+                new JournalRecord.Prepared(Leaf.of(0, old)),
+                new JournalRecord.Adopted(proof(Phase.PREPARE)));
+        exchange.govern(new CreateTopic("topic", 1));
+
+        assertThat(log(GOVERNANCE).getFirst().encode()).isEqualTo(old.encode());
+        assertThat(levels(GOVERNANCE)).startsWith(1, 2).containsOnlyOnce(1);
+    }
+
+    @Test
+    void aRecoveryThatKeepsOnlyLevelOneUpgradesWithItsFirstBatch() {
+        var bases = new RecoveryBases(1, List.of(new RecoveryBases.Base(GOVERNANCE, 0, 1, old.hash())));
+
+        restartAll(
+                new JournalRecord.Held(old),
+                new JournalRecord.Adopted(proof(Phase.ATTEST)),
+                new JournalRecord.RecoveryStatus(1, counter(), bases));
+
+        assertThat(levels(GOVERNANCE)).containsExactly(1, 2);
+        assertThat(log(GOVERNANCE).getLast().checkpoint())
+                .extracting(Checkpoint::recovery)
+                .isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aLeaderCannotChooseTheOldRules(int level) {
+        exchange.govern(new CreateTopic("topic", 1));
+        Submission slice = slice(1);
+
+        exchange.node(0, 1)
+                .broadcast(new Proposal(List.of(
+                        new Proposal.Entry(0, first(1, 2, slice).atLevel(level), List.of(slice.authenticator())))));
+        exchange.runFor(SECOND);
+
+        assertThat(levels(1)).isEqualTo(level == 2 ? List.of(2) : List.of());
+    }
+
+    @Test
+    void aNodeStopsAtALevelThatItDoesNotKnowAndSaysWhy() {
+        var group = new MemoryGroup(MEMBERS);
+        group.createPartitions(1);
+
+        assertThatThrownBy(() -> group.enact(new SetLevel(3, false)))
+                .isInstanceOf(UnknownLevelException.class)
+                .hasMessageContainingAll("voted in format level 3", "knows levels up to 2", "Nothing is lost");
+    }
+
+    private Submission slice(int partition) {
+        return exchange.slice(0, partition, exchange.app(0, "desk"), 0, 0, new byte[1]);
+    }
+
+    private Batch first(int partition, long governanceHeight, Submission slice) {
+        return Batch.after(
+                ChainHead.genesis(exchange.roster.exchange(), partition),
+                0,
+                0,
+                exchange.wallMillis(),
+                governanceHeight,
+                List.of(slice.slice()));
+    }
+
+    private QuorumProof proof(Phase phase) {
+        var bundle = new Bundle(List.of(Leaf.of(0, old)));
+        List<Statement> vote = List.of(new Statement.Vote(phase, bundle.id(), LeafSet.ALL));
+        List<SignedVote> votes = IntStream.range(0, 5)
+                .mapToObj(member -> Envelope.sign(exchange.roster, 0, member, exchange.signingKeyOf(0, member), vote))
+                .map(envelope -> new SignedVote(LeafSet.ALL, envelope.proofOf(0)))
+                .toList();
+        return new QuorumProof(phase, Leaf.of(0, old), bundle.pathOf(0), votes);
+    }
+
+    private long counter() {
+        return Statement.Progress.counterAt(0, exchange.wallMillis() + 1);
+    }
+
+    private void restartAll(JournalRecord... records) {
+        var disk = new ArrayList<>(List.of(records));
+        disk.add(new JournalRecord.Counter(counter()));
+        IntStream.range(0, MEMBERS).forEach(member -> exchange.start(0, member, disk));
+        exchange.runFor(30 * SECOND);
+    }
+
+    private List<Batch> log(int partition) {
+        return exchange.node(0, 3).log(partition).stream()
+                .flatMap(range -> range.batches().stream())
+                .toList();
+    }
+
+    private List<Integer> levels(int partition) {
+        return log(partition).stream().map(batch -> batch.header().level()).toList();
+    }
+}

@@ -1,0 +1,35 @@
+# Format levels
+
+## The problem
+
+Every node and client replays the governance log. A release with one new rule could void an old topic, and so shift all later partition IDs.
+A liar can also log tomorrow's command today, where it lies without effect until a release understands it. And the last change of formats simply
+dropped the old ones: nothing that e44506e5 wrote could be read by fd4d0370, which called its receipts altered.
+
+## Where the level is stated
+
+All of these were weighed on paper, and only the last was built.
+
+| Option | What it costs |
+|---|---|
+| A command that the authorities sign | Each upgrade from level 1, and each new exchange, needs a ceremony with seven offline keys. A recovery can lose the command, so the planner needs another refusal, which would wedge a group that has lost every copy. |
+| A command that any node may log | A liar can log it under the old release, and then choose from which height old records are judged by new rules. |
+| A field of the founding roster | It serves only new exchanges, and changes the fingerprint's definition. |
+| A field of the governance log's checkpoints | The old release cannot certify one, which is right. But a new exchange either judges its first batch by the old rules, or begins with a checkpoint of nothing. And code that applies a certified batch, as storage does, has no catalog to ask. |
+| A byte of every batch's header | The epoch has four bytes and is at most 1,000, so the header stays 112 bytes. In the journal, whose numbers are written short, a batch takes 3 bytes more. |
+
+With the byte in the header, the record of the upgrade is the first governance batch that says 2. A new exchange has it with its first record. An old one
+makes a checkpoint for it at once.
+
+## Why level 2 needs no vote
+
+The two releases cannot connect, so any quorum that certifies a new batch runs the new one. This release therefore never begins a level-1 batch, in any partition,
+even one that names a governance height from before the record. The first plan made such batches at level 1. That would have kept both sets of rules for
+new batches alive, and a recovery that put the record one height later would have let a chain's level fall. As it is, a recovery's own checkpoint is of level 2, so
+no plan can lose the upgrade and the planner knows nothing of levels.
+
+## Later levels
+
+A `SetLevel` takes all members, because five upgraded members may include two liars. Its `byQuorum` form keeps one member from vetoing for ever.
+It holds from the end of its batch, so that an old release applies that whole batch rightly, and then stops. The release that brings level 3 must make a recovery keep it:
+its planner can read the level from every certified header in the reports. Nothing of that is needed here, as this release cannot read such a report.
