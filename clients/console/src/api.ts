@@ -77,6 +77,7 @@ export interface Topic {
   groups: number[];
   retentionMillis: number;
   retentionBytes: number;
+  leastMillis: number;
   publishers: string;
   readers: string;
   mayRead: boolean;

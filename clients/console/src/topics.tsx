@@ -7,10 +7,11 @@ import type { Live } from "./live.js";
 const MOST_ROWS = 200;
 const UNLIMITED = 2 ** 60;
 
-function retentionOf({ retentionMillis, retentionBytes }: Topic): string {
+function retentionOf({ retentionMillis, retentionBytes, leastMillis }: Topic): string {
   const time = retentionMillis < UNLIMITED ? [duration(retentionMillis)] : [];
   const size = retentionBytes < UNLIMITED ? [bytes(retentionBytes)] : [];
-  return [...time, ...size].join(" or ") || "for ever";
+  const least = leastMillis > 0 ? `, but at least ${duration(leastMillis)}` : "";
+  return [...time, ...size].join(" or ") + least || "for ever";
 }
 
 function TopicTable({ topics }: { topics: Topic[] }) {

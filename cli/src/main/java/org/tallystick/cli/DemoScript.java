@@ -45,7 +45,7 @@ final class DemoScript implements AutoCloseable {
     static final int FIRST_BANK = 4;
     private static final int SECOND_BANK = 5;
 
-    private static final String TOPIC = "customs-releases";
+    private static final String TOPIC = "customs.releases";
     private static final String PAYMENTS = "duty-payments";
     private static final Access FROM_CUSTOMS_TO_ALL = new Access(AppSet.of("customs"), AppSet.EVERYONE);
     private static final String RELEASE = "Release container MSKU-4711";

@@ -22,6 +22,7 @@ import org.tallystick.ledger.governance.SetLevel;
 import org.tallystick.ledger.governance.SetLimit;
 import org.tallystick.ledger.governance.SetPublisherBudget;
 import org.tallystick.ledger.governance.SetRetention;
+import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.roster.NodeEntry;
 import picocli.CommandLine.Command;
@@ -93,11 +94,20 @@ final class ProposeCommand {
                             description = "The limit by size, for each partition. Default: as it is.")
                     @Nullable
                     Long bytes,
+            @Option(
+                            names = "--least-age",
+                            paramLabel = "AGE",
+                            converter = Units.Age.class,
+                            description = "The limit by size drops no younger message. 0s is none. Default: as it is.")
+                    @Nullable
+                    Long leastMillis,
             @Mixin ProposalOptions proposal) {
         proposal.propose((catalog, _) -> {
-            long present =
-                    catalog.topic(topic).map(found -> found.retention().bytes()).orElse(Retention.UNLIMITED);
-            return List.of(new SetRetention(topic, new Retention(millis, Objects.requireNonNullElse(bytes, present))));
+            Retention present = catalog.topic(topic).map(Topic::retention).orElse(Retention.DEFAULT);
+            long size = Objects.requireNonNullElse(bytes, present.bytes());
+            long keptMillis = size == Retention.UNLIMITED ? 0 : Math.min(present.leastMillis(), millis);
+            return List.of(new SetRetention(
+                    topic, new Retention(millis, size, Objects.requireNonNullElse(leastMillis, keptMillis))));
         });
     }
 

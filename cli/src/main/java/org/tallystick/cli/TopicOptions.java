@@ -34,6 +34,13 @@ final class TopicOptions {
             description = "Older messages go once a partition holds this much, such as 10GiB. Default: unlimited.")
     private long bytes = Retention.UNLIMITED;
 
+    @Option(
+            names = "--least-age",
+            paramLabel = "AGE",
+            converter = Units.Age.class,
+            description = "The limit by size drops no younger message. It is needed if other members may publish.")
+    private long leastMillis;
+
     // Off by default, because one run took 17.5 cores with it and 12.1 without. Turn it on where no sender may disown a
     // message, a gain that was not measured. See CreateTopic, and journal/tags-in-place-of-signatures.md.
     @Option(
@@ -65,6 +72,12 @@ final class TopicOptions {
 
     CreateTopic command() {
         return new CreateTopic(
-                name, partitions, new Retention(millis, bytes), checksSignatures, spread, publishers, readers);
+                name,
+                partitions,
+                new Retention(millis, bytes, leastMillis),
+                checksSignatures,
+                spread,
+                publishers,
+                readers);
     }
 }

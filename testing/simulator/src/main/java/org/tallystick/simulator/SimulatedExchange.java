@@ -17,7 +17,9 @@ import org.tallystick.faults.lies.Lie;
 import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.Change;
 import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.governance.SetRetention;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.governance.TopicCreationRules;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.roster.Charter;
@@ -155,7 +157,29 @@ public final class SimulatedExchange {
         createTopic(new CreateTopic(name, partitions, retention).with(Access.OPEN), home, whenCreated);
     }
 
+    /** A shared topic with a limit by size must be created with a least age. If the command has none, a quorum then takes it off. */
     public void createTopic(CreateTopic command, int home, Consumer<Topic> whenCreated) {
+        Retention asked = command.retention();
+        if (!TopicCreationRules.needsLeastAge(
+                command, context.founders().roster().memberName(home))) {
+            createAsAsked(command, home, whenCreated);
+            return;
+        }
+        var first = new CreateTopic(
+                command.name(),
+                command.partitionCount(),
+                new Retention(asked.millis(), asked.bytes(), 1000),
+                command.checksSignatures(),
+                command.spread(),
+                command.publishers(),
+                command.readers());
+        createAsAsked(
+                first,
+                home,
+                topic -> enact(home, List.of(new SetRetention(topic.name(), asked)), () -> whenCreated.accept(topic)));
+    }
+
+    private void createAsAsked(CreateTopic command, int home, Consumer<Topic> whenCreated) {
         var admin = new AppProcess(context, newApp(home, "admin"), ClientOptions.DEFAULT);
         admin.use(client -> admin.whenDone(
                 client.createTopic(command),

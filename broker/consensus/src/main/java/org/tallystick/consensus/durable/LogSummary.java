@@ -239,7 +239,8 @@ public final class LogSummary implements Encodable {
         int expired = trimPoints.count();
         while (expired > 0
                 && timeMillis < expiresAt(trimPoints.timeMillis(expired - 1), retention)
-                && totalBytes - trimPoints.totalBytes(expired - 1) < retention.bytes()) {
+                && (totalBytes - trimPoints.totalBytes(expired - 1) < retention.bytes()
+                        || timeMillis < mayGoBySizeAt(trimPoints.timeMillis(expired - 1), retention))) {
             expired--;
         }
         return expired;
@@ -304,8 +305,11 @@ public final class LogSummary implements Encodable {
         if (oldestMarkMillis == NO_MARK) {
             return Long.MAX_VALUE;
         }
-        // Only a limit that has been lowered, or a trim that was put off, leaves a mark so far behind.
-        return markedBytes >= retention.bytes() ? 0 : expiresAt(oldestMarkMillis, retention);
+        long byAge = expiresAt(oldestMarkMillis, retention);
+        // Only a limit that has been lowered, a least age, or a trim that was put off, leaves a mark so far behind.
+        return markedBytes >= retention.bytes()
+                ? Math.min(byAge, mayGoBySizeAt(trimPoints.timeMillis(0), retention))
+                : byAge;
     }
 
     /** The one checkpoint that may follow {@code head} with this time. */
@@ -318,12 +322,18 @@ public final class LogSummary implements Encodable {
         // But everybody replays the governance log from its first batch, and recoveries may begin it with checkpoints.
         boolean isAllGone = head.partition() != Catalog.GOVERNANCE_PARTITION
                 && trimTo.head().nextOffset() == head.nextOffset();
-        return new Checkpoint(here, isAllGone ? here : trimTo, retention, removal);
+        return new Checkpoint(here, isAllGone ? here : trimTo, retention.stated(), removal);
     }
 
     /** A liar may have dated the mark one slack early, and may date the trim one slack late. */
     private static long expiresAt(long markMillis, Retention retention) {
         return markMillis + retention.millis() + 2 * retention.clockSlackMillis();
+    }
+
+    private static long mayGoBySizeAt(long markMillis, Retention retention) {
+        return retention.leastMillis() == 0
+                ? 0
+                : expiresAt(markMillis, retention) - retention.millis() + retention.leastMillis();
     }
 
     public static LogSummary read(ByteReader in) {

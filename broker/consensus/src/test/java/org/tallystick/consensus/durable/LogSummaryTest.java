@@ -116,6 +116,26 @@ class LogSummaryTest {
         assertThat(kept).isBetween(100_000L, 120_000L);
     }
 
+    @Test
+    void aFloodPushesOutNothingBeforeTheLeastAgeAndPilesUpNoMarks() {
+        retention = new Retention(Retention.UNLIMITED, 2000, 3000 * SECOND);
+        IntStream.range(0, 3060).forEach(_ -> passSecond(true));
+        assertThat(summary.start().height()).isZero();
+        assertThat(summary.encode().length).isLessThan(10_000);
+
+        for (int second = 0; second < 6000; second++) {
+            passSecond(second < 2000);
+            assertThat(now - summary.start().head().timeMillis()).isGreaterThanOrEqualTo(3060 * SECOND);
+        }
+        long keptBytes = batches.stream()
+                .skip(summary.start().height())
+                .filter(batch -> batch.checkpoint() == null)
+                .mapToLong(Batch::sizeBytes)
+                .sum();
+        assertThat(keptBytes).as("the limit, and at most one least step").isBetween(2000L, 2000L + (1 << 20));
+        assertThat(summary.checkpointDueAtMillis(retention)).isGreaterThan(Retention.UNLIMITED);
+    }
+
     /** Voters accept a checkpoint a minute, since a publisher may have asked for it. A leader needs no right to publish for that. */
     @Test
     void checkpointsThatCoverNothingPushNoRecordOutOfASizeLimit() {

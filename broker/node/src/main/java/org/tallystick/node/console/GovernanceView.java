@@ -33,6 +33,7 @@ final class GovernanceView {
             List<Integer> groups,
             long retentionMillis,
             long retentionBytes,
+            long leastMillis,
             String publishers,
             String readers,
             boolean mayRead) {}
@@ -121,6 +122,7 @@ final class GovernanceView {
                 topic.groups(),
                 topic.retention().millis(),
                 topic.retention().bytes(),
+                topic.retention().leastMillis(),
                 topic.access().publishers().toString(),
                 topic.access().readers().toString(),
                 mayRead(topic));

@@ -21,7 +21,8 @@ public final class Amounts {
         if (retention.bytes() == Retention.UNLIMITED) {
             return age;
         }
-        String size = bytes(retention.bytes()) + " per partition";
+        String size = bytes(retention.bytes()) + " per partition"
+                + (retention.leastMillis() == 0 ? "" : ", but at least " + millis(retention.leastMillis()));
         return retention.millis() == Retention.UNLIMITED ? size : age + " or " + size;
     }
 

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.roster.Names;
 import org.tallystick.ledger.roster.Roster;
@@ -25,6 +26,7 @@ import org.tallystick.ledger.roster.Roster;
  *     not spread. See journal/many-groups.md
  * @param publishers if null, the client that sends the command lists the owner's apps: see {@link #ownedBy}
  * @param readers likewise
+ * @param isCompacted a mark for Kafka's tools that the last record of each key is what counts. Nodes keep the others too
  */
 public record CreateTopic(
         String name,
@@ -33,11 +35,15 @@ public record CreateTopic(
         boolean checksSignatures,
         int spread,
         @Nullable AppSet publishers,
-        @Nullable AppSet readers)
+        @Nullable AppSet readers,
+        boolean isCompacted)
         implements Change {
     public static final int MAX_PARTITIONS = 10_000;
 
     static final int TYPE = 1;
+
+    private static final int CHECKS_SIGNATURES = 1;
+    private static final int COMPACTED = 2;
 
     public CreateTopic {
         Names.require(name);
@@ -45,6 +51,17 @@ public record CreateTopic(
                 partitionCount >= 1 && partitionCount <= MAX_PARTITIONS, "a topic needs 1 to 10,000 partitions");
         MalformedException.require(
                 spread >= 1 && spread <= MAX_PARTITIONS, "a topic can spread over 1 to 10,000 groups");
+    }
+
+    public CreateTopic(
+            String name,
+            int partitionCount,
+            Retention retention,
+            boolean checksSignatures,
+            int spread,
+            @Nullable AppSet publishers,
+            @Nullable AppSet readers) {
+        this(name, partitionCount, retention, checksSignatures, spread, publishers, readers, false);
     }
 
     public CreateTopic(String name, int partitionCount, Retention retention, boolean checksSignatures, int spread) {
@@ -70,7 +87,15 @@ public record CreateTopic(
 
     /** The same topic, for these publishers and readers. Widening either list later takes a quorum. */
     public CreateTopic with(Access access) {
-        return new CreateTopic(name, partitionCount, retention, checksSignatures, spread, access);
+        return new CreateTopic(
+                name,
+                partitionCount,
+                retention,
+                checksSignatures,
+                spread,
+                access.publishers(),
+                access.readers(),
+                isCompacted);
     }
 
     /** As a client sends it: each list that was left out has the owner's apps alone. */
@@ -107,6 +132,7 @@ public record CreateTopic(
                 && topic.partitionCount() == partitionCount
                 && topic.retention().equals(retention)
                 && topic.checksSignatures() == checksSignatures
+                && topic.isCompacted() == isCompacted
                 && topic.groups().size() <= spread
                 && topic.access().equals(accessFor(owner));
     }
@@ -118,20 +144,31 @@ public record CreateTopic(
     }
 
     @Override
+    public int level() {
+        return isCompacted ? FormatLevel.SECOND : retention.level();
+    }
+
+    @Override
     public ChangeEffect effectOn(Catalog catalog) {
         return TopicCreationRules.byMotion(this, catalog);
     }
 
     public static CreateTopic read(ByteReader in) {
         MalformedException.require(in.u8() == TYPE, "unknown governance command");
+        String name = in.string(Names.MAX_LENGTH);
+        int partitionCount = in.u32();
+        Retention retention = Retention.read(in);
+        int flags = in.u8();
+        MalformedException.require(flags <= (CHECKS_SIGNATURES | COMPACTED), "a topic has an unknown flag");
         return new CreateTopic(
-                in.string(Names.MAX_LENGTH),
-                in.u32(),
-                Retention.read(in),
-                in.bool(),
+                name,
+                partitionCount,
+                retention,
+                (flags & CHECKS_SIGNATURES) != 0,
                 in.u16(),
                 in.optional(AppSet::read),
-                AppSet.read(in));
+                AppSet.read(in),
+                (flags & COMPACTED) != 0);
     }
 
     @Override
@@ -140,7 +177,7 @@ public record CreateTopic(
                 .string(name)
                 .u32(partitionCount)
                 .put(retention)
-                .bool(checksSignatures)
+                .u8((checksSignatures ? CHECKS_SIGNATURES : 0) | (isCompacted ? COMPACTED : 0))
                 .u16(spread)
                 .optional(publishers)
                 .put(loggedReaders());

@@ -20,6 +20,11 @@ public record SetRetention(String topic, Retention retention) implements Change 
     }
 
     @Override
+    public int level() {
+        return retention.level();
+    }
+
+    @Override
     public ChangeEffect effectOn(Catalog catalog) {
         return catalog.withTopic(topic, found -> {
             boolean isOwnAffair = !found.isCommon()

@@ -12,6 +12,7 @@ import org.tallystick.ledger.log.Retention;
  * @param groups those that host it, which take its partitions in turn
  * @param createdAtHeight the height of the governance batch that created it
  * @param checksSignatures see {@link CreateTopic}
+ * @param isCompacted likewise
  * @param owner the name of the member that it counts against
  * @param isDeleted if so, it is closed to all and keeps nothing. Its name stays taken for ever.
  */
@@ -23,6 +24,7 @@ public record Topic(
         long createdAtHeight,
         Retention retention,
         boolean checksSignatures,
+        boolean isCompacted,
         String owner,
         Access access,
         boolean isDeleted) {
@@ -39,6 +41,7 @@ public record Topic(
     public String terms() {
         return partitionCount + (partitionCount == 1 ? " partition" : " partitions") + " and retention "
                 + Amounts.of(retention) + (checksSignatures ? " (all signatures checked)" : "")
+                + (isCompacted ? " (marked as compacted)" : "")
                 + (groups.size() > 1 ? ", in " + groups.size() + " groups" : "")
                 + ", for the publishers " + access.publishers() + " and the readers " + access.readers();
     }
@@ -80,6 +83,16 @@ public record Topic(
 
     private Topic with(int first, Retention kept, Access rights, boolean isGone) {
         return new Topic(
-                name, first, partitionCount, groups, createdAtHeight, kept, checksSignatures, owner, rights, isGone);
+                name,
+                first,
+                partitionCount,
+                groups,
+                createdAtHeight,
+                kept,
+                checksSignatures,
+                isCompacted,
+                owner,
+                rights,
+                isGone);
     }
 }

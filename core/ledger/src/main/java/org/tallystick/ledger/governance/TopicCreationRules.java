@@ -4,10 +4,12 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.ledger.roster.Roster;
 
@@ -106,6 +108,10 @@ public final class TopicCreationRules {
     }
 
     private static ChangeEffect forOwner(CreateTopic command, String owner, Catalog catalog) {
+        if (command.level() > catalog.level()) {
+            return ChangeEffect.impossible(
+                    "the exchange has yet to reach level " + command.level() + " of the formats");
+        }
         Topic existing = catalog.everCreated(command.name()).orElse(null);
         if (existing != null) {
             return ChangeEffect.impossible(
@@ -124,9 +130,15 @@ public final class TopicCreationRules {
             return ChangeEffect.impossible(noRoomFor(command));
         }
         Access access = topic.access();
+        if (catalog.level() >= FormatLevel.SECOND && needsLeastAge(command, owner)) {
+            return ChangeEffect.impossible(
+                    "a topic that other members may publish to needs a least age beside its limit by size,"
+                            + " or one member's flood could push the others' messages out at once");
+        }
         String terms = command.partitionCount() + " partitions over at most " + command.spread() + " groups, retention "
                 + Amounts.of(command.retention()) + ", publishers " + access.publishers() + ", readers "
-                + access.readers() + (command.checksSignatures() ? ", all signatures checked" : "");
+                + access.readers() + (command.checksSignatures() ? ", all signatures checked" : "")
+                + (command.isCompacted() ? ", marked as compacted" : "");
         return catalog.withMembers(
                 Stream.concat(access.publishers().members(), access.readers().members()),
                 () -> ChangeEffect.of(
@@ -138,26 +150,52 @@ public final class TopicCreationRules {
                         }));
     }
 
+    /** True if a member other than the owner could publish to it, and nothing would hold its limit by size back. */
+    public static boolean needsLeastAge(CreateTopic command, String owner) {
+        return command.retention().bytes() < Retention.UNLIMITED
+                && command.retention().leastMillis() == 0
+                && !command.accessFor(owner).publishers().isWithin(AppSet.of(owner));
+    }
+
     /**
      * Why the name is kept for a member that has yet to join, or null. A proposal shows the newcomer's name to the liars, so it
      * closes that namespace while it is pending. The name of the registers is always kept, as a liar may guess who will join.
      */
     private static @Nullable String reservationOf(String name, String owner, Catalog catalog) {
         for (String ending : List.of(REGISTERS, BRIEF_REGISTERS)) {
-            if (name.endsWith(ending) && !name.equals(owner + ending)) {
-                return "a name that ends in '" + ending + "' is kept for the member whose name comes before that";
+            if (name.endsWith(ending)) {
+                return name.equals(owner + ending)
+                        ? null
+                        : "a name that ends in '" + ending + "' is kept for the member whose name comes before that";
+            }
+        }
+        boolean isStrict = catalog.level() >= FormatLevel.SECOND;
+        String namespace = namespaceOf(name, catalog.roster()).orElse("");
+        for (String member : catalog.roster().memberNames()) {
+            // The longer name counts, as it does among namespaces, or a member 'port' would close that of 'port-north'.
+            if (isStrict && member.length() > namespace.length() && resemblesNamespaceOf(member, name)) {
+                return "the name could be mistaken for one in the namespace of " + member
+                        + ", whose names begin with exactly '" + member + ".'";
             }
         }
         // A proposal takes one signature, so it must not close any part of a present member's namespace.
-        if (namespaceOf(name, catalog.roster()).isPresent()) {
+        if (!namespace.isEmpty()) {
             return null;
         }
         return catalog.decisions()
                 .proposedMembers()
-                .filter(newcomer -> name.startsWith(newcomer + "."))
+                .filter(newcomer -> isStrict ? resemblesNamespaceOf(newcomer, name) : name.startsWith(newcomer + "."))
                 .findFirst()
                 .map(newcomer -> "the name is in the namespace of " + newcomer + ", whose admission has been proposed")
                 .orElse(null);
+    }
+
+    private static boolean resemblesNamespaceOf(String member, String name) {
+        return folded(name).startsWith(folded(member) + ".");
+    }
+
+    private static String folded(String name) {
+        return name.toLowerCase(Locale.ROOT).replace('_', '.').replace('-', '.');
     }
 
     private static boolean isCommon(CreateTopic command, String owner) {

@@ -102,6 +102,7 @@ final class TopicTable {
                 height,
                 command.retention(),
                 command.checksSignatures(),
+                command.isCompacted(),
                 owner,
                 command.accessFor(owner),
                 false);

@@ -9,8 +9,9 @@ import org.tallystick.ledger.codec.MalformedException;
  * How much of each of a topic's partitions must be kept. Older data goes once either limit allows it.
  *
  * @param bytes counts one partition's batches of records, and not its checkpoints
+ * @param leastMillis the limit by size drops nothing younger, so a flood cannot push out what others have just published. 0 means none
  */
-public record Retention(long millis, long bytes) implements Encodable {
+public record Retention(long millis, long bytes, long leastMillis) implements Encodable {
     /** Large enough to mean no limit, small enough to add to a time. */
     public static final long UNLIMITED = 1L << 60;
 
@@ -28,9 +29,32 @@ public record Retention(long millis, long bytes) implements Encodable {
 
     public static final Retention SHORTEST = new Retention(1000, Limits.KIB);
 
+    /** Set beside the bytes if a least age follows them. Level 1 refuses such a number. */
+    private static final long HAS_LEAST_AGE = 1L << 61;
+
     public Retention {
         MalformedException.require(millis >= 1000 && millis <= UNLIMITED, "retention must be at least a second");
         MalformedException.require(bytes >= Limits.KIB && bytes <= UNLIMITED, "retention must be at least 1 KiB");
+        MalformedException.require(
+                leastMillis == 0 || (leastMillis >= 1000 && leastMillis <= millis && bytes < UNLIMITED),
+                "a least age needs a limit by size, and must lie between a second and the retention's age");
+    }
+
+    public Retention(long millis, long bytes) {
+        this(millis, bytes, 0);
+    }
+
+    /** The first level of the formats that can hold it. */
+    public int level() {
+        return leastMillis == 0 ? FormatLevel.FIRST : FormatLevel.SECOND;
+    }
+
+    /**
+     * What a checkpoint states, and thins its marks by. With a least age the size limit is left out, as a flood can then exceed
+     * it many times over, and a mark for each thirty-second of it would make them pile up (P9).
+     */
+    public Retention stated() {
+        return leastMillis == 0 ? this : new Retention(millis, UNLIMITED);
     }
 
     /** How long records may wait for a checkpoint. */
@@ -49,15 +73,28 @@ public record Retention(long millis, long bytes) implements Encodable {
     }
 
     public boolean isAtLeast(Retention other) {
-        return millis >= other.millis && bytes >= other.bytes;
+        return millis >= other.millis
+                && bytes >= other.bytes
+                && (bytes == UNLIMITED || leastMillis >= other.leastMillis);
     }
 
     public static Retention read(ByteReader in) {
-        return new Retention(in.u64(), in.u64());
+        long millis = in.u64();
+        long bytes = in.u64();
+        if ((bytes & HAS_LEAST_AGE) == 0) {
+            return new Retention(millis, bytes);
+        }
+        long leastMillis = in.u64();
+        MalformedException.require(leastMillis > 0, "a least age of 0 must be left out");
+        return new Retention(millis, bytes ^ HAS_LEAST_AGE, leastMillis);
     }
 
     @Override
     public void write(ByteWriter out) {
-        out.i64(millis).i64(bytes);
+        if (leastMillis == 0) {
+            out.i64(millis).i64(bytes);
+        } else {
+            out.i64(millis).i64(bytes | HAS_LEAST_AGE).i64(leastMillis);
+        }
     }
 }

@@ -234,6 +234,29 @@ class DecisionsTest {
     }
 
     @Test
+    void aSharedTopicWithASizeLimitNeedsALeastAgeWhichItsOwnerCannotTakeOffAlone() {
+        var bySize = new Retention(Retention.UNLIMITED, 1 << 20);
+        var heldBack = new Retention(Retention.UNLIMITED, 1 << 20, 60_000);
+        for (AppSet publishers : List.of(AppSet.EVERYONE, AppSet.of("port", "customs/desk"))) {
+            assertThat(log(PORT, new CreateTopic("port.inbox", 1, bySize).with(new Access(publishers, publishers))))
+                    .singleElement()
+                    .asString()
+                    .contains("least age");
+        }
+        assertThat(log(
+                        PORT,
+                        new CreateTopic("port.news", 1, bySize)
+                                .with(new Access(AppSet.of("port/press"), AppSet.EVERYONE))))
+                .isEmpty();
+        assertThat(log(PORT, new CreateTopic("port.inbox", 1, heldBack).with(Access.OPEN)))
+                .isEmpty();
+
+        propose(PORT, new SetRetention("port.inbox", bySize));
+
+        assertThat(catalog.topic("port.inbox").orElseThrow().retention()).isEqualTo(heldBack);
+    }
+
+    @Test
     void aLoggedCommandThatNamesNoPublishersClosesANamespaceToThoseOfOtherMembers() {
         log(PORT, new CreateTopic("port.by-app", 1, Retention.DEFAULT, false, 1, null, AppSet.EVERYONE));
         propose(PORT, new CreateTopic("port.by-proposal", 1, Retention.DEFAULT, false, 1, null, AppSet.EVERYONE));

@@ -14,6 +14,7 @@ import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.log.Authorship;
 import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Records;
 import org.tallystick.ledger.log.Retention;
@@ -53,6 +54,7 @@ class NewcomersNamespaceTest {
                             PrivateKeys.generate(random).publicKeys(), new Address(name, 1), new Address(name, 2)))
                     .toList())));
     private final Catalog catalog = new Catalog(roster);
+    private int level = FormatLevel.LATEST;
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -94,6 +96,46 @@ class NewcomersNamespaceTest {
         log(CUSTOMS, MotionVote.sign(roster.exchange(), authorities.get(CUSTOMS), motion.digest(), CUSTOMS, false));
 
         assertThat(log(THIEF, new CreateTopic("insurer.claims", 1))).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Customs.releases", "customs_releases", "CUSTOMS-releases", "Insurer_claims"})
+    void nobodyTakesANameThatLooksLikeOneInANamespace(String name) {
+        propose("insurer");
+
+        for (int member : List.of(THIEF, CUSTOMS)) {
+            assertThat(log(member, new CreateTopic(name, 1)))
+                    .singleElement()
+                    .asString()
+                    .contains("in the namespace of");
+        }
+        assertThat(log(THIEF, new CreateTopic("customshouse.releases", 1))).isEmpty();
+    }
+
+    @Test
+    void aMemberKeepsItsNamespaceThoughItsNameBeginsWithAnothers() {
+        Motion motion = propose("port-north");
+        approve(motion);
+        log(CUSTOMS, Enactment.of(catalog.decisions().on(motion.digest()).orElseThrow(), roster));
+
+        assertThat(log(LEAVER, new CreateTopic("port-north.cranes", 1))).isEmpty();
+        assertThat(log(1, new CreateTopic("port.north.cranes", 1)))
+                .singleElement()
+                .asString()
+                .contains("mistaken");
+    }
+
+    @Test
+    void whatLevelOneAllowedStandsAndWhatItCouldNotReadHasNoEffectThere() {
+        level = FormatLevel.FIRST;
+
+        assertThat(log(THIEF, new CreateTopic("Customs.releases", 1, Retention.SHORTEST).with(Access.OPEN)))
+                .isEmpty();
+        assertThat(log(THIEF, new CreateTopic("least", 1, new Retention(2000, 2000, 1000))))
+                .hasSize(1);
+        assertThat(log(THIEF, new CreateTopic("table", 1, Retention.FOREVER, false, 1, null, null, true)))
+                .hasSize(1);
+        assertThat(catalog.topics()).map(Topic::name).containsExactly("Customs.releases");
     }
 
     @Test
@@ -156,7 +198,8 @@ class NewcomersNamespaceTest {
                 .get(0);
         var objections = new ArrayList<String>();
         catalog.apply(
-                Batch.after(catalog.head(), 0, 0, 0, 0, List.of(new Slice(header, authorship, records))),
+                Batch.after(catalog.head(), 0, 0, 0, 0, List.of(new Slice(header, authorship, records)))
+                        .atLevel(level),
                 (author, objection) -> objections.add(objection));
         return objections;
     }

@@ -133,7 +133,9 @@ final class RetentionAudit {
         long bytesKept = bytesOf(before.subList(youngest + 1, before.size()));
         Invariant.NOTHING_IS_DROPPED_EARLY.require(
                 ageMillis + greatestDateErrorMillis - leastDateErrorMillis >= retention.millis()
-                        || bytesKept >= retention.bytes(),
+                        || (bytesKept >= retention.bytes()
+                                && ageMillis + greatestDateErrorMillis - leastDateErrorMillis
+                                        >= retention.leastMillis()),
                 () -> TraceFormat.batch(checkpoint) + " drops " + TraceFormat.batch(dropped) + " after " + ageMillis
                         + " ms and " + bytesKept + " bytes, under " + retention);
         world.coverage().count(bytesKept >= retention.bytes() ? Milestone.TRIMMED_BY_SIZE : Milestone.TRIMMED_BY_AGE);
