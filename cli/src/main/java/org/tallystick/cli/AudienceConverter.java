@@ -13,7 +13,7 @@ final class AudienceConverter implements ITypeConverter<AppSet> {
     @Override
     public AppSet convert(String text) {
         try {
-            return text.isEmpty() ? AppSet.NOBODY : AppSet.of(text.strip().split(" *, *", -1));
+            return AppSet.parse(text);
         } catch (MalformedException e) {
             throw new TypeConversionException("'" + text + "' is wrong: " + e.getMessage());
         }

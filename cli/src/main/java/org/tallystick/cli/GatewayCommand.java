@@ -19,6 +19,7 @@ import org.tallystick.gateway.GatewayOptions;
 import org.tallystick.gateway.wire.LoginPolicy;
 import org.tallystick.gateway.wire.Users;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -73,6 +74,9 @@ final class GatewayCommand implements Callable<Integer> {
                     "Recognise an idempotent producer's retries for this long, up to 1500. Keep it above any delivery.timeout.ms. Default: 900.")
     private Duration producerIdle = GatewayOptions.DEFAULT_PRODUCER_IDLE;
 
+    @Mixin
+    private GatewayTopicOptions topics = new GatewayTopicOptions();
+
     @Override
     public Integer call() throws IOException {
         if (port < 0 || port > 0xffff) {
@@ -91,8 +95,12 @@ final class GatewayCommand implements Callable<Integer> {
             throw new CommandException(
                     "Clients cannot connect to " + host + ". Give the name that they use with --advertise.");
         }
-        var gateway = Gateway.unlessServedElsewhere(
-                new GatewayOptions(listen, advertised == null ? host : advertised, loginPolicy(), producerIdle));
+        var gateway = Gateway.unlessServedElsewhere(new GatewayOptions(
+                listen,
+                advertised == null ? host : advertised,
+                loginPolicy(),
+                producerIdle,
+                topics.policy(users != null)));
         Runtime.getRuntime().addShutdownHook(new Thread(gateway::close));
         System.out.println("ready: bootstrap.servers=" + gateway.address());
         throw gateway.stopped().join();

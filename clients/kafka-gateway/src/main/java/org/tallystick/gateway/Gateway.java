@@ -139,7 +139,7 @@ public final class Gateway implements AutoCloseable {
     private RequestRouter.Shared connect(ClientProfile profile) {
         AppId id = profile.credential().app();
         String member = profile.roster().memberName(id.member());
-        var app = new GatewayApp(runtime.connect(profile, ClientOptions.DEFAULT), member, id);
+        var app = new GatewayApp(runtime.connect(profile, ClientOptions.DEFAULT), member, id, options.topics());
         ScheduledExecutorService thread = listener.nextThread();
         var claim = new ServingClaim(app, thread, socket);
         var shared = new RequestRouter.Shared(

@@ -4,6 +4,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import org.tallystick.config.ClientProfile;
 import org.tallystick.gateway.wire.LoginPolicy;
+import org.tallystick.gateway.wire.TopicPolicy;
 
 /**
  * How a gateway runs.
@@ -12,7 +13,11 @@ import org.tallystick.gateway.wire.LoginPolicy;
  * @param producerIdle for how long a batch that an idempotent producer sends again is recognised, at least
  */
 public record GatewayOptions(
-        InetSocketAddress listen, String advertisedHost, LoginPolicy loginPolicy, Duration producerIdle) {
+        InetSocketAddress listen,
+        String advertisedHost,
+        LoginPolicy loginPolicy,
+        Duration producerIdle,
+        TopicPolicy topics) {
     /** Far above the two minutes for which Kafka's producers retry by default. */
     public static final Duration DEFAULT_PRODUCER_IDLE = Duration.ofMinutes(15);
 
@@ -29,12 +34,13 @@ public record GatewayOptions(
         }
     }
 
-    /** Without TLS or passwords. Port 0 takes any that is free. */
+    /** For a local exchange: without TLS or passwords, and with all common topics. Port 0 takes any that is free. */
     public static GatewayOptions onLoopback(int port, ClientProfile profile) {
         return new GatewayOptions(
                 new InetSocketAddress("127.0.0.1", port),
                 "127.0.0.1",
                 new LoginPolicy.Open(profile),
-                DEFAULT_PRODUCER_IDLE);
+                DEFAULT_PRODUCER_IDLE,
+                TopicPolicy.ALL_COMMON_TOPICS);
     }
 }

@@ -86,7 +86,7 @@ final class RequestRouter implements RequestHandler {
             case MetadataRequest metadata -> shown.metadata(app, metadata).thenApply(this::inTheClientsOrder);
             case DescribeClusterRequest _ -> CompletableFuture.completedFuture(shown.describe(app));
             case FindCoordinatorRequest find -> CompletableFuture.completedFuture(shown.coordinator(find));
-            case CreateTopicsRequest create -> TopicAdmin.create(app, create);
+            case CreateTopicsRequest create -> TopicAdmin.create(app, memory.user(), create);
             case DescribeConfigsRequest describe -> TopicAdmin.settings(app, describe);
             case DeleteTopicsRequest delete -> CompletableFuture.completedFuture(TopicAdmin.refuse(delete));
             case DeleteRecordsRequest _, IncrementalAlterConfigsRequest _, CreatePartitionsRequest _ ->

@@ -52,7 +52,7 @@ public record ClusterMetadata(String host, int port, int broker) {
                 ? app.client()
                         .listTopics()
                         .thenApply(all -> all.topics().stream()
-                                .filter(topic -> !topic.isDeleted())
+                                .filter(app::lists)
                                 .map(topic -> describe(topic.name(), topic))
                                 .toList())
                 : Futures.forEach(
@@ -70,7 +70,7 @@ public record ClusterMetadata(String host, int port, int broker) {
     }
 
     private CompletableFuture<MetadataResponseTopic> find(GatewayApp app, String name) {
-        return app.topic(ReceiptTopics.topicBehind(name))
+        return app.usableTopic(ReceiptTopics.topicBehind(name))
                 .thenApply(topic -> describe(name, topic))
                 .exceptionally(error -> {
                     short code = KafkaErrors.codeOf(error);
@@ -86,15 +86,15 @@ public record ClusterMetadata(String host, int port, int broker) {
     private CompletableFuture<MetadataResponseTopic> find(GatewayApp app, Uuid id) {
         return app.client()
                 .listTopics()
-                .thenApply(all -> all.topics().stream()
+                .thenCompose(all -> all.topics().stream()
                         .filter(topic ->
                                 !topic.isDeleted() && idOf(topic, false).equals(id))
-                        .map(topic -> describe(topic.name(), topic))
                         .findFirst()
-                        .orElseGet(() -> new MetadataResponseTopic()
+                        .map(topic -> find(app, topic.name()).thenApply(found -> found.setTopicId(id)))
+                        .orElseGet(() -> CompletableFuture.completedFuture(new MetadataResponseTopic()
                                 .setName(null)
                                 .setTopicId(id)
-                                .setErrorCode(Errors.UNKNOWN_TOPIC_ID.code())));
+                                .setErrorCode(Errors.UNKNOWN_TOPIC_ID.code()))));
     }
 
     private MetadataResponseTopic describe(String name, Topic topic) {

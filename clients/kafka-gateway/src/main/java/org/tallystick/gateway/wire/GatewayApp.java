@@ -1,13 +1,17 @@
 package org.tallystick.gateway.wire;
 
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
@@ -19,11 +23,16 @@ import org.tallystick.ledger.roster.Names;
 
 /** One credential's access to the exchange, shared by all connections that log in as it. Thread-safe. */
 public final class GatewayApp {
+    private static final Logger LOG = LoggerFactory.getLogger(GatewayApp.class);
     private static final long REFRESH_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private final TallyClient client;
     private final String member;
     private final AppId id;
+    private final TopicPolicy policy;
+
+    /** The common names whose refusal is in the gateway's log. */
+    private final Set<String> reported = ConcurrentHashMap.newKeySet();
 
     /** The client keeps a topic as it first found it, while members may change its access or delete it. */
     private final Map<String, Topic> latest = new ConcurrentHashMap<>();
@@ -37,6 +46,11 @@ public final class GatewayApp {
     private final CompletableFuture<ClientException> revoked = new CompletableFuture<>();
 
     public GatewayApp(TallyClient client, String member, AppId id) {
+        this(client, member, id, TopicPolicy.DEFAULT);
+    }
+
+    public GatewayApp(TallyClient client, String member, AppId id, TopicPolicy policy) {
+        this.policy = policy;
         this.client = client;
         this.member = member;
         this.id = id;
@@ -48,6 +62,10 @@ public final class GatewayApp {
 
     public String name() {
         return member + "/" + id.name();
+    }
+
+    public TopicPolicy policy() {
+        return policy;
     }
 
     public AppId id() {
@@ -86,7 +104,7 @@ public final class GatewayApp {
         }
     }
 
-    /** As it was a few seconds ago. Fails with Kafka's error if there is no such topic. */
+    /** As it was a few seconds ago. Fails with Kafka's error if there is no such topic, or this gateway does not serve it. */
     public CompletableFuture<Topic> topic(@Nullable String topic) {
         if (topic == null || !Names.isValid(topic)) {
             return CompletableFuture.failedFuture(new InvalidTopicException(
@@ -103,8 +121,51 @@ public final class GatewayApp {
                     if (found.isDeleted()) {
                         throw new UnknownTopicOrPartitionException("The members have deleted " + topic + ".");
                     }
+                    if (!policy.serves(found, member)) {
+                        throw notListed(found);
+                    }
                     return found;
                 });
+    }
+
+    /** Most of Kafka's answers have no room for a reason, so the operator is told too. */
+    private TopicAuthorizationException notListed(Topic topic) {
+        String reason = "The topic '" + topic.name() + "' belongs to " + topic.owner()
+                + ", which its name does not show. If " + name()
+                + " means to use that member's topic, start the gateway with --common-topics " + topic.name()
+                + ". Otherwise give the app's own topic a name that begins with '" + member + ".'.";
+        if (reported.add(topic.name())) {
+            LOG.warn("{}", reason);
+        }
+        return new TopicAuthorizationException(reason);
+    }
+
+    /** Like {@link #topic}, but it also fails if the app may neither read it nor publish to it. */
+    public CompletableFuture<Topic> usableTopic(@Nullable String topic) {
+        Predicate<Topic> isUsable = found -> allows(found, Right.READ) || allows(found, Right.PUBLISH);
+        return refreshedUnless(isUsable, topic).thenApply(found -> {
+            if (!isUsable.test(found)) {
+                throw forbidden("use", found);
+            }
+            return found;
+        });
+    }
+
+    /** Whether a list of all topics has it. A consumer's pattern is matched against that list, and one unreadable match stops the consumer. */
+    public boolean lists(Topic topic) {
+        return policy.serves(topic, member) && allows(topic, Right.READ);
+    }
+
+    private CompletableFuture<Topic> refreshedUnless(Predicate<Topic> suffices, @Nullable String topic) {
+        return topic(topic)
+                .thenCompose(found -> suffices.test(found)
+                        ? CompletableFuture.completedFuture(found)
+                        : refresh().thenCompose(_ -> topic(topic)));
+    }
+
+    private TopicAuthorizationException forbidden(String verb, Topic topic) {
+        return new TopicAuthorizationException(name() + " may not " + verb + " the topic '" + topic.name()
+                + "'. A quorum of members can grant that. Any member can propose it with `tally propose access`.");
     }
 
     /** Never fails: without a quorum, what is known stands. */
@@ -130,21 +191,15 @@ public final class GatewayApp {
         if (revoked.isDone()) {
             return CompletableFuture.failedFuture(KafkaErrors.asKafkas(revoked.resultNow()));
         }
-        return topic(topic)
-                .thenCompose(found -> allows(found, right)
-                        ? CompletableFuture.completedFuture(found)
-                        : refresh().thenCompose(_ -> topic(topic)))
-                .thenApply(found -> {
-                    if (index < 0 || index >= found.partitionCount()) {
-                        throw new UnknownTopicOrPartitionException(topic + " has no partition " + index + ".");
-                    }
-                    if (!allows(found, right)) {
-                        throw new TopicAuthorizationException(
-                                name() + " may not " + right.verb() + " the topic '" + topic
-                                        + "'. A quorum of members can grant that. Any member can propose it with `tally propose access`.");
-                    }
-                    return new TopicPartition(found.name(), index);
-                });
+        return refreshedUnless(found -> allows(found, right), topic).thenApply(found -> {
+            if (index < 0 || index >= found.partitionCount()) {
+                throw new UnknownTopicOrPartitionException(topic + " has no partition " + index + ".");
+            }
+            if (!allows(found, right)) {
+                throw forbidden(right.verb(), found);
+            }
+            return new TopicPartition(found.name(), index);
+        });
     }
 
     public boolean allows(Topic topic, Right right) {

@@ -14,6 +14,10 @@ public final class MemoryShare {
         this.freeBytes = freeBytes;
     }
 
+    public String user() {
+        return user;
+    }
+
     /** Returns false, and takes nothing, if the user would then hold more than is free. */
     public boolean take(long bytes) {
         return take(bytes, 1);

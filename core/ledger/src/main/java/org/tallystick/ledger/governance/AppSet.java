@@ -58,6 +58,11 @@ public final class AppSet implements Encodable {
         return new AppSet(entries.stream().distinct().sorted().toList());
     }
 
+    /** Reads entries with commas between them. An empty text is nobody. */
+    public static AppSet parse(String text) {
+        return text.isBlank() ? NOBODY : of(text.strip().split(" *, *", -1));
+    }
+
     public List<String> entries() {
         return IntStream.range(0, ends.length)
                 .mapToObj(i -> text.substring(startOf(i), ends[i]))

@@ -80,11 +80,17 @@ final class GatewayRig implements AutoCloseable {
 
     /** A further gateway, for an app that the test has made. */
     TallyProcess startGateway(int itsPort, Path app, String... options) {
-        return tally(("gateway --port " + itsPort + " --profile " + app + " " + String.join(" ", options)).strip());
+        return tally(
+                ("gateway --common-topics * --port " + itsPort + " --profile " + app + " " + String.join(" ", options))
+                        .strip());
     }
 
     /** A gateway with TLS, whose users are in the file {@code users}. */
     TallyProcess startGatewayWithPasswords(int itsPort) {
+        return startGatewayWithPasswords(itsPort, "--common-topics *");
+    }
+
+    TallyProcess startGatewayWithPasswords(int itsPort, String options) {
         if (!Files.exists(folder.resolve("cert.pem"))) {
             TallyProcess.start(
                             folder,
@@ -95,8 +101,8 @@ final class GatewayRig implements AutoCloseable {
                     .finish()
                     .succeeded();
         }
-        return tally("gateway --advertise localhost --users users --certificate cert.pem --key key.pem --port "
-                        + itsPort)
+        return tally("gateway " + options
+                        + " --advertise localhost --users users --certificate cert.pem --key key.pem --port " + itsPort)
                 .awaitOutput("ready:");
     }
 

@@ -315,11 +315,11 @@ class GatewayTest {
                             .get())
                     .hasCauseInstanceOf(TopicExistsException.class);
             assertThatThrownBy(() -> admin.createTopics(List.of(
-                                    new NewTopic("table", 1, (short) 1).configs(Map.of("cleanup.policy", "compact"))))
+                                    new NewTopic("table", 1, (short) 1).configs(Map.of("retention.hours", "8760"))))
                             .all()
                             .get())
                     .hasCauseInstanceOf(InvalidConfigurationException.class)
-                    .hasMessageContaining("no compaction");
+                    .hasMessageContaining("Unknown or unsupported topic setting: retention.hours");
             assertThatThrownBy(() -> admin.createTopics(List.of(
                                     new NewTopic(gatewayRig.exchange.roster().memberName(3) + ".theirs", 1, (short) 1)))
                             .all()
@@ -552,7 +552,7 @@ class GatewayTest {
 
         try (var _ = gatewayRig
                         .tally(
-                                "gateway --advertise localhost --users users --certificate cert.pem --key key.pem --port "
+                                "gateway --common-topics * --advertise localhost --users users --certificate cert.pem --key key.pem --port "
                                         + port)
                         .awaitOutput("ready");
                 var ana = producerWith.apply("her secret");

@@ -1,0 +1,60 @@
+package org.tallystick.cli;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.tallystick.gateway.wire.TopicPolicy;
+import org.tallystick.ledger.governance.AppSet;
+import org.tallystick.ledger.roster.Names;
+import picocli.CommandLine.Option;
+
+/** The options by which a gateway's operator shares topics with other members. */
+final class GatewayTopicOptions {
+    // Empty by default, because a rival could create a topic that an app is about to use as its own. List a name once
+    // `tally topic list` shows the owner and the terms that you expect. See journal/private-topics.md.
+    @Option(
+            names = "--common-topics",
+            paramLabel = "NAME",
+            split = " *, *",
+            splitSynopsisLabel = ",",
+            description =
+                    "Other members' topics to serve although their names do not begin with MEMBER. '*' is all. Default: none.")
+    private List<String> commonTopics = new ArrayList<>();
+
+    @Option(
+            names = "--publishers",
+            paramLabel = "[USER=]LIST",
+            description =
+                    "Who may publish to the topics that this user, or any, creates without a list. May be repeated. Default: its member's apps."
+                            + AudienceConverter.HELP)
+    private List<String> publishers = new ArrayList<>();
+
+    @Option(names = "--readers", paramLabel = "[USER=]LIST", description = "The same for who may read them.")
+    private List<String> readers = new ArrayList<>();
+
+    TopicPolicy policy(boolean hasUsers) {
+        commonTopics.stream().filter(name -> !name.equals(TopicPolicy.ALL)).forEach(Names::require);
+        return new TopicPolicy(
+                Set.copyOf(commonTopics),
+                byUser("--publishers", publishers, hasUsers),
+                byUser("--readers", readers, hasUsers));
+    }
+
+    private static Map<String, AppSet> byUser(String option, List<String> given, boolean hasUsers) {
+        var lists = new HashMap<String, AppSet>();
+        for (String text : given) {
+            int equals = text.indexOf('=');
+            if (equals >= 0 && !hasUsers) {
+                throw new CommandException(option + " names a user, but a gateway without --users has none.");
+            }
+            String user =
+                    equals < 0 ? TopicPolicy.ALL : text.substring(0, equals).strip();
+            if (lists.put(user, AppSet.parse(text.substring(equals + 1))) != null) {
+                throw new CommandException(option + " is given twice for the same user. Give one list, with commas.");
+            }
+        }
+        return lists;
+    }
+}

@@ -1,0 +1,45 @@
+package org.tallystick.gateway.wire;
+
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.governance.AppSet;
+import org.tallystick.ledger.governance.Topic;
+
+/**
+ * What a gateway's operator has said about topics.
+ *
+ * @param commonTopics the common names that it serves although another member owns them, or {@link #ALL}
+ * @param publishers those of a new topic whose creator names none, by user or for {@link #ALL}. Without an entry they are the member's apps
+ * @param readers likewise
+ */
+public record TopicPolicy(Set<String> commonTopics, Map<String, AppSet> publishers, Map<String, AppSet> readers) {
+    public static final String ALL = "*";
+
+    public static final TopicPolicy DEFAULT = new TopicPolicy(Set.of(), Map.of(), Map.of());
+
+    /** For an exchange whose members are all one person's. */
+    public static final TopicPolicy ALL_COMMON_TOPICS = new TopicPolicy(Set.of(ALL), Map.of(), Map.of());
+
+    public TopicPolicy {
+        commonTopics = Set.copyOf(commonTopics);
+        publishers = Map.copyOf(publishers);
+        readers = Map.copyOf(readers);
+    }
+
+    /** A Kafka app cannot ask who owns a name, so a rival could otherwise create that app's dead-letter topic first, and read it. */
+    boolean serves(Topic topic, String member) {
+        return !topic.isCommon()
+                || topic.owner().equals(member)
+                || commonTopics.contains(topic.name())
+                || commonTopics.contains(ALL);
+    }
+
+    public @Nullable AppSet publishersFor(String user) {
+        return publishers.getOrDefault(user, publishers.get(ALL));
+    }
+
+    public @Nullable AppSet readersFor(String user) {
+        return readers.getOrDefault(user, readers.get(ALL));
+    }
+}
