@@ -175,7 +175,7 @@ public final class Replica {
         disk = new DiskState(seat.size(), core.groupCommit());
         strain = new Strain(clock, disk);
         flushes = new FlushTimer(clock, core, disk, strain, sendInterval);
-        var usual = new UsualDelay(env, strain);
+        var usual = new UsualDelay(env, core.epochs(), strain);
         timeout = new LeaderTimeout(env, usual, recovered.counter() > 0);
         lateness = new Lateness(env, core.epochs(), usual, timeout);
         evidence = new EvidenceFinder(env, core.epochs(), lateness::onOffence);

@@ -19,6 +19,7 @@ import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Effects;
 import org.tallystick.consensus.env.Environment;
 import org.tallystick.consensus.env.Tuning;
+import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.NewView;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.ledger.crypto.SigningKey;
@@ -76,8 +77,23 @@ public final class BareCore implements Clock {
         return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, answer));
     }
 
+    /** It shows nothing against the disk. */
+    public void hearSurveyFrom(int member) {
+        var survey = new Heartbeat.Survey(env.boot(), null);
+        var opinion = new Heartbeat.Opinion(0, false, 0, 0, 0);
+        core.onHeartbeat(member, new Heartbeat(1, 1, true, false, survey, opinion, List.of()));
+    }
+
+    /** Only the first change of the roster can be made in this way. */
+    public void retireKeyOf(int member) {
+        var exchange = new MemoryExchange(1);
+        exchange.rotate(0, member);
+        core.learn(exchange.roster);
+    }
+
     /** The view starts at the next {@link #advance}. */
     public void enter(Partition partition, long view) {
+        List.of(1, 2, 3, 4).forEach(this::hearSurveyFrom);
         core.onNewView(partition, new NewView(view, partition.lock().leaf(), null, List.of()), 0, 0);
     }
 

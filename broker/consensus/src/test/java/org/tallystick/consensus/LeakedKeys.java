@@ -76,6 +76,13 @@ final class LeakedKeys {
         exchange.govern(new CreateTopic("topic", 2, retention, false, 2));
     }
 
+    /** Names a batch in an assertion. */
+    static String appOf(Batch batch) {
+        return batch.slices().isEmpty()
+                ? "a checkpoint"
+                : batch.slices().getFirst().header().publisher().app().name();
+    }
+
     Node node(int member) {
         return exchange.node(GROUP, member);
     }

@@ -1,6 +1,6 @@
 package org.tallystick.consensus.core;
 
-import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import org.tallystick.consensus.durable.JournalRecord;
@@ -26,9 +26,10 @@ public final class Amnesia {
     private final Eligibility eligibility;
     private final GroupCommit groupCommit;
     private final Effects effects;
-    private final BitSet vouching = new BitSet();
+    private final ByKey<Boolean> hasAnswered;
 
-    // By member, the highest counter that it has signed, and the highest from before that start.
+    // By member, the highest counter that it has signed, and the highest from before that start. No rule counts
+    // these, and they outlive a key, since they show its successor that a disk is an old one.
     private final Map<Integer, Signed<Statement.Progress>> latest = new HashMap<>();
     private final Map<Integer, Signed<Statement.Progress>> latestOfEarlierBoot = new HashMap<>();
 
@@ -58,6 +59,7 @@ public final class Amnesia {
         this.eligibility = shared.eligibility();
         this.groupCommit = shared.groupCommit();
         this.effects = effects;
+        hasAnswered = epochs.byKey(_ -> false);
     }
 
     public boolean isPresent() {
@@ -115,8 +117,8 @@ public final class Amnesia {
                 settleStartsUpTo(seen.start());
             }
         }
-        vouching.set(member);
-        if (!eligibility.isDiskVouchedFor() && vouching.cardinality() + 1 >= seat.quorum()) {
+        hasAnswered.set(member, true);
+        if (!eligibility.isDiskVouchedFor() && Collections.frequency(hasAnswered, true) + 1 >= seat.quorum()) {
             eligibility.onDiskVouchedFor();
             partitions.all().forEach(Partition::markChanged);
         }

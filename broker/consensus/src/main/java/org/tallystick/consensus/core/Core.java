@@ -68,9 +68,9 @@ public final class Core {
         var groupCommit = new GroupCommit(
                 boot, recovered.counter(), recovered.starts(), seat.roster().keyEpoch(seat.groupId(), seat.member()));
         var holdings = new Holdings(seat.size(), listener::onAbandoned);
-        shared = new Partition.Shared(
-                seat, eligibility, groupCommit, holdings, new Invariants(), listener, new ArrayDeque<>());
         epochs = new Epochs(seat, effects);
+        shared = new Partition.Shared(
+                seat, epochs, eligibility, groupCommit, holdings, new Invariants(), listener, new ArrayDeque<>());
         partitions = new Partitions(shared, clock, effects, recovered.governance());
         checkpoints = new Checkpoints(partitions, epochs, eligibility, clockToleranceMillis);
         certification = new Certification(partitions, epochs, shared, effects);
@@ -242,7 +242,10 @@ public final class Core {
         ordering.retryAll();
     }
 
-    /** Must run between learning of an epoch and seeing any batch of it, or a retired key's vote could enter its certificate. */
+    /**
+     * Must run between learning of an epoch and seeing any batch of it, or a retired key's vote could enter its certificate. Votes
+     * are counted as bits, for speed. All else that a key has said is in a {@link ByKey}, and has gone already.
+     */
     public void retireKeys() {
         if (keysRetiredUpTo == epochs.roster().epoch()) {
             return;
@@ -251,7 +254,6 @@ public final class Core {
                 .filter(m -> epochs.isRekeyedAfter(keysRetiredUpTo, m))
                 .toArray()) {
             rounds.forgetVotesOf(member);
-            partitions.all().forEach(partition -> partition.forgetViewVotesOf(member));
         }
         keysRetiredUpTo = epochs.roster().epoch();
         shared.listener().onEpoch();
@@ -344,9 +346,13 @@ public final class Core {
 
     // Questions.
 
-    /** Whether to believe a lock or a view's start, none of whose keys was retired by the epoch {@code keysThrough}. */
+    /**
+     * Whether to believe a lock or a view's start, none of whose keys was retired by the epoch {@code keysThrough}. A replica that
+     * has just started may not know which keys are retired. The peers that vouch for its disk will have told it.
+     */
     public boolean honours(int keysThrough, Partition partition) {
-        return epochs.honours(keysThrough, partition, () -> lacksNoCompleteRekeying(partition));
+        return shared.eligibility().isDiskVouchedFor()
+                && epochs.honours(keysThrough, partition, () -> lacksNoCompleteRekeying(partition));
     }
 
     /**

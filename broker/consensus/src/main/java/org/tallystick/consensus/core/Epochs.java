@@ -2,6 +2,7 @@ package org.tallystick.consensus.core;
 
 import java.util.Arrays;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.tallystick.consensus.env.Effects;
 import org.tallystick.ledger.governance.Enactment;
@@ -38,6 +39,11 @@ public final class Epochs {
 
     public int at(long governanceHeight) {
         return roster.seatHistory().epochAt(governanceHeight);
+    }
+
+    /** @param blank makes the entry of a member whose present key has said nothing yet */
+    public <T> ByKey<T> byKey(IntFunction<T> blank) {
+        return new ByKey<>(this, seat.size(), blank);
     }
 
     int lastRekeying() {

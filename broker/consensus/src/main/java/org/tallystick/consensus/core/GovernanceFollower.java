@@ -44,7 +44,7 @@ final class GovernanceFollower {
         this.peers = peers;
         this.recoveries = recoveries;
         this.effects = effects;
-        sharedHeight = new SharedHeight(shared.seat());
+        sharedHeight = new SharedHeight(shared.seat(), epochs);
     }
 
     /** Takes what is new in a verified range. */
@@ -99,7 +99,7 @@ final class GovernanceFollower {
 
     /** A recovery excuses the loss of its reporters' disks, so they need not get back what they had before it (P7). */
     void onRecoveryLearned() {
-        sharedHeight = new SharedHeight(shared.seat());
+        sharedHeight = new SharedHeight(shared.seat(), epochs);
         shared.eligibility().onGovernanceShared(0);
     }
 

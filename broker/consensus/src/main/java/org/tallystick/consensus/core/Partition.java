@@ -77,6 +77,7 @@ public final class Partition {
     /** What all of a replica's partitions have in common. */
     record Shared(
             Seat seat,
+            Epochs epochs,
             Eligibility eligibility,
             GroupCommit groupCommit,
             Holdings holdings,
@@ -681,15 +682,9 @@ public final class Partition {
     /** Made on first use, as most partitions never change view. */
     public ViewVotes viewVotes() {
         if (viewVotes == null) {
-            viewVotes = new ViewVotes(shared.seat.size());
+            viewVotes = new ViewVotes(shared.epochs);
         }
         return viewVotes;
-    }
-
-    void forgetViewVotesOf(int member) {
-        if (viewVotes != null) {
-            viewVotes.forget(member);
-        }
     }
 
     /** The governance log is kept for ever. */

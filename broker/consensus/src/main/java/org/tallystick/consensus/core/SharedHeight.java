@@ -1,9 +1,10 @@
 package org.tallystick.consensus.core;
 
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Deque;
+import java.util.List;
 import java.util.function.IntToLongFunction;
+import java.util.function.ToLongFunction;
 import org.tallystick.ledger.roster.Seat;
 
 /**
@@ -18,46 +19,52 @@ final class SharedHeight {
     /** Enough for a round trip of 25 s, even if the log grows with every heartbeat. */
     private static final int MAX_MOMENTS = 256;
 
-    /** By member: what it had announced when a heartbeat was sent, in which boot, and the same once it has confirmed that. */
-    private static final class Moment {
-        final long heartbeat;
-        final long[] announced;
-        final long[] boots;
-        final long[] confirmed;
+    /** What a member had announced when a heartbeat was sent, in which boot, and whether it has confirmed that since. */
+    private record Announced(long height, long boot, boolean isConfirmed) {
+        static final Announced NOTHING = new Announced(0, 0, false);
 
-        Moment(long heartbeat, long[] announced, long[] boots) {
-            this.heartbeat = heartbeat;
-            this.announced = announced;
-            this.boots = boots;
-            confirmed = new long[announced.length];
+        long confirmedHeight() {
+            return isConfirmed ? height : 0;
         }
     }
 
+    private record Moment(long heartbeat, ByKey<Announced> announced) {}
+
     private final Seat seat;
-    private final long[] boots;
+    private final Epochs epochs;
+    private final ByKey<Long> boots;
+
     /** Those that could still raise the height, oldest first. */
     private final Deque<Moment> moments = new ArrayDeque<>();
 
     private long lastHeartbeat;
     private long height;
 
-    SharedHeight(Seat seat) {
+    SharedHeight(Seat seat, Epochs epochs) {
         this.seat = seat;
-        boots = new long[seat.size()];
+        this.epochs = epochs;
+        boots = epochs.byKey(_ -> 0L);
     }
 
     /** @param announcedBy what a peer has announced in its present boot, as far as this node has that on its own disk */
     void onSendingHeartbeat(long number, IntToLongFunction announcedBy) {
         lastHeartbeat = number;
-        long[] announced = new long[seat.size()];
-        Arrays.setAll(announced, member -> member == seat.member() ? 0 : announcedBy.applyAsLong(member));
+        ByKey<Announced> announced = epochs.byKey(_ -> Announced.NOTHING);
         Moment last = moments.peekLast();
-        boolean isNew = last == null || !Arrays.equals(last.announced, announced) || !Arrays.equals(last.boots, boots);
-        if (isNew && ofAQuorum(announced) > height) {
+        boolean isNew = false;
+        for (int member = 0; member < seat.size(); member++) {
+            if (member != seat.member()) {
+                var present = new Announced(announcedBy.applyAsLong(member), boots.get(member), false);
+                Announced before = last == null ? Announced.NOTHING : last.announced.get(member);
+                isNew |= present.height != before.height || present.boot != before.boot;
+                announced.set(member, present);
+            }
+        }
+        if (isNew && ofAQuorum(announced, Announced::height) > height) {
             if (moments.size() == MAX_MOMENTS) {
                 moments.removeFirst();
             }
-            moments.add(new Moment(number, announced, boots.clone()));
+            moments.add(new Moment(number, announced));
         }
     }
 
@@ -67,25 +74,24 @@ final class SharedHeight {
      * @param heardNumber out of range if the member has had no heartbeat of this start
      */
     long onHeartbeat(int member, long itsBoot, long heardNumber) {
-        boots[member] = itsBoot;
+        boots.set(member, itsBoot);
         for (Moment moment : moments) {
-            boolean spansIt =
-                    moment.boots[member] == itsBoot && moment.heartbeat <= heardNumber && heardNumber <= lastHeartbeat;
-            if (spansIt && moment.confirmed[member] < moment.announced[member]) {
-                moment.confirmed[member] = moment.announced[member];
-                height = Math.max(height, ofAQuorum(moment.confirmed));
+            Announced then = moment.announced.get(member);
+            boolean spansIt = then.boot == itsBoot && moment.heartbeat <= heardNumber && heardNumber <= lastHeartbeat;
+            if (spansIt && !then.isConfirmed) {
+                moment.announced.set(member, new Announced(then.height, then.boot, true));
+                height = Math.max(height, ofAQuorum(moment.announced, Announced::confirmedHeight));
             }
         }
-        while (!moments.isEmpty() && ofAQuorum(moments.getFirst().announced) <= height) {
+        while (!moments.isEmpty() && ofAQuorum(moments.getFirst().announced, Announced::height) <= height) {
             moments.removeFirst();
         }
         return height;
     }
 
     /** The highest that q - 1 peers reach. This node is the last of the quorum. */
-    private long ofAQuorum(long[] heights) {
-        long[] sorted = heights.clone();
-        Arrays.sort(sorted);
+    private long ofAQuorum(List<Announced> announced, ToLongFunction<Announced> heightOf) {
+        long[] sorted = announced.stream().mapToLong(heightOf).sorted().toArray();
         return sorted[sorted.length - (seat.quorum() - 1)];
     }
 }

@@ -56,8 +56,10 @@ final class ViewChanges {
 
     /** The nonce is echoed only in views above all that this replica has asked for by now (P7). */
     void onRejoin(int member, long boot, Partition partition) {
-        var nonce = new ViewVotes.Nonce(boot, partition.askedView());
-        partition.viewVotes().nonces.merge(member, nonce, (old, fresh) -> old.boot() == boot ? old : fresh);
+        ViewVotes.Said said = partition.viewVotes().of(member);
+        if (said.nonce == null || said.nonce.boot() != boot) {
+            said.nonce = new ViewVotes.Nonce(boot, partition.askedView());
+        }
     }
 
     void announce(Partition partition) {
@@ -65,11 +67,12 @@ final class ViewChanges {
             return;
         }
         var echoes = new ArrayList<Statement.Echo>();
-        partition.viewVotes().nonces.forEach((member, nonce) -> {
-            if (partition.view() > nonce.floor() && peers.isRejoining(member, nonce.boot())) {
+        for (int member = 0; member < seat.size(); member++) {
+            ViewVotes.Nonce nonce = partition.viewVotes().of(member).nonce;
+            if (nonce != null && partition.view() > nonce.floor() && peers.isRejoining(member, nonce.boot())) {
                 echoes.add(new Statement.Echo(member, nonce.boot()));
             }
-        });
+        }
         partition.announce(echoes);
     }
 
@@ -89,7 +92,7 @@ final class ViewChanges {
         if (viewChange.view() >= partition.view()
                 && (partition.hasForgotten() || partition.leaderOf(viewChange.view()) == seat.member())) {
             var signed = new Signed<>(viewChange, envelope.proofOf(index));
-            partition.viewVotes().viewChanges.put(signed.signer(), signed);
+            partition.viewVotes().of(signed.signer()).viewChange = signed;
             partition.markChanged();
         }
     }
@@ -126,13 +129,14 @@ final class ViewChanges {
      * the leader holds its proof and batches, so a liar cannot wedge the view with one that nobody can supply.
      */
     private void lead(Partition partition) {
-        if (partition.viewVotes().viewChanges.size() < seat.quorum()) {
+        List<Signed<Statement.ViewChange>> reported = partition.viewVotes().viewChangesFor(partition.view());
+        if (reported.size() < seat.quorum()) {
             return;
         }
         Lock lock = partition.lock();
         var covered = new ArrayList<Signed<Statement.ViewChange>>();
         var higher = new ArrayList<Integer>();
-        for (Signed<Statement.ViewChange> signed : partition.viewVotes().viewChangesFor(partition.view())) {
+        for (Signed<Statement.ViewChange> signed : reported) {
             if (signed.statement().lock().outranks(lock.leaf())) {
                 higher.add(signed.signer());
             } else {

@@ -1,8 +1,7 @@
 package org.tallystick.consensus.core;
 
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.message.NewView;
 import org.tallystick.consensus.message.Signed;
@@ -19,8 +18,15 @@ public final class ViewVotes {
     /** A member's nonce, and the highest view that this replica had asked for on first hearing it. */
     record Nonce(long boot, long floor) {}
 
-    final Map<Integer, Signed<Statement.ViewChange>> viewChanges = new TreeMap<>();
-    final Map<Integer, Nonce> nonces = new TreeMap<>();
+    static final class Said {
+        private @Nullable Ask ask;
+
+        @Nullable
+        Signed<Statement.ViewChange> viewChange;
+
+        @Nullable
+        Nonce nonce;
+    }
 
     @Nullable
     NewView start;
@@ -28,10 +34,14 @@ public final class ViewVotes {
     /** With amnesia: the least certified height that covers the locks in a quorum's echoes for one view. See {@link Amnesia}. */
     long heightToRejoin = Long.MAX_VALUE;
 
-    private final @Nullable Ask[] asks;
+    private final ByKey<Said> said;
 
-    ViewVotes(int members) {
-        asks = new Ask[members];
+    ViewVotes(Epochs epochs) {
+        said = epochs.byKey(_ -> new Said());
+    }
+
+    Said of(int member) {
+        return said.get(member);
     }
 
     /** The present view's start: kept by its leader for latecomers, and by a follower until it holds the base. */
@@ -41,33 +51,33 @@ public final class ViewVotes {
 
     /** A live complaint is not replaced by an ask for a lower view. */
     void add(int member, Ask ask, long notBefore) {
-        Ask earlier = asks[member];
+        Ask earlier = of(member).ask;
         if (earlier == null || !earlier.blames || earlier.view <= ask.view || earlier.at < notBefore) {
-            asks[member] = ask;
+            of(member).ask = ask;
         }
-    }
-
-    void forget(int member) {
-        asks[member] = null;
-        viewChanges.remove(member);
     }
 
     void onEntering(long view) {
         start = null;
-        viewChanges.values().removeIf(signed -> signed.statement().view() < view);
+        for (Said each : said) {
+            if (each.viewChange != null && each.viewChange.statement().view() < view) {
+                each.viewChange = null;
+            }
+        }
     }
 
     /** Asks lapse, so that complaints about separate hiccups never add up. */
     public int supporters(long view, long notBefore, boolean mustBlame) {
         int count = 0;
-        for (Ask ask : asks) {
+        for (int member = 0; member < said.size(); member++) {
+            Ask ask = of(member).ask;
             count += ask != null && ask.at >= notBefore && ask.supports(view) && (ask.blames || !mustBlame) ? 1 : 0;
         }
         return count;
     }
 
     public boolean complainsOf(int member, long view, long notBefore) {
-        Ask ask = asks[member];
+        Ask ask = of(member).ask;
         return ask != null && ask.blames && ask.at >= notBefore && ask.view > view;
     }
 
@@ -76,7 +86,8 @@ public final class ViewVotes {
         long highest = least;
         // Nearly always all ask for the same view, and one count will do.
         long counted = highest;
-        for (Ask candidate : asks) {
+        for (int member = 0; member < said.size(); member++) {
+            Ask candidate = of(member).ask;
             if (candidate != null && candidate.view > highest && candidate.view != counted) {
                 counted = candidate.view;
                 highest = supporters(counted, notBefore, false) >= supporters ? counted : highest;
@@ -86,8 +97,12 @@ public final class ViewVotes {
     }
 
     List<Signed<Statement.ViewChange>> viewChangesFor(long view) {
-        return viewChanges.values().stream()
-                .filter(signed -> signed.statement().view() == view)
-                .toList();
+        var found = new ArrayList<Signed<Statement.ViewChange>>();
+        for (Said each : said) {
+            if (each.viewChange != null && each.viewChange.statement().view() == view) {
+                found.add(each.viewChange);
+            }
+        }
+        return found;
     }
 }

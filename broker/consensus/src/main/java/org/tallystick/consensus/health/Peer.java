@@ -9,7 +9,7 @@ import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.ledger.governance.Catalog;
 
-/** What this replica knows of one other node. */
+/** What this replica knows of one other node under one key. The next key gets a new one, so keep none from one turn to the next. */
 public final class Peer {
     /** The peer says that it has {@code latest}. It has said for some time that it has {@code height}. */
     public static final class Claim {

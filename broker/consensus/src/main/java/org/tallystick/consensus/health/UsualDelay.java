@@ -3,7 +3,8 @@ package org.tallystick.consensus.health;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToLongFunction;
-import java.util.stream.IntStream;
+import org.tallystick.consensus.core.ByKey;
+import org.tallystick.consensus.core.Epochs;
 import org.tallystick.consensus.core.Partition;
 import org.tallystick.consensus.env.Environment;
 
@@ -17,17 +18,17 @@ public final class UsualDelay {
 
     private final Environment env;
     private final Strain strain;
-    private final List<Peer> byMember;
+    private final ByKey<Peer> byMember;
     private final List<Peer> others;
     private long sharedStrainMicros;
     private long expectedMicros;
     private long achievedMicros;
 
-    public UsualDelay(Environment env, Strain strain) {
+    public UsualDelay(Environment env, Epochs epochs, Strain strain) {
         this.env = env;
         this.strain = strain;
-        byMember = IntStream.range(0, env.seat().size()).mapToObj(Peer::new).toList();
-        others = byMember.stream().filter(peer -> peer.member != env.self()).toList();
+        byMember = epochs.byKey(Peer::new);
+        others = byMember.without(env.self());
     }
 
     Peer peer(int member) {

@@ -12,7 +12,8 @@ class SharedHeightTest {
     private static final long BOOT = 77;
     private static final long HEIGHT = 5;
 
-    private final SharedHeight shared = new SharedHeight(new BareCore(1, false).env.seat());
+    private final BareCore bare = new BareCore(1, false);
+    private final SharedHeight shared = new SharedHeight(bare.env.seat(), bare.core.epochs());
 
     /** Members 1 to 4 have announced the height by heartbeat 1, and the first three have confirmed it. */
     @BeforeEach
@@ -43,6 +44,13 @@ class SharedHeightTest {
 
         IntStream.rangeClosed(1, 2).forEach(member -> shared.onHeartbeat(member, BOOT, 2));
         assertThat(shared.onHeartbeat(3, BOOT, 2)).isEqualTo(HEIGHT);
+    }
+
+    @Test
+    void aConfirmationGoesWithItsKey() {
+        bare.retireKeyOf(1);
+
+        assertThat(shared.onHeartbeat(4, BOOT, 1)).isZero();
     }
 
     @Test

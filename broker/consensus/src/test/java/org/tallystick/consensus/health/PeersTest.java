@@ -11,7 +11,7 @@ class PeersTest {
     private final BareCore bare = new BareCore(1, false);
     private final DiskState disk = new DiskState(7, bare.core.groupCommit());
     private final Strain strain = new Strain(bare, disk);
-    private final UsualDelay usual = new UsualDelay(bare.env, strain);
+    private final UsualDelay usual = new UsualDelay(bare.env, bare.core.epochs(), strain);
     private final LeaderTimeout leaderTimeout = new LeaderTimeout(bare.env, usual, false);
     private final Peers peers = new Peers(
             bare.env,

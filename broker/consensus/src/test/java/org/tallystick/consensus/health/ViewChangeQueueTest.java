@@ -17,7 +17,9 @@ class ViewChangeQueueTest {
 
     private final BareCore bare = new BareCore(7 * 2 * LIMIT, true);
     private final LeaderTimeout timeout = new LeaderTimeout(
-            bare.env, new UsualDelay(bare.env, new Strain(bare, new DiskState(7, bare.core.groupCommit()))), false);
+            bare.env,
+            new UsualDelay(bare.env, bare.core.epochs(), new Strain(bare, new DiskState(7, bare.core.groupCommit()))),
+            false);
     private final ViewChangeQueue queue;
     private final Partition governance;
     /** Twice as many as may be under way, by rising ID. */
