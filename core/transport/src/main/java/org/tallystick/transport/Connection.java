@@ -146,6 +146,11 @@ public final class Connection {
         }
     }
 
+    /** False once the other end's key is known to be retired. That can happen while one of its frames is being handled. */
+    public boolean isPeerCurrent() {
+        return news().isPeerCurrent();
+    }
+
     /** For an end that receives. It sends nothing unasked, as the other end may not be reading. */
     boolean isPeerStillCurrent() {
         try {

@@ -39,6 +39,11 @@ final class InboundLink {
         regulate();
     }
 
+    /** On the loop, this is about the connection whose frame is being handled. */
+    synchronized boolean isKeyCurrent() {
+        return connection == null || connection.isPeerCurrent();
+    }
+
     /** Counts a frame that has been delivered, or dropped. */
     synchronized void charge(int frameBytes) {
         waitingBytes += frameBytes + MESSAGE_OVERHEAD_BYTES;

@@ -238,10 +238,12 @@ public final class InboundPeers implements Acceptor {
         }
     }
 
+    /** The key may have been retired while the frame was decoded. The replica would then take its words for the next key's. */
     private void deliver(InspectedMessage inspected) {
         Sender sender = sender(inspected.sender());
-        if (!sender.offences.isIgnored(nowMicros())) {
-            assembly.deliver(inspected, sender.link(inspected.message().lane()).inbox);
+        InboundLink link = sender.link(inspected.message().lane());
+        if (!sender.offences.isIgnored(nowMicros()) && link.isKeyCurrent()) {
+            assembly.deliver(inspected, link.inbox);
         }
     }
 

@@ -1,0 +1,172 @@
+package org.tallystick.node.peers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.consensus.message.Envelope;
+import org.tallystick.consensus.message.Heartbeat;
+import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.consensus.message.Rejoin;
+import org.tallystick.consensus.message.Statement;
+import org.tallystick.ledger.crypto.PrivateKeys;
+import org.tallystick.ledger.governance.ChangeSeat;
+import org.tallystick.ledger.governance.Enactment;
+import org.tallystick.ledger.governance.Motion;
+import org.tallystick.ledger.governance.MotionVote;
+import org.tallystick.ledger.log.Authorship;
+import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.Records;
+import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.log.SliceHeader;
+import org.tallystick.ledger.proof.Bundle;
+import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.LeafSet;
+import org.tallystick.ledger.proof.Phase;
+import org.tallystick.ledger.proof.QuorumProof;
+import org.tallystick.ledger.proof.SignedVote;
+import org.tallystick.ledger.roster.AppId;
+import org.tallystick.ledger.roster.Credential;
+import org.tallystick.ledger.roster.NodeEntry;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.roster.SeatChange;
+import org.tallystick.ledger.trust.EpochProof;
+import org.tallystick.node.Interceptors;
+import org.tallystick.node.Node;
+import org.tallystick.node.NodeConfig;
+import org.tallystick.node.assembly.PeerSender;
+import org.tallystick.node.local.ExchangeFolder;
+import org.tallystick.node.local.Founding;
+import org.tallystick.node.stages.StageTimes;
+import org.tallystick.transport.LocalIdentity;
+
+/** A thief has a heartbeat past the connection's check, and only then lets the node learn that its key is retired (P7). */
+@Timeout(120)
+class KeyRetiredInMidFrameTest {
+    private static final int THIEF = 1;
+    private static final int INFORMED = 2;
+    private static final Heartbeat HEARTBEAT =
+            new Heartbeat(4711, 1, true, false, null, new Heartbeat.Opinion(0, false, 0, 0, 0), List.of());
+
+    private final CompletableFuture<Boolean> thiefHeard = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> changeLearned = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> thiefInspected = new CompletableFuture<>();
+    private final BlockingQueue<Heartbeat> toThatSeat = new LinkedBlockingQueue<>();
+
+    @Test
+    void itsWordsAreNotTakenForThoseOfTheNextKey(@TempDir Path folder) throws Exception {
+        ExchangeFolder files = Founding.onLoopback(folder.resolve("exchange"), 4);
+        try (Node _ = Node.start(NodeConfig.read(files.configFile(0)), new Holding(), (_, _) -> {});
+                var loops = new PeerLoops(0, 1)) {
+            OutboundPeers thief = connect(files, THIEF, files.roster(), loops);
+            sendUntil(thiefHeard, thief, HEARTBEAT);
+            // On another lane, since the thief's is held up.
+            sendUntil(changeLearned, connect(files, INFORMED, retireThiefsKey(files), loops), new Rejoin(1, List.of()));
+            thiefInspected.get();
+
+            toThatSeat.clear();
+            for (int i = 0; i < 5; i++) {
+                assertThat(toThatSeat.take().opinion().heard())
+                        .as("the heartbeat that the node says it has had from that seat")
+                        .isZero();
+            }
+        }
+    }
+
+    private static void sendUntil(CompletableFuture<Boolean> done, OutboundPeers from, PeerMessage message)
+            throws InterruptedException {
+        while (!done.isDone()) {
+            from.send(0, message);
+            Thread.sleep(50);
+        }
+    }
+
+    private static OutboundPeers connect(ExchangeFolder files, int member, Roster known, PeerLoops loops) {
+        NodeConfig config = NodeConfig.read(files.configFile(member));
+        var meters = new SimpleMeterRegistry();
+        var self = LocalIdentity.ofNode(known, 0, member, config.keys().signing());
+        var peers = new OutboundPeers(config.seat(), self, loops, () -> 0, meters);
+        peers.start(new StageTimes(meters, () -> 0));
+        return peers;
+    }
+
+    private static Roster retireThiefsKey(ExchangeFolder files) throws InvalidProofException {
+        Roster roster = files.roster();
+        PrivateKeys next = PrivateKeys.generate(new Random(1));
+        NodeEntry old = roster.group(0).node(THIEF);
+        var entry = new NodeEntry(next.publicKeys(), old.peerAddress(), old.clientAddress());
+        var change =
+                new SeatChange(1, THIEF, roster.members().get(THIEF), true, List.of(new SeatChange.Node(0, entry)));
+        var motion = new Motion(0, 0, Retention.UNLIMITED, "", List.of(new ChangeSeat(change)));
+        List<MotionVote> approvals = IntStream.range(0, 3)
+                .mapToObj(voter ->
+                        MotionVote.sign(roster.exchange(), files.authority(voter), motion.digest(), voter, true))
+                .toList();
+        var records = Records.of(List.of(new Enactment(motion, approvals).encode()));
+        var courier =
+                Credential.issue(roster.exchange(), files.authority(0), new AppId(0, "courier", next.publicKeys()));
+        var header = new SliceHeader(new PublisherId(courier.app(), 0), 0, 0, 0, 1, records.root());
+        Authorship signed = Authorship.sign(roster.exchange(), courier, next.signing(), List.of(header), 0)
+                .getFirst();
+        Batch batch = Batch.after(
+                ChainHead.genesis(roster.exchange(), 0), 0, 0, 1, 0, List.of(new Slice(header, signed, records)));
+
+        var bundle = new Bundle(List.of(Leaf.of(0, batch)));
+        List<Statement> attest = List.of(new Statement.Vote(Phase.ATTEST, bundle.id(), LeafSet.ALL));
+        List<SignedVote> votes = IntStream.range(0, 3)
+                .mapToObj(voter -> Envelope.sign(
+                        roster,
+                        0,
+                        voter,
+                        NodeConfig.read(files.configFile(voter)).keys().signing(),
+                        attest))
+                .map(envelope -> new SignedVote(LeafSet.ALL, envelope.proofOf(0)))
+                .toList();
+        return new EpochProof(1, batch, new QuorumProof(Phase.ATTEST, bundle.leaf(0), bundle.pathOf(0), votes))
+                .extend(roster);
+    }
+
+    private final class Holding implements Interceptors, PeerSender {
+        @Override
+        public PeerReceiver fromPeers(PeerReceiver node) {
+            return (sender, message) -> {
+                if (sender == INFORMED) {
+                    changeLearned.complete(true);
+                } else {
+                    thiefHeard.complete(true);
+                    changeLearned.join();
+                    node.receive(sender, message);
+                    thiefInspected.complete(true);
+                }
+            };
+        }
+
+        @Override
+        public PeerSender toPeers(PeerSender network) {
+            return this;
+        }
+
+        @Override
+        public void send(int member, PeerMessage message) {
+            if (member == THIEF && message instanceof Heartbeat heartbeat) {
+                toThatSeat.add(heartbeat);
+            }
+        }
+
+        @Override
+        public void broadcast(PeerMessage message) {}
+    }
+}
