@@ -28,10 +28,16 @@ public final class Amnesia {
     private final Effects effects;
     private final ByKey<Boolean> hasAnswered;
 
+    /** The number of this node's start that each peer says it has on its disk. */
+    private final ByKey<Long> storedStarts;
+
     // By member, the highest counter that it has signed, and the highest from before that start. No rule counts
     // these, and they outlive a key, since they show its successor that a disk is an old one.
     private final Map<Integer, Signed<Statement.Progress>> latest = new HashMap<>();
     private final Map<Integer, Signed<Statement.Progress>> latestOfEarlierBoot = new HashMap<>();
+
+    /** By member, the flush that puts its latest start on this disk. */
+    private final long[] startStoredByFlush;
 
     private boolean isPresent;
     private boolean wasFound;
@@ -60,6 +66,8 @@ public final class Amnesia {
         this.groupCommit = shared.groupCommit();
         this.effects = effects;
         hasAnswered = epochs.byKey(_ -> false);
+        storedStarts = epochs.byKey(_ -> 0L);
+        startStoredByFlush = new long[seat.size()];
     }
 
     public boolean isPresent() {
@@ -85,14 +93,29 @@ public final class Amnesia {
                 eligibility.recovery().enacted());
     }
 
-    /** Returns true if it supersedes all of its signer's so far. */
-    boolean witness(Signed<Statement.Progress> progress) {
+    /** The number of the member's latest start, or 0 until that is on this disk. */
+    public long storedStartOf(int member) {
+        Signed<Statement.Progress> last = latest.get(member);
+        return last == null || groupCommit.flushesDone() < startStoredByFlush[member]
+                ? 0
+                : last.statement().start();
+    }
+
+    void onStoredStart(int member, long start) {
+        storedStarts.set(member, start);
+    }
+
+    /** Returns true if it supersedes all of its signer's so far. The caller must then have that flush store it. */
+    boolean witness(Signed<Statement.Progress> progress, long flush) {
         Signed<Statement.Progress> last = latest.get(progress.signer());
         if (last != null && !progress.statement().supersedes(last.statement())) {
             return false;
         }
         if (last != null && last.statement().boot() != progress.statement().boot()) {
             latestOfEarlierBoot.put(progress.signer(), last);
+        }
+        if (last == null || last.statement().start() != progress.statement().start()) {
+            startStoredByFlush[progress.signer()] = flush;
         }
         latest.put(progress.signer(), progress);
         return true;
@@ -113,7 +136,7 @@ public final class Amnesia {
                 begin();
             }
             groupCommit.raiseCounter(seen.counter());
-            if (wasFound && seen.start() > settledStart) {
+            if (isPresent && seen.start() > settledStart) {
                 settleStartsUpTo(seen.start());
             }
         }
@@ -166,14 +189,23 @@ public final class Amnesia {
         }
     }
 
+    /**
+     * This disk cannot tell a settled start from its own, so no other disk may take one of those numbers later (P7). Another disk
+     * numbers on from what q - 1 peers show it, and those share an honest member with the q that have stored a later start.
+     */
     void endIfRejoined() {
-        if (isPresent
-                && !eligibility.mayLackGovernance()
-                && partitions.all().stream().noneMatch(Partition::hasForgotten)) {
-            isPresent = false;
-            groupCommit.record(new JournalRecord.Amnesia(false));
-            endedByFlush = groupCommit.flushOfLatestRecord();
-            effects.note("This node has rejoined every partition and votes again.");
+        if (!isPresent
+                || eligibility.mayLackGovernance()
+                || partitions.all().stream().anyMatch(Partition::hasForgotten)) {
+            return;
         }
+        if (storedStarts.stream().filter(start -> start > settledStart).count() < seat.quorum()) {
+            groupCommit.ensureSignedSince(groupCommit.flushOfLatestRecord());
+            return;
+        }
+        isPresent = false;
+        groupCommit.record(new JournalRecord.Amnesia(false));
+        endedByFlush = groupCommit.flushOfLatestRecord();
+        effects.note("This node has rejoined every partition and votes again.");
     }
 }

@@ -89,7 +89,7 @@ public final class Core {
     /** Call it once, first, with the state that the constructor was given. */
     public void restore(RecoveredState recovered) {
         partitions.restore(recovered);
-        recovered.witnessed().forEach(amnesia::witness);
+        recovered.witnessed().forEach(stored -> amnesia.witness(stored, 0));
         if (follower != null) {
             follower.onSynced(partitions.governanceHeight());
         }
@@ -134,7 +134,8 @@ public final class Core {
                             change.partition(), in -> viewChanges.onViewChange(in, change, envelope, index));
                 case Statement.Progress progress -> {
                     var signed = new Signed<>(progress, envelope.proofOf(i));
-                    if (signed.signer() != seat.member() && amnesia.witness(signed)) {
+                    if (signed.signer() != seat.member()
+                            && amnesia.witness(signed, groupCommit().flushOfLatestRecord())) {
                         groupCommit().witness(signed);
                     }
                 }
@@ -151,6 +152,7 @@ public final class Core {
             }
             amnesia.onSurvey(member, survey);
         }
+        amnesia.onStoredStart(member, heartbeat.opinion().storedStart());
         if (follower != null) {
             follower.onHeartbeat(member, heartbeat.boot(), heartbeat.opinion().heard() - boot);
         }
@@ -351,8 +353,8 @@ public final class Core {
      * has just started may not know which keys are retired. The peers that vouch for its disk will have told it.
      */
     public boolean honours(int keysThrough, Partition partition) {
-        return shared.eligibility().isDiskVouchedFor()
-                && epochs.honours(keysThrough, partition, () -> lacksNoCompleteRekeying(partition));
+        boolean hasHeardPeers = shared.eligibility().isDiskVouchedFor();
+        return hasHeardPeers && epochs.honours(keysThrough, partition, () -> lacksNoCompleteRekeying(partition));
     }
 
     /**

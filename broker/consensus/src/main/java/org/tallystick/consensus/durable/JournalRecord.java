@@ -64,7 +64,8 @@ public sealed interface JournalRecord {
     record Starts(long last, List<Long> boots) implements JournalRecord, Encodable {
         public static final Starts NONE = settledUpTo(0);
 
-        private static final int MAX_KEPT = 64;
+        /** The oldest is settled without anybody's word, so this is more starts than could ever go unheard in a row. */
+        private static final int MAX_KEPT = 4096;
 
         public Starts {
             boots = List.copyOf(boots);

@@ -96,7 +96,8 @@ public final class Heartbeats {
                     env.now(),
                     env.now() + peer.clockOffsetMicros,
                     peer.boot + (mayConfirm ? peer.heartbeatNumber : -peer.heartbeatNumber),
-                    fitness);
+                    fitness,
+                    core.amnesia().storedStartOf(peer.member));
             env.effects()
                     .send(peer.member, new Heartbeat(env.boot(), number, isFit, wantsSurvey, survey, opinion, heights));
         }

@@ -66,6 +66,7 @@ public record Heartbeat(
      * @param heard the boot of the receiver's last heartbeat that the sender has had, plus that heartbeat's number. It shows
      *     without any clock that this one was sent later. The number is negative if the sender does not confirm its heights by it
      * @param fitness only for what operators are shown
+     * @param storedStart the start number in the receiver's latest envelope on the sender's disk, or 0
      */
     public record Opinion(
             long accused,
@@ -75,7 +76,8 @@ public record Heartbeat(
             long clockMicros,
             long echoMicros,
             long heard,
-            Fitness fitness)
+            Fitness fitness,
+            long storedStart)
             implements Encodable {
         public Opinion {
             requireU64(strainMicros);
@@ -85,7 +87,7 @@ public record Heartbeat(
         /** From a node that says nothing of its links, its disk and its clock. */
         public Opinion(
                 long accused, boolean isStopping, long strainMicros, long clockMicros, long echoMicros, long heard) {
-            this(accused, isStopping, strainMicros, 0, clockMicros, echoMicros, heard, new Fitness(true, 0));
+            this(accused, isStopping, strainMicros, 0, clockMicros, echoMicros, heard, new Fitness(true, 0), 0);
         }
 
         /** From a node that has had no heartbeat of the receiver's. */
@@ -102,7 +104,8 @@ public record Heartbeat(
                     in.i64(),
                     in.i64(),
                     in.i64(),
-                    new Fitness(in.bool(), in.i64()));
+                    new Fitness(in.bool(), in.i64()),
+                    in.i64());
         }
 
         @Override
@@ -114,7 +117,7 @@ public record Heartbeat(
                     .i64(clockMicros)
                     .i64(echoMicros)
                     .i64(heard);
-            out.bool(fitness.hasRoom).i64(fitness.wallMillis);
+            out.bool(fitness.hasRoom).i64(fitness.wallMillis).i64(storedStart);
         }
     }
 
