@@ -23,6 +23,8 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-fork-3](bug-fork-3.md) | FORK-3: in a following group, a recovery did not close the old views |
 | [bug-fork-4](bug-fork-4.md) | FORK-4: after a recovery, a wiped member voted again in a lost topic |
 | [bug-fork-5](bug-fork-5.md) | FORK-5: a clock that was once ahead hid an old disk from six truthful peers |
+| [bug-unheard-start](bug-unheard-start.md) | An amnesia that nobody heard hid an old disk |
+| [counting-peers](../counting-peers.md) | What a peer had said outlived its key, and nodes that had missed a change believed the retired key |
 | [bug-fork-6](bug-fork-6.md) | FORK-6: a recovery that lost a revocation let kept messages be logged again |
 | [bug-new-core-1](bug-new-core-1.md) | NEW-CORE-1: in a following group, a restored backup made another member vote twice |
 | [bug-new-core-2](bug-new-core-2.md) | NEW-CORE-2: in a following group, a node relied on disks whose loss a recovery had excused |
