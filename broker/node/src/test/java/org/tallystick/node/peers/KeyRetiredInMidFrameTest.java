@@ -55,6 +55,7 @@ import org.tallystick.transport.LocalIdentity;
 
 /** A thief has a heartbeat past the connection's check, and only then lets the node learn that its key is retired (P7). */
 @Timeout(120)
+@SuppressWarnings("NullAway.Init")
 class KeyRetiredInMidFrameTest {
     private static final int THIEF = 1;
     private static final int INFORMED = 2;
@@ -66,8 +67,11 @@ class KeyRetiredInMidFrameTest {
     private final CompletableFuture<Boolean> thiefInspected = new CompletableFuture<>();
     private final BlockingQueue<Heartbeat> toThatSeat = new LinkedBlockingQueue<>();
 
+    @TempDir
+    Path folder;
+
     @Test
-    void itsWordsAreNotTakenForThoseOfTheNextKey(@TempDir Path folder) throws Exception {
+    void itsWordsAreNotTakenForThoseOfTheNextKey() throws Exception {
         ExchangeFolder files = Founding.onLoopback(folder.resolve("exchange"), 4);
         try (Node _ = Node.start(NodeConfig.read(files.configFile(0)), new Holding(), (_, _) -> {});
                 var loops = new PeerLoops(0, 1)) {
