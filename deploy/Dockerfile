@@ -3,7 +3,7 @@
 #   docker build -f deploy/Dockerfile -t tallystick .
 FROM eclipse-temurin:25-jre
 RUN useradd --uid 7100 --no-create-home tallystick \
-    && install -d -o tallystick -m 0700 /var/lib/tallystick
+    && install -d -o tallystick -m 0700 /var/lib/tallystick /var/lib/tallystick-mark
 COPY bin /opt/tallystick/bin
 COPY lib /opt/tallystick/lib
 ENV PATH=/opt/tallystick/bin:$PATH

@@ -3,7 +3,8 @@
 #   TALLY_CONFIG=/path/to/folder docker compose -f deploy/compose.yaml up -d
 #
 # That folder holds roster.json, node.key (owned by user 7100) and a node.json with
-#   "data": "/var/lib/tallystick/data", "peerListen": "0.0.0.0:7100", "clientListen": "0.0.0.0:7200"
+#   "data": "/var/lib/tallystick/data", "markFolder": "/var/lib/tallystick-mark",
+#   "peerListen": "0.0.0.0:7100", "clientListen": "0.0.0.0:7200"
 name: tallystick
 services:
   node:
@@ -22,8 +23,11 @@ services:
     volumes:
       - ${TALLY_CONFIG:?the folder that holds node.json}:/etc/tallystick:ro
       - data:/var/lib/tallystick
+      # Never back this one up. It shows the node that the other has been restored.
+      - mark:/var/lib/tallystick-mark
     ulimits:
       nofile: 131072
     cap_drop: [ALL]
 volumes:
   data:
+  mark:

@@ -10,3 +10,11 @@ The plan was right, and `sign` and `enact` succeeded. But all nodes then abstain
 **Test.** None, since only words changed. The tester ran each way once in the case of NEW-OPERATOR-46, and both kept every message.
 
 **Limits.** `enact` itself still does not notice, so a liar's supply can do the same if no reporter remembers the earlier recovery. It would have to check that what it imports leads to the base, which was not built.
+
+## The fix at the root
+
+`enact` now reads the files twice. The first pass (`BaseAncestors`) follows hashes back from each base, through locks and supplied ranges, and the second stores only ranges that it reached.
+It keeps one hash for each range. One chain for each file would need less, but the planner passes over ranges that continue nothing, so a liar could then interleave its file and have a base chosen that no honest node imports.
+The test is `LostBranchTest#enactingImportsOnlyWhatLeadsToTheBase`.
+
+Saving each plan's bases beside the authority's key was weighed and not built. All authorities must work out the same plan from the same files, and the earlier recovery's folder already serves for that.

@@ -210,8 +210,10 @@ final class LeakedKeys {
         RecoveryImport into = new StoppedReplica(
                         new Seat(exchange.roster, GROUP, member), replayed.state(), journal::addAll, history)
                 .enact(new ApprovedRecovery(outcome.plan(), approvals), outcome.bases());
-        for (SuppliedRange range : supplied) {
-            into.addSupplied(range);
+        for (var pass : into.passes()) {
+            for (SuppliedRange range : supplied) {
+                pass.addSupplied(range);
+            }
         }
         into.finish();
         journal.add(new JournalRecord.Counter(

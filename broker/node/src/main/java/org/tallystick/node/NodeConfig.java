@@ -32,6 +32,7 @@ import org.tallystick.storage.archive.KeepPolicy;
  * A node's one configuration file, read and checked. docs/reference/node.md lists the settings.
  *
  * @param file where it was read from
+ * @param markFolder where the {@link RollbackMark} lies
  * @param peerListen where to listen, if that differs from where the roster tells others to connect
  * @param httpListen where metrics and health are served, or null for nowhere
  * @param diskMibPerSecond what the disk can keep up for this node. Sorting history waits while it would take more
@@ -44,6 +45,7 @@ public record NodeConfig(
         Seat seat,
         PrivateKeys keys,
         Path dataFolder,
+        Path markFolder,
         Address peerListen,
         Address clientListen,
         @Nullable Address httpListen,
@@ -82,6 +84,12 @@ public record NodeConfig(
     /** @throws ConfigException if this file, or one that it names, is missing or wrong */
     public static NodeConfig read(Path file) {
         return JsonFile.read(file, "node configuration", in -> parse(file, in));
+    }
+
+    /** Names this node's files outside its data folder, which may share a folder with those of other nodes. */
+    String seatName() {
+        return seat.roster().memberName(seat.member()) + "-" + seat.groupId() + "-"
+                + seat.roster().exchange().toString().substring(0, 16);
     }
 
     /**
@@ -150,6 +158,7 @@ public record NodeConfig(
                 seat,
                 keys,
                 in.path("data"),
+                parseMarkFolder(in),
                 peerListen,
                 clientListen,
                 httpListen,
@@ -176,6 +185,18 @@ public record NodeConfig(
             case "messages" -> ConsoleAccess.MESSAGES;
             default -> throw in.wrong("console", "must be \"off\", \"headers\" or \"messages\"");
         };
+    }
+
+    private static Path parseMarkFolder(JsonSection in) {
+        Path data = in.path("data").toAbsolutePath().normalize();
+        if (!in.has("markFolder")) {
+            return data.resolve("..").normalize();
+        }
+        Path folder = in.path("markFolder").toAbsolutePath().normalize();
+        if (folder.startsWith(data) || !Files.isDirectory(folder)) {
+            throw in.wrong("markFolder", "must be a folder that exists, outside the data folder");
+        }
+        return folder;
     }
 
     private static @Nullable Address parseHttpListen(JsonSection in) {

@@ -51,6 +51,8 @@ final class RealPlatform implements Platform {
     private final LatestRoster rosters;
     private final InstantSource clock;
     private final Store store;
+    private final OpenParts parts;
+    private final Thread.UncaughtExceptionHandler onFailure;
     private final PeerSender peers;
     private final ParentLinks parents;
     private final Map<Job, Worker> workers = new EnumMap<>(Job.class);
@@ -65,6 +67,8 @@ final class RealPlatform implements Platform {
             Thread.UncaughtExceptionHandler onFailure) {
         this.config = config;
         this.rosters = rosters;
+        this.parts = parts;
+        this.onFailure = onFailure;
         clock = interceptors.clock(InstantSource.system());
         Seat seat = config.seat();
         NodeConfig.Threads threads = config.threads();
@@ -124,8 +128,14 @@ final class RealPlatform implements Platform {
     }
 
     @Override
-    public void requireFitToStart(RecoveredState recovered) {
-        new ReportMark(config).requireKnownTo(recovered.recovery());
+    public RecoveredState stateToStartFrom(RecoveredState stored) {
+        new ReportMark(config).requireKnownTo(stored.recovery());
+        var mark = new RollbackMark(config, LOG::warn);
+        RecoveredState state = mark.settle(store, stored);
+        parts.add(mark, RollbackMark::advance).advance();
+        parts.add(new TaskScheduler("mark", 1, onFailure), TaskScheduler::close)
+                .every(RollbackMark.PERIOD, mark::advance);
+        return state;
     }
 
     @Override

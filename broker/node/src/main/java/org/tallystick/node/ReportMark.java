@@ -11,7 +11,6 @@ import java.util.stream.Stream;
 import org.tallystick.config.AtomicFile;
 import org.tallystick.config.ConfigException;
 import org.tallystick.consensus.durable.JournalRecord;
-import org.tallystick.ledger.roster.Seat;
 
 /**
  * Says, outside the data folder, that the node has reported for a recovery which nobody has yet been seen to approve. A report
@@ -26,9 +25,7 @@ public final class ReportMark {
     private final List<Path> files;
 
     public ReportMark(NodeConfig config) {
-        Seat seat = config.seat();
-        String name = seat.roster().memberName(seat.member()) + "-" + seat.groupId() + "-"
-                + seat.roster().exchange().toString().substring(0, 16) + ".reported";
+        String name = config.seatName() + ".reported";
         besideConfiguration = config.file().toAbsolutePath().normalize().resolveSibling(name);
         files = Stream.of(config.dataFolder().toAbsolutePath().normalize().resolveSibling(name), besideConfiguration)
                 .distinct()

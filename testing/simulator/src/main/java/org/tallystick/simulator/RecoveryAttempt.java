@@ -358,23 +358,25 @@ final class RecoveryAttempt {
         RecoveryImport into = replica.enact(
                 Objects.requireNonNull(approved),
                 Objects.requireNonNull(outcome).bases());
-        Stream.of(supplied, governanceCopies)
-                .forEach(files -> files.forEach((member, ranges) -> {
-                    try {
-                        for (SuppliedRange range : ranges) {
-                            into.addSupplied(range);
+        for (var pass : into.passes()) {
+            Stream.of(supplied, governanceCopies)
+                    .forEach(files -> files.forEach((member, ranges) -> {
+                        try {
+                            for (SuppliedRange range : ranges) {
+                                pass.addSupplied(range);
+                            }
+                        } catch (InvalidProofException e) {
+                            onInvalid(member, e);
                         }
-                    } catch (InvalidProofException e) {
-                        onInvalid(member, e);
-                    }
-                }));
-        reports.forEach((member, report) -> {
-            try {
-                into.addLocks(report);
-            } catch (InvalidProofException e) {
-                onInvalid(member, e);
-            }
-        });
+                    }));
+            reports.forEach((member, report) -> {
+                try {
+                    pass.addLocks(report);
+                } catch (InvalidProofException e) {
+                    onInvalid(member, e);
+                }
+            });
+        }
         return into.finish();
     }
 

@@ -110,14 +110,16 @@ final class RecoveryRun {
         return machine.whileStopped(replica -> {
             RecoveryImport into = replica.enact(recovery, bases);
             try {
-                for (SuppliedRange range :
-                        supplied.values().stream().flatMap(List::stream).toList()) {
-                    into.addSupplied(range);
-                }
-                for (int member : reports.keySet()) {
-                    if (!rejected.containsKey(member)) {
-                        into.addLocks(
-                                Objects.requireNonNull(reports.get(member)).report());
+                for (var pass : into.passes()) {
+                    for (SuppliedRange range :
+                            supplied.values().stream().flatMap(List::stream).toList()) {
+                        pass.addSupplied(range);
+                    }
+                    for (int member : reports.keySet()) {
+                        if (!rejected.containsKey(member)) {
+                            pass.addLocks(
+                                    Objects.requireNonNull(reports.get(member)).report());
+                        }
                     }
                 }
             } catch (InvalidProofException e) {

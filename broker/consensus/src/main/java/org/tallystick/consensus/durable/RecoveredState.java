@@ -40,4 +40,17 @@ public record RecoveredState(
                 recovery,
                 JournalRecord.Starts.settledUpTo(counter));
     }
+
+    /**
+     * The same disk, once it is known to be an old one. A later copy of it may have enacted the recovery for which it has reported,
+     * and voted since. So that report gets another counter, and no plan that was signed with it excuses this disk (P7).
+     */
+    public RecoveredState afterRollback() {
+        var status = new JournalRecord.RecoveryStatus(
+                recovery.reportedFor(),
+                recovery.reportCounter() + (recovery.isHalted() ? 1 : 0),
+                recovery.enacted(),
+                recovery.governanceLostIn());
+        return new RecoveredState(counter, true, witnessed, governance, partitions, status, starts);
+    }
 }

@@ -5,10 +5,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.Journal;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.message.LockChain;
 import org.tallystick.consensus.message.RecoveryBases;
+import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Limits;
@@ -22,13 +24,20 @@ import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.roster.Seat;
 
 /**
- * Enacts a recovery on a stopped node. Give it all supplied batches, then all reports, and finish. It stores what leads from the
- * node's own log to the bases. A node that is below a floor can take nothing there, and catches up once it runs.
+ * Enacts a recovery on a stopped node. Take it through its {@link #passes}, and finish. It stores what leads from the
+ * node's own log to the bases, and nothing else. A node that is below a floor can take nothing there, and catches up once it runs.
  *
  * <p>A crash before the end leaves the node halted, with some more proven batches. The enactment is then simply run again.
  */
 public final class RecoveryImport {
     private static final int SYNC_BYTES = 4 * Limits.MIB;
+
+    /** One reading of the recovery's files. Give it all supplied batches, in the planner's order, and then all reports. */
+    public interface Pass {
+        void addSupplied(SuppliedRange next) throws InvalidProofException;
+
+        void addLocks(NodeReport report) throws InvalidProofException;
+    }
 
     private final Seat seat;
     private final RecoveryBases bases;
@@ -55,7 +64,28 @@ public final class RecoveryImport {
         verifier = RecoveryPlanner.verifierFor(seat.roster(), seat.groupId());
     }
 
-    public void addSupplied(SuppliedRange next) throws InvalidProofException {
+    /** The files may not fit in memory, so they are read twice: to find what leads to the bases, and to store that. */
+    public List<Pass> passes() {
+        var ancestors = new BaseAncestors(bases);
+        return List.of(ancestors, new Pass() {
+            private @Nullable Set<Digest> wanted;
+
+            @Override
+            public void addSupplied(SuppliedRange next) throws InvalidProofException {
+                wanted = wanted == null ? ancestors.hashes() : wanted;
+                if (wanted.contains(next.range().last().hash())) {
+                    storeSupplied(next);
+                }
+            }
+
+            @Override
+            public void addLocks(NodeReport report) throws InvalidProofException {
+                storeLocks(report);
+            }
+        });
+    }
+
+    private void storeSupplied(SuppliedRange next) throws InvalidProofException {
         CertifiedRange range = next.range();
         ChainHead head = headOf(range.partition());
         List<Batch> fresh = next.after(head);
@@ -82,7 +112,7 @@ public final class RecoveryImport {
     }
 
     /** Takes those of the report's locks that are bases. Each proves itself, so it does not matter who signed the report. */
-    public void addLocks(NodeReport report) throws InvalidProofException {
+    private void storeLocks(NodeReport report) throws InvalidProofException {
         for (NodeReport.Claim claim : report.claims()) {
             LockChain lock = claim.lock();
             if (lock != null

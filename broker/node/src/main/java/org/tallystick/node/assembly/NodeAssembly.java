@@ -106,8 +106,7 @@ public final class NodeAssembly {
         Seat seat = settings.seat;
         store = platform.store();
         peers = platform.peers();
-        RecoveredState recovered = store.recovered();
-        platform.requireFitToStart(recovered);
+        RecoveredState recovered = platform.stateToStartFrom(store.recovered());
         observer.onRecovered(recovered);
 
         inspector = new Inspector(

@@ -52,8 +52,10 @@ public interface Platform {
 
     Store store();
 
-    /** Throws if something outside the store shows that the node must not run from it. */
-    default void requireFitToStart(RecoveredState recovered) {}
+    /** Adds what the machine knows about the store from outside it. Throws if that shows that the node must not run from it. */
+    default RecoveredState stateToStartFrom(RecoveredState stored) {
+        return stored;
+    }
 
     /** The way into the store's journal. */
     default Journal journal() {

@@ -13,6 +13,8 @@ import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.config.Folders;
 import org.tallystick.config.KeyFile;
+import org.tallystick.node.NodeConfig;
+import org.tallystick.node.RollbackMark;
 
 /** One member's node on this machine, through all its restarts. Thread-safe. */
 public final class LocalNode {
@@ -100,10 +102,11 @@ public final class LocalNode {
         }
     }
 
-    /** Kills it and deletes its data. Its keys and configuration stay. */
+    /** Kills it and deletes all that its disk held, so that only its peers know of its votes. Its keys and configuration stay. */
     public synchronized void wipe() {
         kill();
         try {
+            Files.deleteIfExists(RollbackMark.fileOf(NodeConfig.read(folder.configFile(member, group))));
             Folders.delete(folder.dataFolder(member, group));
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot delete the data of " + name(), e);

@@ -4,12 +4,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.tallystick.config.ConfigException;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.durable.Journal;
 import org.tallystick.consensus.durable.JournalRecord;
+import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.recovery.NodeReport;
 import org.tallystick.consensus.recovery.RecoveryImport;
 import org.tallystick.consensus.recovery.RecoveryPlanner;
@@ -22,6 +25,7 @@ import org.tallystick.ledger.roster.GroupTree;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.node.NodeConfig;
 import org.tallystick.node.ReportMark;
+import org.tallystick.node.RollbackMark;
 import org.tallystick.storage.DataFolder;
 import org.tallystick.storage.Store;
 import org.tallystick.storage.device.StorageException;
@@ -71,9 +75,10 @@ public final class NodeRecovery {
                         .isPresent();
     }
 
-    /** Halts the node and writes its report. */
+    /** Halts the node and writes its report. The recovery excuses a restore before this, and no later one. */
     public Reported report(int number) throws IOException {
-        return onStoppedNode(replica -> {
+        var mark = new RollbackMark(config, _ -> {});
+        return onStoppedNode(store -> mark.settle(store, store.recovered()), replica -> {
             NodeReport.WithSignature signed =
                     replica.report(number, config.keys().signing(), System.currentTimeMillis());
             new ReportMark(config).set(number);
@@ -196,25 +201,33 @@ public final class NodeRecovery {
             RecoveryImport into = replica.enact(approved.recovery(), approved.bases());
             var supplies = new ArrayList<>(List.of(RecoveryFolder.Kind.BATCHES));
             supplies.addAll(RecoveryFolder.Kind.ofGovernance());
-            for (RecoveryFolder.Kind kind : supplies) {
-                for (int member : folder.membersWith(kind)) {
-                    folder.read(member, kind, SuppliedRange::read, into::addSupplied)
-                            .ifPresent(notes);
+            var problems = new LinkedHashSet<String>();
+            for (RecoveryImport.Pass pass : into.passes()) {
+                for (RecoveryFolder.Kind kind : supplies) {
+                    for (int member : folder.membersWith(kind)) {
+                        folder.read(member, kind, SuppliedRange::read, pass::addSupplied)
+                                .ifPresent(problems::add);
+                    }
+                }
+                for (int member : folder.membersWith(RecoveryFolder.Kind.REPORT)) {
+                    folder.read(
+                                    member,
+                                    RecoveryFolder.Kind.REPORT,
+                                    NodeReport.WithSignature::read,
+                                    signed -> pass.addLocks(signed.report()))
+                            .ifPresent(problems::add);
                 }
             }
-            for (int member : folder.membersWith(RecoveryFolder.Kind.REPORT)) {
-                folder.read(
-                                member,
-                                RecoveryFolder.Kind.REPORT,
-                                NodeReport.WithSignature::read,
-                                signed -> into.addLocks(signed.report()))
-                        .ifPresent(notes);
-            }
+            problems.forEach(notes);
             return new Enacted(plan, into.finish());
         });
     }
 
     private <T> T onStoppedNode(Step<T> step) throws IOException {
+        return onStoppedNode(Store::recovered, step);
+    }
+
+    private <T> T onStoppedNode(Function<Store, RecoveredState> stateOf, Step<T> step) throws IOException {
         boolean isFolderNew = !Files.exists(config.dataFolder());
         try (Store store = DataFolder.open(config.dataFolder(), seat, notes)) {
             if (isFolderNew) {
@@ -226,7 +239,7 @@ public final class NodeRecovery {
                 store.appendAndSync(records);
                 store.afterSync();
             };
-            return step.takeOn(new StoppedReplica(seat, store.recovered(), journal, store));
+            return step.takeOn(new StoppedReplica(seat, stateOf.apply(store), journal, store));
         } catch (StorageException | RecoveryRefusedException e) {
             throw new ConfigException(String.valueOf(e.getMessage()), e);
         } catch (DamagedHistoryException e) {

@@ -21,6 +21,7 @@ import org.tallystick.faults.FaultyExchange;
 import org.tallystick.faults.control.Fault;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.node.NodeConfig;
+import org.tallystick.node.RollbackMark;
 import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.Founding;
 
@@ -51,6 +52,39 @@ class HaltedGroupTest {
             assertThat(Chromium.awaitText(node, "overview", "[data-member=insurer]", "does not vote"))
                     .contains("4 of 7", "tally recover");
             publish().failedSaying("not acknowledged");
+        }
+    }
+
+    /** No peer remembers more than another, so each node must see it for itself. */
+    @Test
+    void aGroupWhoseFoldersWereAllRestoredHaltsUntilItIsRecoveredAndARestartHaltsNothing() throws Exception {
+        try (var exchange = start(4, 1)) {
+            ExchangeFolder files = exchange.folder();
+            List<Integer> all = List.of(0, 1, 2, 3);
+            restoreBackups(exchange, all);
+
+            publish().failedSaying("not acknowledged");
+            tally("status").failedSaying("HALTED. 0 of 4 members can vote", "tally recover");
+            assertThat(exchange.local().node(0).log()).contains("older than its last vote", ".count shows");
+
+            exchange.local().killAll();
+            all.forEach(node -> tally("recover report " + files.configFile(node) + " recovery --number 1")
+                    .succeeded());
+            all.forEach(node -> tally("recover sign recovery --roster exchange/roster.json --authority "
+                            + files.configFile(node).resolveSibling("authority.key"))
+                    .succeeded());
+            all.forEach(node -> tally("recover enact " + files.configFile(node) + " recovery")
+                    .succeeded());
+            exchange.local().startAll();
+            start("publish releases").type("after the recovery\n").finish().succeeded();
+
+            // Containers may keep nothing but their data folders.
+            exchange.local().killAll();
+            for (int node : all) {
+                Files.delete(RollbackMark.fileOf(NodeConfig.read(files.configFile(node))));
+            }
+            exchange.local().startAll();
+            start("publish releases").type("after the restart\n").finish().succeeded();
         }
     }
 

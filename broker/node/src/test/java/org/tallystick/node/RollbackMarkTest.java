@@ -1,0 +1,154 @@
+package org.tallystick.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.node.local.Founding;
+import org.tallystick.node.recovery.NodeRecovery;
+import org.tallystick.storage.DataFolder;
+import org.tallystick.storage.Store;
+
+/** A node knows without a peer that its data folder is an old one, and takes no other folder for one. */
+class RollbackMarkTest {
+    private final Path root;
+    private final List<String> warnings = new ArrayList<>();
+    private NodeConfig config;
+
+    RollbackMarkTest(@TempDir Path root) {
+        this.root = root;
+        config =
+                NodeConfig.read(Founding.onLoopback(root.resolve("exchange"), 4).configFile(0));
+    }
+
+    @Test
+    void restartsForgetNothingWhereverThePowerFailed() throws IOException {
+        assertThat(startsWithAmnesia()).isFalse();
+        byte[] earlierMark = Files.readAllBytes(mark());
+        assertThat(startsWithAmnesia()).isFalse();
+
+        Files.write(mark(), earlierMark);
+        assertThat(startsWithAmnesia()).isFalse();
+        Files.write(mark(), new byte[0]);
+        assertThat(startsWithAmnesia()).isFalse();
+        assertThat(warnings).isEmpty();
+    }
+
+    @Test
+    void aRestoredFolderHasForgottenVotesUntilItHasRejoined() throws IOException {
+        startsWithAmnesia();
+        Path backup = copyOf(config.dataFolder());
+        startsWithAmnesia();
+        putInPlace(backup, config.dataFolder());
+
+        assertThat(startsWithAmnesia()).isTrue();
+        assertThat(startsWithAmnesia()).isTrue();
+        assertThat(warnings).singleElement().asString().contains(mark().toString(), "tally recover");
+    }
+
+    @Test
+    void soHasAnEmptiedOne() throws IOException {
+        startsWithAmnesia();
+        Files.move(config.dataFolder(), root.resolve("lost"));
+
+        assertThat(startsWithAmnesia()).isTrue();
+    }
+
+    @Test
+    void soHasABackupOnANewMachine() throws Exception {
+        startsWithAmnesia();
+        Thread.sleep(1_100); // Dates of birth are compared in seconds.
+        putInPlace(copyOf(config.dataFolder()), config.dataFolder());
+        Files.delete(mark());
+
+        assertThat(startsWithAmnesia()).isTrue();
+    }
+
+    @Test
+    void aContainerThatKeepsOrCanWriteOnlyItsDataFolderForgetsNothing() throws IOException {
+        startsWithAmnesia();
+        Files.delete(mark());
+        assertThat(startsWithAmnesia()).isFalse();
+        assertThat(warnings).isEmpty();
+
+        Files.delete(mark());
+        Files.createDirectory(mark()); // Permissions would not stop root.
+        assertThat(startsWithAmnesia()).isFalse();
+        assertThat(startsWithAmnesia()).isFalse();
+        assertThat(warnings).hasSize(2).allMatch(warning -> warning.contains("\"markFolder\""));
+    }
+
+    @Test
+    void aMarkOnAnotherVolumeShowsThatTheWholeVolumeWasRestored() throws IOException {
+        setMarkFolder(Files.createDirectory(root.resolve("marks")));
+        Path volume = config.dataFolder().resolve("..").normalize();
+        startsWithAmnesia();
+        Path backup = copyOf(volume);
+        startsWithAmnesia();
+        putInPlace(backup, volume);
+
+        assertThat(startsWithAmnesia()).isTrue();
+    }
+
+    @Test
+    void aMarkInsideTheDataFolderIsRefused() {
+        startsWithAmnesia();
+
+        assertThatThrownBy(() -> setMarkFolder(config.dataFolder())).hasMessageContaining("outside the data folder");
+    }
+
+    /** The plan that was signed with the first report would otherwise excuse what the node has voted for since. */
+    @Test
+    void aFolderThatIsRestoredAfterItsReportCannotRepeatThatReport() throws IOException {
+        var recovery = new NodeRecovery(config, root.resolve("recovery"), _ -> {});
+        NodeRecovery.Reported first = recovery.report(1);
+        Path backup = copyOf(config.dataFolder());
+        startsWithAmnesia();
+        assertThat(recovery.report(1)).isEqualTo(first);
+
+        putInPlace(backup, config.dataFolder());
+
+        assertThat(recovery.report(1).hash()).isNotEqualTo(first.hash());
+    }
+
+    private boolean startsWithAmnesia() {
+        try (Store store = DataFolder.open(config.dataFolder(), config.seat(), _ -> {})) {
+            var mark = new RollbackMark(config, warnings::add);
+            boolean hasAmnesia = mark.settle(store, store.recovered()).hasAmnesia();
+            mark.advance();
+            return hasAmnesia;
+        }
+    }
+
+    private Path mark() {
+        return RollbackMark.fileOf(config);
+    }
+
+    private void setMarkFolder(Path folder) throws IOException {
+        String setting = "\"markFolder\": \"" + folder + "\", \"member\"";
+        Files.writeString(config.file(), Files.readString(config.file()).replace("\"member\"", setting));
+        config = NodeConfig.read(config.file());
+    }
+
+    private Path copyOf(Path folder) throws IOException {
+        Path copy = root.resolve("backup");
+        try (Stream<Path> files = Files.walk(folder)) {
+            for (Path file : files.toList()) {
+                Files.copy(file, copy.resolve(folder.relativize(file)));
+            }
+        }
+        return copy;
+    }
+
+    private void putInPlace(Path backup, Path folder) throws IOException {
+        Files.move(folder, root.resolve("lost"));
+        Files.move(backup, folder);
+    }
+}
