@@ -29,6 +29,8 @@ import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.ledger.audit.AuditReport;
 import org.tallystick.ledger.wire.NodeStatus;
+import org.tallystick.node.NodeConfig;
+import org.tallystick.node.RollbackMark;
 import org.tallystick.node.audit.FolderAudit;
 import org.tallystick.node.local.Founding;
 import org.tallystick.node.local.LaunchOptions;
@@ -100,12 +102,14 @@ class AuditTest {
         stop(List.of(0, 1, 2, 3, 4, 5, 6));
         for (int member : COLLUDERS) {
             run("cp", "-R", exchange.folder().dataFolder(member).toString(), "backup-" + member);
+            Files.copy(markOf(member), folder.resolve("mark-" + member));
         }
         runOneBranch(List.of(0, 1, 2, 3, 4), "Release MSKU-4711");
         stop(List.of(0, 1, 2, 3, 4));
         for (int member : COLLUDERS) {
             Files.move(exchange.folder().dataFolder(member), folder.resolve("first-branch-" + member));
             Files.move(folder.resolve("backup-" + member), exchange.folder().dataFolder(member));
+            Files.write(markOf(member), Files.readAllBytes(folder.resolve("mark-" + member)));
         }
         runOneBranch(List.of(0, 1, 2, 5, 6), "Release MSKU-6666");
         start(List.of(3, 4));
@@ -165,6 +169,10 @@ class AuditTest {
             Files.move(aside, file, StandardCopyOption.REPLACE_EXISTING);
         }
         assertThat(outcomes).contains(true);
+    }
+
+    private Path markOf(int member) {
+        return RollbackMark.fileOf(NodeConfig.read(exchange.folder().configFile(member)));
     }
 
     private void runOneBranch(List<Integer> members, String message) {
