@@ -41,6 +41,8 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
     <kafka.version>4.4.0</kafka.version>
+    <!-- ./check gives the static analysis another, so that it can run beside the tests. -->
+    <build.folder>target</build.folder>
   </properties>
 
   <dependencyManagement>
@@ -175,6 +177,7 @@
   </dependencies>
 
   <build>
+    <directory>${project.basedir}/${build.folder}</directory>
     <plugins>
       <plugin>
         <artifactId>maven-clean-plugin</artifactId>

@@ -114,3 +114,11 @@ core_count() {
     fi
     echo "$cores"
 }
+
+# The machine's memory, or a container's share of it.
+memory_gib() {
+    {
+        sysctl -n hw.memsize || echo $(($(getconf _PHYS_PAGES) * $(getconf PAGE_SIZE)))
+        cat /sys/fs/cgroup/memory.max /sys/fs/cgroup/memory/memory.limit_in_bytes || true
+    } 2>/dev/null | awk '/^[0-9]+$/ && (!least || $1 < least) { least = $1 } END { printf "%d\n", least / 2 ^ 30 }'
+}
