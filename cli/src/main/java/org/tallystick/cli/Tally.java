@@ -80,6 +80,11 @@ public final class Tally {
     private Tally() {}
 
     public static void main(String[] args) {
+        System.exit(run(args));
+    }
+
+    /** Runs one command on this process's standard descriptors, and returns its exit code. */
+    public static int run(String[] args) {
         String command = args.length == 0 ? "" : args[0];
         var out = new SafeOutput(FileDescriptor.out);
         System.setOut(out.printer());
@@ -91,7 +96,7 @@ public final class Tally {
                     + CommandException.describe(out.failure().get()));
             exitCode = Math.max(exitCode, 1);
         }
-        System.exit(exitCode);
+        return exitCode;
     }
 
     private static int execute(String[] args) {

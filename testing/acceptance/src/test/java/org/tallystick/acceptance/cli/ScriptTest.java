@@ -19,7 +19,7 @@ class ScriptTest {
     Path folder;
 
     private Result tally(String arguments) {
-        return TallyProcess.tally(folder, Map.of(), arguments).finish();
+        return TallyProcess.launcher(folder, Map.of(), arguments).finish();
     }
 
     private Path oldJdk() throws IOException {
@@ -52,7 +52,7 @@ class ScriptTest {
                 Path.of(System.getProperty("java.home")));
         var environment = Map.of("JAVA_HOME", oldJdk().toString(), "SDKMAN_DIR", sdkman.toString());
 
-        assertThat(TallyProcess.tally(folder, environment, "--help")
+        assertThat(TallyProcess.launcher(folder, environment, "--help")
                         .finish()
                         .succeeded()
                         .out())

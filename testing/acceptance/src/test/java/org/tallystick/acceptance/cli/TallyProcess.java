@@ -49,31 +49,49 @@ public final class TallyProcess implements AutoCloseable {
     private final Path out;
     private final Path err;
 
-    private TallyProcess(Path folder, Map<String, String> environment, List<String> command) throws IOException {
-        out = Files.createTempFile(folder, "command-", ".out");
-        err = Files.createTempFile(folder, "command-", ".err");
-        var builder = new ProcessBuilder(command)
-                .directory(folder.toFile())
-                .redirectOutput(out.toFile())
-                .redirectError(err.toFile());
-        builder.environment().remove("TALLY_PROFILE");
-        builder.environment().putAll(environment);
-        process = builder.start();
+    private interface Starter {
+        Process start(Path out, Path err) throws IOException;
     }
 
-    /** Starts {@code ./tally} in the folder, with arguments that are parted by spaces. */
+    private TallyProcess(Path folder, Starter starter) {
+        try {
+            out = Files.createTempFile(folder, "command-", ".out");
+            err = Files.createTempFile(folder, "command-", ".err");
+            process = starter.start(out, err);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Starts a {@code tally} command in the folder, with arguments that are parted by spaces. Most run as a {@link WarmCommand}. */
     public static TallyProcess tally(Path folder, Map<String, String> environment, String arguments) {
+        List<String> words = List.of(arguments.split(" "));
+        return WarmCommand.canRun(environment, words)
+                ? new TallyProcess(folder, (out, err) -> new WarmCommand(folder, environment, words, out, err))
+                : launcher(folder, environment, arguments);
+    }
+
+    /** As {@link #tally}, but always through {@code ./tally}, and so in a new JVM. */
+    public static TallyProcess launcher(Path folder, Map<String, String> environment, String arguments) {
         var command = new ArrayList<>(List.of(ROOT.resolve("tally").toString()));
         command.addAll(List.of(arguments.split(" ")));
         return start(folder, environment, command);
     }
 
     public static TallyProcess start(Path folder, Map<String, String> environment, List<String> command) {
-        try {
-            return new TallyProcess(folder, environment, command);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return new TallyProcess(
+                folder,
+                (out, err) -> builder(folder, environment, command)
+                        .redirectOutput(out.toFile())
+                        .redirectError(err.toFile())
+                        .start());
+    }
+
+    static ProcessBuilder builder(Path folder, Map<String, String> environment, List<String> command) {
+        var builder = new ProcessBuilder(command).directory(folder.toFile());
+        builder.environment().remove("TALLY_PROFILE");
+        builder.environment().putAll(environment);
+        return builder;
     }
 
     /** Writes to its stdin, and leaves that open. */
