@@ -36,9 +36,16 @@ public final class FaultyExchange implements AutoCloseable {
     private final LocalExchange local;
     private final Map<Integer, FaultyMember> members = new TreeMap<>();
 
-    private FaultyExchange(ExchangePlan plan, ExchangeFolder folder) {
+    private FaultyExchange(ExchangePlan plan, LocalExchange local) {
         this.plan = plan;
-        this.local = new LocalExchange(folder, launchFor(plan, folder));
+        this.local = local;
+    }
+
+    /** As {@link #start}, but each node is a {@link NodeInThisJvm}, so no fault can be applied. */
+    public static FaultyExchange startInThisJvm(Path folder, int members) {
+        return new FaultyExchange(
+                ExchangePlan.of(folder, members).withFaults(Set.of()),
+                LocalExchange.start(folder, members, NodeInThisJvm::new));
     }
 
     /** Starts every member, and returns once all are current. Founds the exchange first if the folder holds none. */
@@ -66,7 +73,7 @@ public final class FaultyExchange implements AutoCloseable {
      */
     public static FaultyExchange launch(ExchangePlan plan, Collection<Integer> nodesHere) throws IOException {
         ExchangeFolder folder = ExchangeFolder.open(plan.folder());
-        var exchange = new FaultyExchange(plan, folder);
+        var exchange = new FaultyExchange(plan, new LocalExchange(folder, launchFor(plan, folder)));
         try {
             for (int node : nodesHere) {
                 exchange.members.put(

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -16,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
  *
  * <p>Nothing here uses {@link Process#onExit}. It completes on the common pool, whose threads may all be waiting for the caller.
  */
-public final class ChildProcess {
+public final class ChildProcess implements Launched {
     /** Holds the child back until its keeper is running. {@code exec} keeps the process ID. */
     private static final String GATE = "read go && exec \"$@\"";
 
@@ -67,32 +68,39 @@ public final class ChildProcess {
         }
     }
 
+    @Override
     public Process process() {
         return process;
     }
 
-    /** SIGSTOP: it freezes with its connections open. */
+    @Override
+    public OptionalInt exitCode() {
+        return process.isAlive() ? OptionalInt.empty() : OptionalInt.of(process.exitValue());
+    }
+
+    @Override
     public void pause() {
         signal("STOP");
     }
 
+    @Override
     public void resume() {
         signal("CONT");
     }
 
-    /** SIGKILL. Returns once it and its keeper are gone. */
+    @Override
     public void kill() {
         process.destroyForcibly();
         bothEnded.join();
     }
 
-    /** SIGTERM. Returns at once. */
+    @Override
     public void askToStop() {
         process.toHandle().destroy();
         resume();
     }
 
-    /** Returns the exit code, killing the process if it has not ended in time. */
+    @Override
     public int awaitExit(Duration patience) {
         try {
             process.waitFor(patience);

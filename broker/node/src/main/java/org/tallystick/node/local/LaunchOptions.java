@@ -6,10 +6,12 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.tallystick.config.Folders;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.node.NodeMain;
 
@@ -18,7 +20,8 @@ import org.tallystick.node.NodeMain;
  *
  * @param jvmOptions they follow the defaults, and so override them
  */
-public record LaunchOptions(String mainClass, String classpath, List<String> jvmOptions, List<String> arguments) {
+public record LaunchOptions(String mainClass, String classpath, List<String> jvmOptions, List<String> arguments)
+        implements NodeLauncher {
     /** The default options start with more heap than a small machine can give each of its nodes. */
     private static final int ROOMY_HEAP_MIB = 2048;
 
@@ -50,6 +53,17 @@ public record LaunchOptions(String mainClass, String classpath, List<String> jvm
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    @Override
+    public Launched launch(ExchangeFolder folder, int member, int group) throws IOException {
+        // A killed process leaves its unpacked native libraries behind.
+        Path temporary = folder.nodeFolder(member, group).resolve("tmp");
+        Folders.delete(temporary);
+        Files.createDirectories(temporary);
+        int nodesOnMachine = Math.max(folder.size(), folder.nodesOnMachineOf(member, group));
+        return ChildProcess.start(
+                command(folder.configFile(member, group), temporary, nodesOnMachine), folder.logFile(member, group));
     }
 
     List<String> command(Path configFile, Path temporaryFolder, int nodesOnMachine) {

@@ -15,7 +15,7 @@ import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.NodeStatus;
 import org.tallystick.ledger.wire.Standing;
 
-/** The nodes of an {@link ExchangeFolder}, as real processes, by {@link ExchangeFolder#nodeNumber number}. None outlives this process. Thread-safe. */
+/** The nodes of an {@link ExchangeFolder}, by {@link ExchangeFolder#nodeNumber number}. None outlives this process. Thread-safe. */
 public final class LocalExchange implements AutoCloseable {
     /** Enough for ten nodes starting on two busy cores. */
     private static final Duration START_PATIENCE = Duration.ofMinutes(2);
@@ -28,7 +28,7 @@ public final class LocalExchange implements AutoCloseable {
     private final StatusProbe probe;
 
     /** Starts nothing: call {@link #startAll}, or start the {@link #node}s that belong on this machine. */
-    public LocalExchange(ExchangeFolder folder, LaunchOptions launch) {
+    public LocalExchange(ExchangeFolder folder, NodeLauncher launch) {
         this.folder = folder;
         nodes = IntStream.range(0, folder.nodeCount())
                 .mapToObj(node -> new LocalNode(folder, folder.memberOf(node), folder.groupOf(node), launch))
@@ -38,9 +38,13 @@ public final class LocalExchange implements AutoCloseable {
 
     /** Starts the exchange in the folder, founding it first if there is none. Returns once every member is current. */
     public static LocalExchange start(Path folder, int members) {
+        return start(folder, members, LaunchOptions.standard());
+    }
+
+    public static LocalExchange start(Path folder, int members, NodeLauncher launch) {
         ExchangeFolder files =
                 ExchangeFolder.exists(folder) ? ExchangeFolder.open(folder) : Founding.onLoopback(folder, members);
-        var exchange = new LocalExchange(files, LaunchOptions.standard());
+        var exchange = new LocalExchange(files, launch);
         try {
             exchange.startAll();
             return exchange;

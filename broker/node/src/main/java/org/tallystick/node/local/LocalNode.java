@@ -4,10 +4,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
@@ -17,18 +17,17 @@ import org.tallystick.config.KeyFile;
 /** One member's node on this machine, through all its restarts. Thread-safe. */
 public final class LocalNode {
     private static final Duration STOP_PATIENCE = Duration.ofSeconds(40);
-    private static final int EXIT_ON_SIGTERM = 143;
     private static final int LOG_TAIL_LINES = 15;
 
     private final ExchangeFolder folder;
     private final int member;
     private final int group;
     private final List<String> unexpectedExits = new ArrayList<>();
-    private LaunchOptions launch;
-    private @Nullable ChildProcess running;
-    private @Nullable ChildProcess asked;
+    private NodeLauncher launch;
+    private @Nullable Launched running;
+    private @Nullable Launched asked;
 
-    LocalNode(ExchangeFolder folder, int member, int group, LaunchOptions launch) {
+    LocalNode(ExchangeFolder folder, int member, int group, NodeLauncher launch) {
         this.group = group;
         this.folder = folder;
         this.member = member;
@@ -52,23 +51,14 @@ public final class LocalNode {
         start(launch);
     }
 
-    public synchronized void start(LaunchOptions how) {
+    public synchronized void start(NodeLauncher how) {
         if (isRunning()) {
             throw new IllegalStateException("The node of " + name() + " is already running.");
         }
         launch = how;
         try {
-            // A killed process leaves its unpacked native libraries behind.
-            Path temporary = folder.nodeFolder(member, group).resolve("tmp");
-            Folders.delete(temporary);
-            Files.createDirectories(temporary);
             KeyFile.makePrivate(folder.keyFile(member, group));
-            running = ChildProcess.start(
-                    how.command(
-                            folder.configFile(member, group),
-                            temporary,
-                            Math.max(folder.size(), folder.nodesOnMachineOf(member, group))),
-                    folder.logFile(member, group));
+            running = how.launch(folder, member, group);
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot start the node of " + name(), e);
         }
@@ -84,7 +74,7 @@ public final class LocalNode {
 
     /** SIGTERM, and waits. Returns the exit code, or nothing if it was not running. */
     public synchronized OptionalInt stop() {
-        ChildProcess stopping = release();
+        Launched stopping = release();
         if (stopping == null) {
             return OptionalInt.empty();
         }
@@ -94,7 +84,7 @@ public final class LocalNode {
 
     /** kill -9, and waits. */
     public synchronized void kill() {
-        ChildProcess dying = release();
+        Launched dying = release();
         if (dying != null) {
             dying.kill();
         }
@@ -125,23 +115,19 @@ public final class LocalNode {
 
     /** True also while it is paused. */
     public synchronized boolean isRunning() {
-        if (running != null
-                && running.equals(asked)
-                && !running.process().isAlive()
-                && running.process().exitValue() == EXIT_ON_SIGTERM) {
-            running = null;
-        }
-        if (running != null && !running.process().isAlive()) {
-            unexpectedExits.add("The node of " + name() + " ended with code "
-                    + running.process().exitValue() + ". The end of " + folder.logFile(member, group) + ":\n"
-                    + logTail());
+        OptionalInt exitCode = running == null ? OptionalInt.empty() : running.exitCode();
+        if (exitCode.isPresent()) {
+            if (exitCode.getAsInt() != Launched.EXIT_ON_SIGTERM || !Objects.equals(running, asked)) {
+                unexpectedExits.add("The node of " + name() + " ended with code " + exitCode.getAsInt()
+                        + ". The end of " + folder.logFile(member, group) + ":\n" + logTail());
+            }
             running = null;
         }
         return running != null;
     }
 
     public synchronized Optional<Process> process() {
-        return isRunning() ? Optional.ofNullable(running).map(ChildProcess::process) : Optional.empty();
+        return isRunning() ? Optional.ofNullable(running).map(Launched::process) : Optional.empty();
     }
 
     /** Describes each time that it ended without being stopped or killed from here. */
@@ -164,8 +150,8 @@ public final class LocalNode {
         return String.join("\n", lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINES), lines.size()));
     }
 
-    private @Nullable ChildProcess release() {
-        ChildProcess released = isRunning() ? running : null;
+    private @Nullable Launched release() {
+        Launched released = isRunning() ? running : null;
         running = null;
         return released;
     }

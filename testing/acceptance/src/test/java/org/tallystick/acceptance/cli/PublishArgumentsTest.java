@@ -12,8 +12,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.acceptance.cli.TallyProcess.Result;
+import org.tallystick.faults.NodeInThisJvm;
 import org.tallystick.node.local.Founding;
-import org.tallystick.node.local.LaunchOptions;
 import org.tallystick.node.local.LocalExchange;
 
 /** What {@code publish} signs cannot be taken back. So it logs the key and the headers that it was given, or else nothing. */
@@ -31,9 +31,7 @@ class PublishArgumentsTest {
 
     @BeforeAll
     static void startExchange() {
-        exchange = new LocalExchange(
-                Founding.onLoopback(folder.resolve("exchange"), 4),
-                LaunchOptions.standard().withJvmOptions(List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC")));
+        exchange = new LocalExchange(Founding.onLoopback(folder.resolve("exchange"), 4), NodeInThisJvm::new);
         exchange.startAll();
     }
 

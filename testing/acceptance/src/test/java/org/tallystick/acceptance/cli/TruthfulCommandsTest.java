@@ -21,10 +21,10 @@ import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.LogSpan;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.faults.NodeInThisJvm;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.node.NodeConfig;
 import org.tallystick.node.local.Founding;
-import org.tallystick.node.local.LaunchOptions;
 import org.tallystick.node.local.LocalExchange;
 
 /** A command does what was asked, or says that it has not. One exchange of four serves all the tests. */
@@ -39,9 +39,7 @@ class TruthfulCommandsTest {
 
     @BeforeAll
     static void startExchange() {
-        exchange = new LocalExchange(
-                Founding.onLoopback(folder.resolve("exchange"), 4),
-                LaunchOptions.standard().withJvmOptions(List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC")));
+        exchange = new LocalExchange(Founding.onLoopback(folder.resolve("exchange"), 4), NodeInThisJvm::new);
         exchange.startAll();
     }
 

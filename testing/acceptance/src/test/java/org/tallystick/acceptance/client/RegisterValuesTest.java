@@ -23,6 +23,7 @@ import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.TopicPartition;
+import org.tallystick.faults.NodeInThisJvm;
 import org.tallystick.node.local.LocalExchange;
 
 /** What is confirmed as written is what was handed over, and can be read again. */
@@ -35,7 +36,7 @@ class RegisterValuesTest {
 
     @BeforeAll
     void start(@TempDir Path folder) {
-        exchange = LocalExchange.start(folder.resolve("exchange"), 4);
+        exchange = LocalExchange.start(folder.resolve("exchange"), 4, NodeInThisJvm::new);
         client = TallyClient.connect(exchange.folder().issue(0, "billing"), ClientOptions.DEFAULT);
     }
 

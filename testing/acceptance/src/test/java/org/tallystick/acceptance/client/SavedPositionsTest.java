@@ -31,6 +31,7 @@ import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.config.ClientProfile;
+import org.tallystick.faults.NodeInThisJvm;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.node.local.LocalExchange;
 
@@ -47,7 +48,7 @@ class SavedPositionsTest {
 
     @BeforeAll
     void start(@TempDir Path folder) {
-        exchange = LocalExchange.start(folder.resolve("exchange"), 4);
+        exchange = LocalExchange.start(folder.resolve("exchange"), 4, NodeInThisJvm::new);
         profile = exchange.folder().issue(0, "billing");
     }
 

@@ -19,7 +19,7 @@ class CrowdOfProducersTest {
 
     @Test
     void aProducerThatMayRetryIsNotForgottenToMakeRoomForOthers(@TempDir Path folder) throws Exception {
-        try (var gatewayRig = new GatewayRig(folder);
+        try (var gatewayRig = GatewayRig.withNodesInThisJvm(folder);
                 var client = new RawKafkaClient(gatewayRig.port)) {
             String topic = gatewayRig.topic(1);
             assertThat(produce(client, topic, 1, 0, "a")).isEqualTo("0");

@@ -22,7 +22,7 @@ class DescribeManyGroupsTest {
 
     @BeforeAll
     static void start() throws IOException, InterruptedException {
-        gatewayRig = new GatewayRig(folder);
+        gatewayRig = GatewayRig.withNodesInThisJvm(folder);
     }
 
     @AfterAll

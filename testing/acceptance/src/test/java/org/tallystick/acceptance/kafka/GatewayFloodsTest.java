@@ -42,7 +42,7 @@ class GatewayFloodsTest {
 
     @BeforeAll
     static void start() throws IOException, InterruptedException {
-        gatewayRig = new GatewayRig(folder);
+        gatewayRig = GatewayRig.withNodesInThisJvm(folder);
     }
 
     @AfterAll

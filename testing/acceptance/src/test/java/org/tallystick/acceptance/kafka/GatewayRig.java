@@ -53,9 +53,20 @@ final class GatewayRig implements AutoCloseable {
     private TallyProcess gateway;
 
     GatewayRig(Path folder) throws IOException, InterruptedException {
+        this(
+                folder,
+                FaultyExchange.start(
+                        ExchangePlan.of(folder.resolve("exchange"), 7).withJvmOptions(NODE_OPTIONS)));
+    }
+
+    /** Much cheaper, for a test that begins no fault on a node. The gateway is still a process. */
+    static GatewayRig withNodesInThisJvm(Path folder) {
+        return new GatewayRig(folder, FaultyExchange.startInThisJvm(folder.resolve("exchange"), 7));
+    }
+
+    private GatewayRig(Path folder, FaultyExchange exchange) {
         this.folder = folder;
-        exchange = FaultyExchange.start(
-                ExchangePlan.of(folder.resolve("exchange"), 7).withJvmOptions(NODE_OPTIONS));
+        this.exchange = exchange;
         profile = newProfile(0, "kafka-app");
         client = TallyClient.connect(profile, ClientOptions.DEFAULT.withRequestTimeout(PATIENCE));
         port = freePort();

@@ -36,7 +36,7 @@ class GroupOwnershipTest {
 
     @BeforeAll
     static void start() throws IOException, InterruptedException {
-        gatewayRig = new GatewayRig(folder);
+        gatewayRig = GatewayRig.withNodesInThisJvm(folder);
     }
 
     @AfterAll

@@ -52,7 +52,7 @@ class LostRunsTest {
     @Test
     void aRetryIsNotTakenInAnotherPartitionIfItsMarkIsLost() throws Exception {
         Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
-        try (var gatewayRig = new GatewayRig(folder)) {
+        try (var gatewayRig = GatewayRig.withNodesInThisJvm(folder)) {
             gatewayRig.topic(8);
             String topic = gatewayRig.topic(3);
             String member = gatewayRig.exchange.roster().memberName(0);
@@ -76,7 +76,7 @@ class LostRunsTest {
     @Test
     void norDoesAGatewayLogARetryIfItsSuccessorsTakeoverIsLostToo() throws Exception {
         Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
-        try (var gatewayRig = new GatewayRig(folder)) {
+        try (var gatewayRig = GatewayRig.withNodesInThisJvm(folder)) {
             Path app = gatewayRig.newProfile(OWNER, "app");
             try (TallyProcess first = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
                 String topic = gatewayRig.topic(1);
@@ -95,7 +95,7 @@ class LostRunsTest {
     @Test
     void norDoesTheGatewayAfterThatOne() throws Exception {
         Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
-        try (var gatewayRig = new GatewayRig(folder)) {
+        try (var gatewayRig = GatewayRig.withNodesInThisJvm(folder)) {
             Path app = gatewayRig.newProfile(OWNER, "app");
             String topic;
             String other;
@@ -121,7 +121,7 @@ class LostRunsTest {
     @Test
     void norIsThatRetryTakenInAnotherPartition() throws Exception {
         Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
-        try (var gatewayRig = new GatewayRig(folder)) {
+        try (var gatewayRig = GatewayRig.withNodesInThisJvm(folder)) {
             Path app = gatewayRig.newProfile(OWNER, "app");
             try (TallyProcess first = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
                 String topic = gatewayRig.topic(2);
@@ -139,7 +139,7 @@ class LostRunsTest {
     @Test
     void norIsItIfTheMarksAreNewToThatGatewayAndANewProducerIsServed() throws Exception {
         Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
-        try (var gatewayRig = new GatewayRig(folder)) {
+        try (var gatewayRig = GatewayRig.withNodesInThisJvm(folder)) {
             Path app = gatewayRig.newProfile(OWNER, "app");
             try (TallyProcess first = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
                 String topic = gatewayRig.topic(2);
@@ -180,7 +180,7 @@ class LostRunsTest {
     @Test
     void aNewBatchIsNotAcknowledgedForATrimmedOneOfTheLostGateway() throws Exception {
         Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
-        try (var gatewayRig = new GatewayRig(folder)) {
+        try (var gatewayRig = GatewayRig.withNodesInThisJvm(folder)) {
             Path app = gatewayRig.newProfile(OWNER, "app");
             try (TallyProcess first = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
                 String topic = gatewayRig.name("brief");
@@ -202,7 +202,7 @@ class LostRunsTest {
     @Test
     void norIsItIfTheAppHasNoMarks() throws Exception {
         Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
-        try (var gatewayRig = new GatewayRig(folder)) {
+        try (var gatewayRig = GatewayRig.withNodesInThisJvm(folder)) {
             Path app = gatewayRig.newProfile(OWNER, "app");
             try (TallyProcess first = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
                 String topic = gatewayRig.name("brief");
@@ -230,7 +230,7 @@ class LostRunsTest {
     @Test
     void aProducerGoesOnUnharmedIfItsGatewayLivesThroughAShortRecovery() throws Exception {
         Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
-        try (var gatewayRig = new GatewayRig(folder);
+        try (var gatewayRig = GatewayRig.withNodesInThisJvm(folder);
                 var _ = gatewayRig
                         .startGateway(port, gatewayRig.newProfile(OWNER, "app"))
                         .awaitOutput("ready:")) {
@@ -285,7 +285,7 @@ class LostRunsTest {
 
     private void assertThatAJavaProducerGoesOnAfter(int batchesThatMayFail) throws Exception {
         Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
-        try (var gatewayRig = new GatewayRig(folder);
+        try (var gatewayRig = GatewayRig.withNodesInThisJvm(folder);
                 var producer = gatewayRig.producer("bootstrap.servers=127.0.0.1:" + port)) {
             Path app = gatewayRig.newProfile(OWNER, "app");
             String topic;
@@ -310,7 +310,7 @@ class LostRunsTest {
     @Test
     void norDoesItFailAgainWhenThatGatewayIsRestartedInTurn() throws Exception {
         Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
-        try (var gatewayRig = new GatewayRig(folder);
+        try (var gatewayRig = GatewayRig.withNodesInThisJvm(folder);
                 var producer = gatewayRig.producer("bootstrap.servers=127.0.0.1:" + port)) {
             Path app = gatewayRig.newProfile(OWNER, "app");
             String topic;
@@ -339,7 +339,7 @@ class LostRunsTest {
     @Test
     void butAFurtherRecoveryPutsItInDoubtAgain() throws Exception {
         Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
-        try (var gatewayRig = new GatewayRig(folder)) {
+        try (var gatewayRig = GatewayRig.withNodesInThisJvm(folder)) {
             Path app = gatewayRig.newProfile(OWNER, "app");
             String topic;
             try (var _ = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
@@ -372,7 +372,7 @@ class LostRunsTest {
     @Test
     void aFailureInOnePartitionDoesNotSpreadToOneInWhichTheProducerHasBeenBusySince() throws Exception {
         Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
-        try (var gatewayRig = new GatewayRig(folder);
+        try (var gatewayRig = GatewayRig.withNodesInThisJvm(folder);
                 var _ = gatewayRig
                         .startGateway(port, gatewayRig.newProfile(OWNER, "app"))
                         .awaitOutput("ready:");
@@ -399,7 +399,7 @@ class LostRunsTest {
     @Test
     void soDoesAProducerThatNeverRaisesItsEpoch() throws Exception {
         Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
-        try (var gatewayRig = new GatewayRig(folder)) {
+        try (var gatewayRig = GatewayRig.withNodesInThisJvm(folder)) {
             Path app = gatewayRig.newProfile(OWNER, "app");
             String topic;
             long producer;
@@ -425,7 +425,7 @@ class LostRunsTest {
     @Test
     void aProducerThatBeganAfterARecoveryGoesOnThroughARestartOfItsGateway() throws Exception {
         Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
-        try (var gatewayRig = new GatewayRig(folder)) {
+        try (var gatewayRig = GatewayRig.withNodesInThisJvm(folder)) {
             Path app = gatewayRig.newProfile(OWNER, "app");
             String topic;
             try (var _ = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
@@ -452,7 +452,7 @@ class LostRunsTest {
 
     private List<String> logAfterARetry(boolean survives) throws Exception {
         Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
-        try (var gatewayRig = new GatewayRig(folder)) {
+        try (var gatewayRig = GatewayRig.withNodesInThisJvm(folder)) {
             Path app = gatewayRig.newProfile(OWNER, "app");
             String topic;
             try (TallyProcess gateway = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {

@@ -33,7 +33,7 @@ class OffsetsByTimeTest {
 
     @BeforeAll
     static void start() throws IOException, InterruptedException {
-        gatewayRig = new GatewayRig(folder);
+        gatewayRig = GatewayRig.withNodesInThisJvm(folder);
     }
 
     @AfterAll

@@ -33,7 +33,7 @@ class RefusalBehindATimeoutTest {
 
     @Test
     void aBatchThatTimedOutIsLoggedOnceThoughTheNextIsTooLarge(@TempDir Path folder) throws Exception {
-        try (var gatewayRig = new GatewayRig(folder);
+        try (var gatewayRig = GatewayRig.withNodesInThisJvm(folder);
                 var relay = new ServerSocket(port, 0, InetAddress.getByName(RELAY_HOST));
                 var _ = gatewayRig
                         .startGateway(port, gatewayRig.newProfile(0, "app"), "--advertise", RELAY_HOST)

@@ -37,7 +37,7 @@ class RegisterBudgetsTest {
 
     @BeforeAll
     static void start() throws IOException, InterruptedException {
-        gatewayRig = new GatewayRig(folder);
+        gatewayRig = GatewayRig.withNodesInThisJvm(folder);
         topic = gatewayRig.topic(512);
     }
 

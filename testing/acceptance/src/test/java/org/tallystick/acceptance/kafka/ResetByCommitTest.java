@@ -19,7 +19,7 @@ class ResetByCommitTest {
 
     @Test
     void aGroupWhoseOffsetTheLogLacksReadsOn(@TempDir Path folder) throws Exception {
-        try (var gatewayRig = new GatewayRig(folder)) {
+        try (var gatewayRig = GatewayRig.withNodesInThisJvm(folder)) {
             String topic = gatewayRig.topic(1);
             var partition = new TopicPartition(topic, 0);
             gatewayRig.produce(topic, 0, RECORDS);

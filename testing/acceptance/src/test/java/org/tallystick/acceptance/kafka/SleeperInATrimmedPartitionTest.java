@@ -41,7 +41,7 @@ class SleeperInATrimmedPartitionTest {
     /** The IDs live for 30 s at most, so that this is short. The gateways that inherit them remember them for ten minutes more. */
     @BeforeAll
     void sleepThroughTheExpiry(@TempDir Path folder) throws Exception {
-        gatewayRig = new GatewayRig(folder);
+        gatewayRig = GatewayRig.withNodesInThisJvm(folder);
         smallTopic = topicThatKeeps(new Retention(Retention.DEFAULT.millis(), Limits.MIB));
         briefTopic = topicThatKeeps(new Retention(1_000, Retention.UNLIMITED));
         lastingTopic = gatewayRig.topic(1);
