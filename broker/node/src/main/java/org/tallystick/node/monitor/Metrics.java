@@ -1,5 +1,6 @@
 package org.tallystick.node.monitor;
 
+import com.sun.management.ThreadMXBean;
 import io.micrometer.core.instrument.Clock;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -58,7 +59,12 @@ public final class Metrics {
 
     /** The registry for all the meters of one node. */
     public static PrometheusMeterRegistry newRegistry(Seat seat) {
-        return configure(new PrometheusMeterRegistry(PrometheusConfig.DEFAULT), seat);
+        PrometheusMeterRegistry meters = configure(new PrometheusMeterRegistry(PrometheusConfig.DEFAULT), seat);
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        FunctionCounter.builder("jvm.allocated.bytes", threads, ThreadMXBean::getTotalThreadAllocatedBytes)
+                .description("Bytes allocated on the heap.")
+                .register(meters);
+        return meters;
     }
 
     private static PrometheusMeterRegistry configure(PrometheusMeterRegistry registry, Seat seat) {
