@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
@@ -79,7 +80,7 @@ final class MarkdownPages {
                 .collect(Collectors.toSet());
         return pages.keySet().stream()
                 .filter(page -> page.startsWith(file.getParent()) && !page.equals(file) && !linked.contains(page))
-                .filter(page -> page.getParent().equals(file.getParent())
+                .filter(page -> Objects.equals(page.getParent(), file.getParent())
                         || !linked.contains(page.resolveSibling(file.getFileName())))
                 .map(page -> root.relativize(page).toString())
                 .toList();

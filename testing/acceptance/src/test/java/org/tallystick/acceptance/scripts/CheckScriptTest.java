@@ -22,7 +22,8 @@ class CheckScriptTest {
 
     @BeforeEach
     void makeARepositoryThatPasses() throws IOException {
-        checkout = ScratchCheckout.with(folder, "check", "tools/run-tests", "tools/plan-jobs.awk", "tools/setup/toolchain.sh");
+        checkout = ScratchCheckout.with(
+                folder, "check", "tools/run-tests", "tools/plan-jobs.awk", "tools/setup/toolchain.sh");
         checkout.writeScript("bin/promtool", "");
         checkout.writeScript("tools/planted-bugs", "");
         checkout.writeScript("testing/model/check", "");
@@ -61,7 +62,10 @@ class CheckScriptTest {
         Result result = checkout.run("PATH=$PWD/bin:$PATH CHECK_JOBS=1 ./check");
 
         assertThat(result.exitCode()).isEqualTo(1);
-        assertThat(result.out()).contains("FAILED  WrongTest:first()  [target/check/core.one.src.test.java.GoodTest-and-others]", "2 passed, 1 failed");
+        assertThat(result.out())
+                .contains(
+                        "FAILED  WrongTest:first()  [target/check/core.one.src.test.java.GoodTest-and-others]",
+                        "2 passed, 1 failed");
     }
 
     @Test
