@@ -27,6 +27,7 @@ class CheckScriptTest {
         checkout.writeScript("bin/promtool", "");
         checkout.writeScript("tools/planted-bugs", "");
         checkout.writeScript("testing/model/check", "");
+        checkout.writeScript("testing/promise-check/lint", "");
         mavenFailsAt("nothing");
         addTest("core/one", "", "GoodTest", "@Test void holds() {}");
     }
