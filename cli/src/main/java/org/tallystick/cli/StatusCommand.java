@@ -137,7 +137,9 @@ final class StatusCommand implements Callable<Integer> {
                 "LEADER CHANGES",
                 "CLIENTS",
                 "DISK FREE",
-                "SCRUB");
+                "SCRUB",
+                "RELEASE",
+                "LEVEL");
         for (MemberStatus node : nodes) {
             Address address = roster.group(node.group()).node(node.member()).clientAddress();
             NodeStatus status = node.status();
@@ -166,7 +168,9 @@ final class StatusCommand implements Callable<Integer> {
                     status.leaderChanges(),
                     status.counters().getOrDefault("clients.connections", 0L),
                     MaintenanceText.freeSpace(status),
-                    MaintenanceText.scrub(status));
+                    MaintenanceText.scrub(status),
+                    VersionText.release(status),
+                    VersionText.level(status));
         }
         table.print();
         for (MemberStatus node : nodes) {

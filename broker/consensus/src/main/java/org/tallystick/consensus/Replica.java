@@ -613,6 +613,11 @@ public final class Replica {
         return core.epochs().roster().epoch();
     }
 
+    /** The exchange's format level, by the governance log that this replica has. */
+    public int formatLevel() {
+        return core.partitions().catalog().level();
+    }
+
     /** While there are any, the last change of this group's keys is not complete here. */
     public int partitionsAwaitingRekeyCheckpoint() {
         return core.checkpoints().partitionsAwaitingRekey();

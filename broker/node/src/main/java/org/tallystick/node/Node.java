@@ -32,6 +32,7 @@ import org.tallystick.node.peers.ChildLinks;
 import org.tallystick.node.peers.InboundPeers;
 import org.tallystick.node.upkeep.RebuildProgress;
 import org.tallystick.node.upkeep.ShareGauges;
+import org.tallystick.node.upkeep.VersionGauges;
 import org.tallystick.node.work.ReplicaThread;
 import org.tallystick.node.work.Worker;
 import org.tallystick.serving.AdmissionSizes;
@@ -130,6 +131,7 @@ public final class Node implements AutoCloseable {
 
         Worker watch = platform.worker(Platform.Job.MONITORING);
         new ShareGauges(seat, platform.newInbox(), meters).start(watch);
+        new VersionGauges(meters).start(watch, platform.newInbox());
         rosterStore.report(watch, platform.newInbox(), meters);
         var healthSampler =
                 new HealthSampler(seat, platform.newInbox(), node.flusher()::waitingMicros, () -> isLeaving, meters);

@@ -89,9 +89,9 @@ final class FrameReader implements ConnectionHandler {
                     ByteBuffer.allocate(payload.remaining()).put(payload).flip());
         } else if (isOnEngineThread && waiting.isEmpty()) {
             driver.setTime();
-            decode(payload, false).accept(receiver);
+            decode(connection, payload, false).accept(receiver);
         } else {
-            Consumer<Network.Receiver> input = decode(payload, false);
+            Consumer<Network.Receiver> input = decode(connection, payload, false);
             join(connection, payload.remaining()).input = input;
         }
     }
@@ -106,7 +106,7 @@ final class FrameReader implements ConnectionHandler {
         helpers.execute(() -> {
             Consumer<Network.Receiver> input = engine -> engine.onClosed("this client failed to decode a frame");
             try {
-                input = decode(payload, true);
+                input = decode(connection, payload, true);
             } finally {
                 slot.input = input;
                 driver.execute(() -> handOver(connection));
@@ -125,7 +125,7 @@ final class FrameReader implements ConnectionHandler {
         return slot;
     }
 
-    private Consumer<Network.Receiver> decode(ByteBuffer payload, boolean checksAhead) {
+    private Consumer<Network.Receiver> decode(Connection connection, ByteBuffer payload, boolean checksAhead) {
         try {
             ToClient message = ByteReader.decode(payload, ToClient::read);
             CertifiedRange range = checksAhead ? rangeIn(message) : null;
@@ -135,6 +135,10 @@ final class FrameReader implements ConnectionHandler {
             }
             return engine -> engine.onMessage(message);
         } catch (MalformedException | InvalidProofException e) {
+            if (e instanceof MalformedException problem && connection.excuses(problem)) {
+                return engine -> engine.onClosed(
+                        "it runs a later release, and this app may need the later library: " + e.getMessage());
+            }
             return engine -> engine.onMalformed(String.valueOf(e.getMessage()));
         }
     }

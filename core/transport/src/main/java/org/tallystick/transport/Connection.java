@@ -7,6 +7,8 @@ import java.util.concurrent.atomic.AtomicLongFieldUpdater;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.codec.UnknownVersionException;
 import org.tallystick.transport.TransportException.Reason;
 
 /** One end of a connection. Thread-safe. Frames arrive whole and in order, until it closes. */
@@ -27,6 +29,8 @@ public final class Connection {
     private @Nullable RosterSync news;
     private volatile @Nullable RemoteIdentity peer;
     private volatile int lane;
+    private volatile int level;
+    private volatile boolean isPeerNewer;
     private volatile boolean isOpen;
     private volatile boolean isReading = true;
     private @Nullable Runnable whenWritten;
@@ -49,6 +53,21 @@ public final class Connection {
     /** The number that the connecting end chose, to tell its connections apart. */
     public int lane() {
         return lane;
+    }
+
+    /** The highest format level that both ends speak. Known once the connection has opened. */
+    public int level() {
+        return level;
+    }
+
+    /** True if the other end may have sent this in good faith, because it runs a later release and the bytes state a later version. */
+    public boolean excuses(MalformedException problem) {
+        return isPeerNewer && problem instanceof UnknownVersionException;
+    }
+
+    void agreeOnLevel(LevelRange peers) throws TransportException {
+        level = peers.negotiate();
+        isPeerNewer = peers.highest() > level;
     }
 
     public Loop loop() {

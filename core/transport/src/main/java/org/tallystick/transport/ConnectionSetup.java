@@ -43,6 +43,7 @@ final class ConnectionSetup {
             } else {
                 check(certificate);
             }
+            connection.agreeOnLevel(claim.levels());
             greeting.onIdentified(connection, claim.peer());
             peer = claim.peer();
             return new FrameDecoder(budgets.of(peer));

@@ -18,12 +18,11 @@ import org.tallystick.transport.TransportException.Reason;
 /**
  * "Whoever holds this TLS key is this node or app", signed by that node or app. It travels in the certificate.
  *
+ * @param levels they come first, so that the rest may change. They are signed, so that nobody in between can lower them
  * @param keyEpoch that in which a node's key came in, or 0 for an app. It only says which key to check with
  */
-record IdentityClaim(int version, Digest exchange, RemoteIdentity peer, int keyEpoch, Signature signature)
+record IdentityClaim(LevelRange levels, Digest exchange, RemoteIdentity peer, int keyEpoch, Signature signature)
         implements Encodable {
-    /** The version of everything spoken over a connection. It comes first, so that the rest may change. */
-    static final int VERSION = 1;
 
     /** @param key a node's own, or the authority key that issued an app's credential. It may have been retired */
     record Holder(RemoteIdentity peer, VerifyingKey key) {
@@ -56,7 +55,7 @@ record IdentityClaim(int version, Digest exchange, RemoteIdentity peer, int keyE
         }
     }
 
-    static IdentityClaim sign(Roster roster, RemoteIdentity self, SigningKey key, PublicKey tlsKey) {
+    static IdentityClaim sign(LevelRange levels, Roster roster, RemoteIdentity self, SigningKey key, PublicKey tlsKey) {
         int keyEpoch = self instanceof RemoteIdentity.Node node && isIn(roster, node)
                 ? roster.keyPeriods(node.group(), node.member()).stream()
                         .filter(keyPeriod -> keyPeriod.key().equals(key.verifyingKey()))
@@ -65,22 +64,16 @@ record IdentityClaim(int version, Digest exchange, RemoteIdentity peer, int keyE
                         .orElse(0)
                 : 0;
         return new IdentityClaim(
-                VERSION,
+                levels,
                 roster.exchange(),
                 self,
                 keyEpoch,
-                key.sign(message(roster.exchange(), self, keyEpoch, tlsKey)));
+                key.sign(message(levels, roster.exchange(), self, keyEpoch, tlsKey)));
     }
 
     static IdentityClaim decode(byte[] encoded) throws TransportException {
         try {
-            int version = new ByteReader(encoded).u16();
-            if (version != VERSION) {
-                throw new TransportException(
-                        Reason.WRONG_VERSION,
-                        "one end speaks protocol version " + version + " and the other " + VERSION
-                                + ". Upgrade the older one.");
-            }
+            LevelRange.read(new ByteReader(encoded)).negotiate();
             return ByteReader.decode(encoded, IdentityClaim::read);
         } catch (MalformedException e) {
             throw new TransportException(Reason.MALFORMED, "the certificate is malformed: " + e.getMessage(), e);
@@ -104,7 +97,7 @@ record IdentityClaim(int version, Digest exchange, RemoteIdentity peer, int keyE
         VerifyingKey signer = peer instanceof RemoteIdentity.App app
                 ? app.credential().app().keys().signing()
                 : holder.key;
-        if (!signer.verifies(message(exchange, peer, keyEpoch, tlsKey), signature)) {
+        if (!signer.verifies(message(levels, exchange, peer, keyEpoch, tlsKey), signature)) {
             throw new TransportException(
                     Reason.UNKNOWN_KEY,
                     "the key presented is not that of " + describe(peer, roster)
@@ -151,17 +144,19 @@ record IdentityClaim(int version, Digest exchange, RemoteIdentity peer, int keyE
         return "app " + app.name() + " of " + roster.memberName(app.member());
     }
 
-    private static byte[] message(Digest exchange, RemoteIdentity peer, int keyEpoch, PublicKey tlsKey) {
+    private static byte[] message(
+            LevelRange levels, Digest exchange, RemoteIdentity peer, int keyEpoch, PublicKey tlsKey) {
         return SignaturePurpose.TLS_KEY.message(
-                exchange, out -> out.u16(VERSION).put(peer).u32(keyEpoch).bytes(tlsKey.getEncoded()));
+                exchange, out -> out.put(levels).put(peer).u32(keyEpoch).bytes(tlsKey.getEncoded()));
     }
 
     private static IdentityClaim read(ByteReader in) {
-        return new IdentityClaim(in.u16(), Digest.read(in), RemoteIdentity.read(in), in.u32(), Signature.read(in));
+        return new IdentityClaim(
+                LevelRange.read(in), Digest.read(in), RemoteIdentity.read(in), in.u32(), Signature.read(in));
     }
 
     @Override
     public void write(ByteWriter out) {
-        out.u16(version).put(exchange).put(peer).u32(keyEpoch).put(signature);
+        out.put(levels).put(exchange).put(peer).u32(keyEpoch).put(signature);
     }
 }

@@ -53,7 +53,7 @@ public final class LocalIdentity {
 
     synchronized X509Certificate certificate() {
         if (certificate == null) {
-            certificate = TlsKey.certify(IdentityClaim.sign(roster(), self, key, TlsKey.publicKey()));
+            certificate = TlsKey.certify(IdentityClaim.sign(LevelRange.OWN, roster(), self, key, TlsKey.publicKey()));
         }
         return certificate;
     }

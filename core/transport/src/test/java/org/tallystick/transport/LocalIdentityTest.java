@@ -14,6 +14,8 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.config.ClientProfile;
 import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.codec.UnknownVersionException;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.trust.LatestRoster;
 import org.tallystick.transport.TestExchange.End;
@@ -91,21 +93,55 @@ class LocalIdentityTest {
     @Test
     void aClaimSeenInAnotherCertificateCannotBeReplayed() throws Exception {
         var victimsTlsKey = KeyPairGenerator.getInstance("EC").generateKeyPair().getPublic();
-        IdentityClaim seen =
-                IdentityClaim.sign(roster, new RemoteIdentity.Node(0, 2), exchange.nodeKey(2), victimsTlsKey);
+        IdentityClaim seen = IdentityClaim.sign(
+                LevelRange.OWN, roster, new RemoteIdentity.Node(0, 2), exchange.nodeKey(2), victimsTlsKey);
         assertRefused(connectClaiming(seen), Reason.UNKNOWN_KEY);
     }
 
     @Test
-    void anotherProtocolVersionIsNamed() throws Exception {
-        End caller = connectClaiming(out -> out.u16(7));
+    void aLaterReleaseWithNoLevelInCommonIsNamed() throws Exception {
+        End caller = connectClaiming(new LevelRange(7, 8));
         assertRefused(caller, Reason.WRONG_VERSION);
-        assertThat(caller.cause()).hasMessageContaining("version 7");
+        assertThat(caller.cause())
+                .hasMessageContaining("older speaks format level 2, and the newer format levels 7 to 8");
+    }
+
+    @Test
+    void soIsTheReleaseOfLevelOne() throws Exception {
+        End caller = connectClaiming(out -> out.u16(1).put(roster.exchange()));
+        assertRefused(caller, Reason.WRONG_VERSION);
+        assertThat(caller.cause()).hasMessageContaining("older speaks format level 1, and the newer format level 2");
+    }
+
+    @Test
+    void aLaterReleaseSpeaksThisOnesLevelAndIsExcusedOnlyForLaterVersions() throws Exception {
+        connectClaiming(claimOf(new LevelRange(2, 3)));
+        Connection withLater = next(server.accepted).connection();
+        connectClaiming(claimOf(LevelRange.OWN));
+        Connection withSame = next(server.accepted).connection();
+
+        assertThat(withLater.level()).isEqualTo(2);
+        assertThat(withLater.excuses(new UnknownVersionException("level 3"))).isTrue();
+        assertThat(withLater.excuses(new MalformedException("junk"))).isFalse();
+        assertThat(withSame.excuses(new UnknownVersionException("level 3"))).isFalse();
+    }
+
+    @Test
+    void theRangeOfLevelsCannotBeLoweredOnTheWay() throws Exception {
+        IdentityClaim signed = claimOf(new LevelRange(2, 3));
+        var lowered = new IdentityClaim(
+                LevelRange.OWN, signed.exchange(), signed.peer(), signed.keyEpoch(), signed.signature());
+        assertRefused(connectClaiming(lowered), Reason.UNKNOWN_KEY);
+    }
+
+    private IdentityClaim claimOf(LevelRange levels) {
+        return IdentityClaim.sign(
+                levels, roster, new RemoteIdentity.Node(0, 2), exchange.nodeKey(2), TlsKey.publicKey());
     }
 
     @Test
     void aMalformedClaimIsRefused() throws Exception {
-        assertRefused(connectClaiming(out -> out.u16(IdentityClaim.VERSION).u8(1)), Reason.MALFORMED);
+        assertRefused(connectClaiming(out -> out.put(LevelRange.OWN).u8(1)), Reason.MALFORMED);
     }
 
     @Test

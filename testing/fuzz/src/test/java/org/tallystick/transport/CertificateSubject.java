@@ -21,9 +21,17 @@ public final class CertificateSubject implements Subject {
     private final SimulatedMembers.App app = founders.app(0, "desk");
     private final List<IdentityClaim> claims = List.of(
             IdentityClaim.sign(
-                    roster, new RemoteIdentity.Node(0, 1), founders.nodeKeys(1).signing(), TlsKey.publicKey()),
+                    LevelRange.OWN,
+                    roster,
+                    new RemoteIdentity.Node(0, 1),
+                    founders.nodeKeys(1).signing(),
+                    TlsKey.publicKey()),
             IdentityClaim.sign(
-                    roster, new RemoteIdentity.App(app.credential()), app.keys().signing(), TlsKey.publicKey()));
+                    LevelRange.OWN,
+                    roster,
+                    new RemoteIdentity.App(app.credential()),
+                    app.keys().signing(),
+                    TlsKey.publicKey()));
 
     @Override
     public List<byte[]> seeds() throws CertificateException {

@@ -176,7 +176,7 @@ public final class InboundPeers implements Acceptor {
         return new ConnectionHandler() {
             @Override
             public void onFrame(Connection from, ByteBuffer payload) {
-                decode(member, lane, payload);
+                decode(from, member, lane, payload);
             }
 
             @Override
@@ -193,7 +193,7 @@ public final class InboundPeers implements Acceptor {
         rejectedConnections.record("Refused a connection to the peer port from " + remoteAddress, cause);
     }
 
-    private void decode(int member, Lane lane, ByteBuffer payload) {
+    private void decode(Connection from, int member, Lane lane, ByteBuffer payload) {
         int frameBytes = payload.remaining();
         bytesReceived.increment(frameBytes);
         if (!sender(member).offences.mayOpen(nowMicros())) {
@@ -204,7 +204,11 @@ public final class InboundPeers implements Acceptor {
             MalformedException.require(message.lane() == lane, "a message is in the wrong lane");
             receiver.receive(member, message);
         } catch (MalformedException e) {
-            reject(member, e.getMessage(), null);
+            if (from.excuses(e)) {
+                passOver(member, e);
+            } else {
+                reject(member, e.getMessage(), null);
+            }
         } catch (RuntimeException e) {
             reject(member, "checking it failed, which is a bug in this node", e);
         }
@@ -252,9 +256,18 @@ public final class InboundPeers implements Acceptor {
         }
     }
 
-    private void reject(int member, @Nullable String problem, @Nullable Throwable cause) {
+    /** It is not held against the peer, but anybody can claim a later release, so a flood of these is ignored like any other. */
+    private void passOver(int member, MalformedException problem) {
+        countWaste(member);
+        LOG.warn(
+                LogLimiter.onceAPeriod("member " + member),
+                "Cannot read a message from {}, which runs a later release: {}. If the members have voted that level in, upgrade this node.",
+                inspector.roster().memberName(member),
+                problem.getMessage());
+    }
+
+    private void countWaste(int member) {
         Sender sender = sender(member);
-        sender.rejected.increment();
         if (sender.offences.add(nowMicros())) {
             // Otherwise it would seem to be alive for as long as the replica took to work through its inboxes.
             sender.links.values().forEach(link -> link.inbox.clear());
@@ -262,6 +275,11 @@ public final class InboundPeers implements Acceptor {
                     "Ignoring {} as if it were down, until 20 s after its flood of bad messages has ended.",
                     inspector.roster().memberName(member));
         }
+    }
+
+    private void reject(int member, @Nullable String problem, @Nullable Throwable cause) {
+        sender(member).rejected.increment();
+        countWaste(member);
         LOG.warn(
                 LogLimiter.onceAPeriod("member " + member),
                 "Rejected a message from " + inspector.roster().memberName(member) + ": " + problem

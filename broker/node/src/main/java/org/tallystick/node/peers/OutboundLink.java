@@ -91,7 +91,7 @@ final class OutboundLink implements ConnectionHandler {
         connection = opened;
         openedNanos = System.nanoTime();
         if (lane == Lane.VOTES) {
-            LOG.info("Connected to {}.", peerName.get());
+            LOG.info("Connected to {}, at format level {}.", peerName.get(), opened.level());
         }
     }
 

@@ -13,6 +13,9 @@ import org.tallystick.ledger.roster.Seat;
  * no name or tag may hold anything that a client chooses.
  */
 public final class Meters {
+    /** The tag that names a release. In a status report its value ends the counter's name. */
+    public static final String VERSION = "version";
+
     private static final String PEER = "peer";
 
     private Meters() {}
@@ -36,8 +39,11 @@ public final class Meters {
     private static void add(Meter.Id id, double value, Seat seat, Map<String, Long> counters) {
         String name = id.getName();
         String peer = id.getTag(PEER);
+        String version = id.getTag(VERSION);
         if (name.equals("clock")) {
             counters.put("clock.millis", Math.round(value * 1e3));
+        } else if (version != null) {
+            counters.put(name + "." + version.replaceAll("[^A-Za-z0-9._-]", "_"), Math.round(value));
         } else if ("seconds".equals(id.getBaseUnit())) {
             counters.put(name + "-micros", Math.round(value * 1e6));
         } else if (peer == null || id.getType() == Meter.Type.COUNTER) {
