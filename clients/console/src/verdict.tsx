@@ -65,7 +65,7 @@ export function VerdictCard({ file, examination }: { file: string; examination: 
     return (
       <article class="verdict bad">
         {heading("✗ Not valid")}
-        <p>It is damaged, forged or of another exchange, and proves nothing: {verdict.reason}.</p>
+        <p>It proves nothing under this roster: {verdict.reason}.</p>
       </article>
     );
   }

@@ -6,7 +6,7 @@ import { checkReceipt } from "./receipt.js";
 import type { Roster } from "./roster.js";
 import { MOST_PIECE_BYTES, type Source, sourceOf } from "./source.js";
 import type { Examination, Verdict } from "./verdict.js";
-import { type Bytes, Invalid, must } from "./wire.js";
+import { type Bytes, Invalid, must, Unreadable } from "./wire.js";
 
 export { readRoster } from "./roster-file.js";
 export { verifyEd25519 } from "./signature.js";
@@ -36,6 +36,7 @@ function dispatch(source: Source, roster: Roster): Examination {
     case "tallystick-evidence-1\n":
       return { verdict: checkEvidence(rest(), roster) };
     default:
+      if (/^tallystick-(receipt|export|evidence)-[0-9]+\n?$/.test(line)) throw new Unreadable(line.trim());
       throw new Invalid("it is not a Tallystick receipt, export or piece of evidence");
   }
 }

@@ -132,7 +132,10 @@ function readLevelAndEpoch(reader: Reader): number {
   const both = reader.u32();
   const level = both >>> 24;
   must(level !== 1, "level 1 must be written as 0");
-  must(level <= LATEST_LEVEL, `a batch is of format level ${level}, and this release reads levels up to ${LATEST_LEVEL}`);
+  must(
+    level <= LATEST_LEVEL,
+    `a batch is of format level ${level}, and this release reads levels up to ${LATEST_LEVEL}`,
+  );
   return both & 0xffffff;
 }
 

@@ -7,6 +7,13 @@ export type Bytes = Uint8Array;
 /** The input breaks a rule of the protocol. Any other error is a bug in this package. */
 export class Invalid extends Error {}
 
+/** The input does not decode, so it may be a sound file of another release. */
+export class Unreadable extends Invalid {
+  constructor(problem: string) {
+    super(`it is of a version that this release cannot read, or is damaged: ${problem}`);
+  }
+}
+
 export function must(holds: boolean, otherwise: string): asserts holds {
   if (!holds) throw new Invalid(otherwise);
 }
@@ -46,9 +53,13 @@ export class Reader {
   /** Decodes a value that must fill its bytes exactly. */
   static whole<T>(input: Bytes, decode: (reader: Reader) => T): T {
     const reader = new Reader(input);
-    const value = decode(reader);
-    must(reader.isAtEnd(), "there are bytes left over");
-    return value;
+    try {
+      const value = decode(reader);
+      must(reader.isAtEnd(), "there are bytes left over");
+      return value;
+    } catch (error) {
+      throw error instanceof Invalid && !(error instanceof Unreadable) ? new Unreadable(error.message) : error;
+    }
   }
 
   isAtEnd(): boolean {

@@ -9,6 +9,7 @@ import java.util.List;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.codec.UnknownVersionException;
 import org.tallystick.ledger.governance.GovernanceAudit;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
@@ -65,6 +66,9 @@ final class GovernanceLogFile {
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        } catch (UnknownVersionException e) {
+            throw new CommandException(
+                    file + " is of a version that this release cannot read, or is damaged: " + e.getMessage() + ".");
         } catch (InvalidProofException | MalformedException e) {
             throw new CommandException(file + " is NOT the governance log of the exchange " + roster.name() + ": "
                     + e.getMessage() + ". Believe nothing in it. Export it again with `tally proposal verify --out`.");

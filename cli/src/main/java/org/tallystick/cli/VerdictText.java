@@ -54,8 +54,8 @@ final class VerdictText {
         String valid = "VALID  " + SafeText.printable(file) + "\n";
         System.out.println(
                 switch (verdict) {
-                    case FileVerdict.Invalid(String reason) ->
-                        "INVALID  " + SafeText.printable(file) + ": " + SafeText.printable(reason) + ".";
+                    case FileVerdict.Invalid invalid ->
+                        "INVALID  " + SafeText.printable(file) + ": " + SafeText.printable(invalid.reason()) + ".";
                     case FileVerdict.OfReceipt of ->
                         valid
                                 + describe(of.receipt(), of.roster())
@@ -64,8 +64,11 @@ final class VerdictText {
                     case FileVerdict.OfExport of -> valid + describe(of);
                     case FileVerdict.OfEvidence of -> valid + describe(of.found());
                 });
-        if (verdict instanceof FileVerdict.Invalid) {
-            System.err.println("It proves nothing. It has been altered, or is not from the exchange of this roster.");
+        if (verdict instanceof FileVerdict.Invalid invalid) {
+            System.err.println(
+                    invalid.isUnreadable()
+                            ? "It proves nothing here. If another release wrote it, check it with that one."
+                            : "It proves nothing. It has been altered, or is not from the exchange of this roster.");
         }
         return !(verdict instanceof FileVerdict.Invalid);
     }

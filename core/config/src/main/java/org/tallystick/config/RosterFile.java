@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.Sha256;
 import org.tallystick.ledger.crypto.VerifyingKey;
@@ -124,11 +125,7 @@ public record RosterFile(Roster roster, List<RosterSignature> signatures) {
     }
 
     private static Roster amend(JsonSection in, Roster founding) {
-        List<EpochProof> chain = in.has("changes")
-                ? in.sections(
-                        "changes",
-                        link -> ByteReader.decode(link.hexUpTo("proof", EpochProof.MAX_BYTES), EpochProof::read))
-                : List.of();
+        List<EpochProof> chain = in.has("changes") ? in.sections("changes", RosterFile::parseChange) : List.of();
         Roster latest;
         try {
             latest = EpochProof.extend(founding, chain);
@@ -141,6 +138,15 @@ public record RosterFile(Roster roster, List<RosterSignature> signatures) {
             throw in.wrong("epoch", "must be " + latest.epoch() + ", the number of changes that the file proves");
         }
         return latest;
+    }
+
+    private static EpochProof parseChange(JsonSection link) {
+        try {
+            return ByteReader.decode(link.hexUpTo("proof", EpochProof.MAX_BYTES), EpochProof::read);
+        } catch (MalformedException e) {
+            throw link.wrong(
+                    "proof", "is of a version that this release cannot read, or is damaged: " + e.getMessage());
+        }
     }
 
     private static Roster parseRoster(JsonSection in) {

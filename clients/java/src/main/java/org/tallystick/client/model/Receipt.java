@@ -183,7 +183,7 @@ public record Receipt(Provenance provenance, byte[] record, MerklePath path, Sli
             receipt.verify(roster);
             return receipt;
         } catch (MalformedException e) {
-            throw new InvalidProofException("the file is damaged or is not a receipt: " + e.getMessage());
+            throw InvalidProofException.unreadable(" or is not a receipt", e);
         }
     }
 

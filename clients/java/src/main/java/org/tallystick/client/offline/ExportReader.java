@@ -10,6 +10,7 @@ import java.util.function.LongConsumer;
 import org.tallystick.ledger.audit.ChainAudit;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.codec.UnknownVersionException;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
@@ -38,11 +39,11 @@ final class ExportReader {
     }
 
     FileVerdict.OfExport verify(Roster roster) throws IOException, InvalidProofException {
+        ChainAudit audit = null;
         try {
             take(ExportWriter.FIRST_LINE.length());
             Provenance provenance = ByteReader.decode(nextPart(), Provenance::read);
             subject = "its first batch";
-            ChainAudit audit = null;
             boolean isPlacedConclusively = false;
             for (byte[] part = nextPart(); part.length > 0; part = nextPart()) {
                 CertifiedRange range = decode(part);
@@ -63,8 +64,11 @@ final class ExportReader {
             return new FileVerdict.OfExport(
                     provenance.placement(), extent, isPlacedConclusively && extent.isConclusive());
         } catch (MalformedException e) {
-            throw new InvalidProofException(
-                    "the file is damaged in " + subject + ", from byte " + subjectAt + ": " + e.getMessage());
+            String where = " in " + subject + ", from byte " + subjectAt;
+            // Once a whole part has been read, the file is known to have this release's layout.
+            throw audit == null || e instanceof UnknownVersionException
+                    ? InvalidProofException.unreadable(where, e)
+                    : new InvalidProofException("the file is damaged" + where + ": " + e.getMessage());
         }
     }
 

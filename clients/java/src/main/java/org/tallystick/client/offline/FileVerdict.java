@@ -20,8 +20,11 @@ public sealed interface FileVerdict {
         return new ObjectMapper().valueToTree(fields()).toString();
     }
 
-    /** @param reason the rest of a sentence */
-    record Invalid(String reason) implements FileVerdict {
+    /**
+     * @param reason the rest of a sentence
+     * @param isUnreadable whether it may be a sound file of another release
+     */
+    record Invalid(String reason, boolean isUnreadable) implements FileVerdict {
         @Override
         public Map<String, Object> fields() {
             return inOrder("valid", false, "reason", reason);

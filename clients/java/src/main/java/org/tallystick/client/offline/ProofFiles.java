@@ -7,6 +7,8 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.function.LongConsumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.log.Limits;
@@ -18,7 +20,8 @@ public final class ProofFiles {
     /** For a receipt, for evidence, and for each part of an export. */
     static final int MAX_BYTES = 32 * Limits.MIB;
 
-    private static final String RECEIPT_LINE = "tallystick-receipt-";
+    private static final String RECEIPT_LINE = "tallystick-receipt-1\n";
+    private static final Pattern ANY_FIRST_LINE = Pattern.compile("(tallystick-(?:receipt|export|evidence)-[0-9]+)\n");
     private static final int LONGEST_LINE_BYTES = 32;
 
     private ProofFiles() {}
@@ -50,9 +53,13 @@ public final class ProofFiles {
             } else if (start.startsWith(ExportWriter.FIRST_LINE)) {
                 return new ExportReader(in, onProgress).verify(roster);
             }
-            return new FileVerdict.Invalid("it does not begin like a receipt, an export or evidence");
+            Matcher other = ANY_FIRST_LINE.matcher(start);
+            return other.lookingAt()
+                    ? new FileVerdict.Invalid(
+                            "the file is of a version that this release cannot read: " + other.group(1), true)
+                    : new FileVerdict.Invalid("it does not begin like a receipt, an export or evidence", false);
         } catch (InvalidProofException e) {
-            return new FileVerdict.Invalid(String.valueOf(e.getMessage()));
+            return new FileVerdict.Invalid(String.valueOf(e.getMessage()), e.isUnreadable());
         }
     }
 

@@ -74,7 +74,7 @@ public record ProvenOffence(Evidence evidence, Offence offence, List<Culprit> cu
             require(in.remaining() == 0, "bytes left over after the end");
             return evidence.verify(rosterProof.verifierFor(roster, evidence.group()));
         } catch (MalformedException e) {
-            throw new InvalidProofException("the file is damaged or is not evidence: " + e.getMessage());
+            throw InvalidProofException.unreadable(" or is not evidence", e);
         }
     }
 }

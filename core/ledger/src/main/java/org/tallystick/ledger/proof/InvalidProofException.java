@@ -1,27 +1,47 @@
 package org.tallystick.ledger.proof;
 
+import org.tallystick.ledger.codec.MalformedException;
+
 /** Something well-formed that does not prove what it claims. Whoever sent it is lying or damaged, or else behind. */
 public final class InvalidProofException extends Exception {
     private static final long serialVersionUID = 1;
 
-    private final boolean isOutdated;
-
-    public InvalidProofException(String problem) {
-        this(problem, false);
+    private enum Kind {
+        FALSE,
+        OUTDATED,
+        UNREADABLE
     }
 
-    private InvalidProofException(String problem, boolean isOutdated) {
+    private final Kind kind;
+
+    public InvalidProofException(String problem) {
+        this(problem, Kind.FALSE);
+    }
+
+    private InvalidProofException(String problem, Kind kind) {
         super(problem);
-        this.isOutdated = isOutdated;
+        this.kind = kind;
     }
 
     public static InvalidProofException outdated(String problem) {
-        return new InvalidProofException(problem, true);
+        return new InvalidProofException(problem, Kind.OUTDATED);
+    }
+
+    /** For a file that does not decode. Releases before level 1 wrote other layouts under the same first lines, so it may be sound. */
+    public static InvalidProofException unreadable(String where, MalformedException cause) {
+        return new InvalidProofException(
+                "the file is of a version that this release cannot read, or is damaged" + where + ": "
+                        + cause.getMessage(),
+                Kind.UNREADABLE);
+    }
+
+    public boolean isUnreadable() {
+        return kind == Kind.UNREADABLE;
     }
 
     /** True if it was good under an earlier roster or before a recovery, so that its sender may only be behind. */
     public boolean isOutdated() {
-        return isOutdated;
+        return kind == Kind.OUTDATED;
     }
 
     public static void check(boolean condition, String problem) throws InvalidProofException {
