@@ -11,7 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 
 /** Runs the tools of {@code clients/verifier-js/} and {@code clients/console/}. */
-final class NodeJs {
+public final class NodeJs {
     static final Path ROOT = Path.of("../..").toAbsolutePath().normalize();
 
     private NodeJs() {}
@@ -22,7 +22,7 @@ final class NodeJs {
         run("npm", "run", "--silent", "--prefix", folder, script);
     }
 
-    static void install() throws IOException, InterruptedException {
+    public static void install() throws IOException, InterruptedException {
         // Test classes run side by side in several processes.
         try (var turn = FileChannel.open(Path.of("target", "npm.lock"), CREATE, WRITE);
                 var _ = turn.lock()) {
@@ -31,7 +31,7 @@ final class NodeJs {
     }
 
     /** In the repository's root. Gives all that it printed. */
-    static String run(String... command) throws IOException, InterruptedException {
+    public static String run(String... command) throws IOException, InterruptedException {
         Process process = new ProcessBuilder(command)
                 .directory(ROOT.toFile())
                 .redirectErrorStream(true)

@@ -1,0 +1,207 @@
+package org.tallystick.acceptance.upgrade;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.client.Publisher;
+import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.OutgoingMessage;
+import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.client.model.Receipt;
+import org.tallystick.config.ClientProfile;
+import org.tallystick.gateway.Gateway;
+import org.tallystick.gateway.GatewayOptions;
+import org.tallystick.node.local.LocalExchange;
+
+/** The present nodes start on data folders that commit fd4d0370 wrote, and go on where that left off. */
+@Tag("split")
+class LevelOneFoldersTest {
+    private static final String RELEASES = "customs.releases";
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void stoppedCleanly() throws Exception {
+        try (var sample = new LevelOneSample("clean", folder)) {
+            goesOn(sample, 10);
+
+            sample.tally("proposal approve 2 --authority north-port/authority.key --roster roster.json")
+                    .succeeded();
+            sample.tally("proposal approve 2 --authority south-port/authority.key --roster roster.json")
+                    .succeeded();
+            assertThat(sample.tally("limit list").succeeded().out()).containsPattern("topics .*77");
+            sample.tally("propose level 3 --authority customs/authority.key --roster roster.json")
+                    .failedSaying("knows format levels up to 2");
+        }
+    }
+
+    @Test
+    void withSavedPositionsAndKafkaOffsets() throws Exception {
+        try (var sample = new LevelOneSample("clean", folder)) {
+            sample.exchange.startAll();
+
+            assertThat(sample.tally("subscribe customs.notices --from-beginning --group readers --max 1")
+                            .succeeded()
+                            .lines())
+                    .containsExactly("notice 4");
+            try (var gateway = new Gateway(
+                            GatewayOptions.onLoopback(0, ClientProfile.read(sample.folder.resolve("client.profile"))));
+                    Admin admin = Admin.create(Map.of("bootstrap.servers", String.valueOf(gateway.address())))) {
+                assertThat(admin.listConsumerGroupOffsets("kafka-readers")
+                                .partitionsToOffsetAndMetadata()
+                                .get())
+                        .isEqualTo(Map.of(new TopicPartition(RELEASES, 0), new OffsetAndMetadata(7, "a note")));
+            }
+        }
+    }
+
+    /** Every node had locked "release 10" and the creation of a topic, and none had certified either. */
+    @Test
+    void cutOffInMidVote() throws Exception {
+        try (var sample = new LevelOneSample("mid-vote", folder)) {
+            goesOn(sample, 11);
+
+            assertThat(sample.tally("topic list").succeeded().out()).contains("customs.locked");
+        }
+    }
+
+    @Test
+    void trimmed() throws Exception {
+        try (var sample = new LevelOneSample("trimmed", folder)) {
+            goesOn(sample, 10);
+
+            sample.start("publish customs.brief --partition 0 --instance 7")
+                    .type("release 10\n")
+                    .finish()
+                    .succeeded();
+            assertThat(sample.tally("subscribe customs.brief --partition 0 --from-beginning --max 6")
+                            .succeeded()
+                            .lines())
+                    .isEqualTo(releases(5, 10));
+        }
+    }
+
+    @Test
+    void withTwoGroups() throws Exception {
+        try (var sample = new LevelOneSample("two-groups", folder)) {
+            goesOn(sample, 10);
+        }
+    }
+
+    @Test
+    void afterAKeyChange() throws Exception {
+        try (var sample = new LevelOneSample("key-change", folder)) {
+            goesOn(sample, 10);
+
+            sample.tally("verify receipts/after-the-change.receipt new.receipt --roster founding-roster.json")
+                    .succeeded();
+        }
+    }
+
+    @Test
+    void afterARecovery() throws Exception {
+        try (var sample = new LevelOneSample("recovery", folder)) {
+            goesOn(sample, 10);
+
+            sample.tally("recover record recovery --authority customs/authority.key --roster roster.json")
+                    .succeeded();
+        }
+    }
+
+    @Test
+    void afterARecoveryThatWasRecorded() throws Exception {
+        try (var sample = new LevelOneSample("recovery-recorded", folder)) {
+            goesOn(sample, 10);
+
+            assertThat(sample.tally("recover list").succeeded().out()).contains("shipping-line");
+        }
+    }
+
+    @Test
+    void withARecoveryThatWasSignedAndNotEnacted() throws Exception {
+        try (var sample = new LevelOneSample("recovery-signed", folder)) {
+            for (String member : sample.exchange.roster().memberNames()) {
+                sample.tally("recover enact " + member + "/node.json recovery").succeeded();
+            }
+            goesOn(sample, 10);
+        }
+    }
+
+    /** @param held how many messages the old release left in the first partition */
+    private static void goesOn(LevelOneSample sample, int held) throws Exception {
+        sample.exchange.startAll();
+        awaitLevelTwo(sample.exchange);
+
+        try (var client = TallyClient.connect(sample.folder.resolve("client.profile"), ClientOptions.DEFAULT)) {
+            Publisher publisher = client.newPublisher(PublisherOptions.DEFAULT.withInstance(7));
+            for (int sequence : List.of(2, held - 1, held)) {
+                Receipt receipt = publisher
+                        .send(OutgoingMessage.ofText(RELEASES, "release " + sequence)
+                                .withPartition(0)
+                                .withSequence(sequence))
+                        .join();
+                assertThat(receipt.offset()).isEqualTo(sequence);
+                assertThat(receipt.proof().batch().header().level()).isEqualTo(sequence < held ? 1 : 2);
+                Files.write(
+                        sample.folder.resolve(sequence < held ? "resent.receipt" : "new.receipt"), receipt.encode());
+            }
+            assertThat(publisher
+                            .send(OutgoingMessage.ofText(RELEASES, "other").withPartition(1))
+                            .join()
+                            .offset())
+                    .isGreaterThanOrEqualTo(3);
+        }
+
+        sample.exchange.killAll();
+        sample.exchange.startAll();
+        awaitLevelTwo(sample.exchange);
+        assertThat(sample.tally("subscribe " + RELEASES + " --partition 0 --from-beginning --max " + (held + 1))
+                        .succeeded()
+                        .lines())
+                .isEqualTo(releases(0, held));
+        assertThat(sample.tally("status").succeeded().out())
+                .containsPattern("RELEASE +LEVEL")
+                .containsPattern("(?m)^customs .* [0-9]\\S+ +2 *$")
+                .doesNotContain("MISBEHAVED");
+        sample.tally("export " + RELEASES + " --partition 0 --out both-levels.export")
+                .succeeded();
+        bothVerifiersAccept(
+                sample,
+                "receipts/" + RELEASES + "-0-2.receipt",
+                "releases.export",
+                "resent.receipt",
+                "new.receipt",
+                "both-levels.export");
+        assertThat(sample.exchange.unexpectedExits()).isEmpty();
+    }
+
+    private static void awaitLevelTwo(LocalExchange exchange) {
+        for (int node = 0; node < exchange.nodes().size(); node++) {
+            exchange.await(node, "at level 2", status -> status.counters().getOrDefault("format.level", 0L) == 2);
+        }
+    }
+
+    private static void bothVerifiersAccept(LevelOneSample sample, String... files) throws Exception {
+        sample.tally("verify " + String.join(" ", files) + " --roster roster.json")
+                .succeeded();
+        SecondVerifier.check(sample.folder, "roster.json", List.of(files)).succeeded();
+    }
+
+    private static List<String> releases(int first, int last) {
+        return IntStream.rangeClosed(first, last)
+                .mapToObj(number -> "release " + number)
+                .toList();
+    }
+}

@@ -1,0 +1,98 @@
+package org.tallystick.acceptance.upgrade;
+
+import java.io.IOException;
+import java.net.BindException;
+import java.net.DatagramSocket;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tallystick.acceptance.cli.TallyProcess;
+import org.tallystick.node.local.ExchangeFolder;
+import org.tallystick.node.local.FreePorts;
+import org.tallystick.node.local.LaunchOptions;
+import org.tallystick.node.local.LocalExchange;
+
+/** An exchange that commit fd4d0370 left, unpacked and moved to free ports. testing/samples/README.md says what each holds. */
+public final class LevelOneSample implements AutoCloseable {
+    private static final Path ARCHIVE = TallyProcess.ROOT.resolve("testing/samples/level-1/samples.tar.xz");
+    private static final Pattern MOVABLE_ADDRESS = Pattern.compile("127\\.0\\.0\\.1:[0-9]+");
+
+    /** The node that the sample "key-change" has changed must listen on this host, because its addresses are signed. */
+    private static final InetSocketAddress SIGNED_ADDRESS = new InetSocketAddress("127.116.97.1", 17100);
+
+    /** None of its nodes has been started. */
+    public final LocalExchange exchange;
+
+    public final Path folder;
+
+    private final @Nullable DatagramSocket turn;
+
+    /** Unpacks the sample of that name below {@code parent}. */
+    public LevelOneSample(String name, Path parent) throws IOException, InterruptedException {
+        folder = unpack(name, parent);
+        moveToFreePorts();
+        turn = name.equals("key-change") ? awaitTurnAtSignedAddress() : null;
+        exchange = new LocalExchange(
+                ExchangeFolder.open(folder),
+                LaunchOptions.standard()
+                        .withJvmOptions(List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-Xms128m", "-Xmn64m")));
+    }
+
+    static Path unpack(String name, Path parent) {
+        TallyProcess.start(parent, Map.of(), List.of("tar", "-xJf", ARCHIVE.toString(), name))
+                .finish()
+                .succeeded();
+        return parent.resolve(name);
+    }
+
+    private void moveToFreePorts() throws IOException {
+        var moved = new HashMap<String, String>();
+        try (Stream<Path> files = Files.walk(folder)) {
+            for (Path file :
+                    files.filter(path -> path.toString().endsWith(".json")).toList()) {
+                Files.writeString(
+                        file,
+                        MOVABLE_ADDRESS
+                                .matcher(Files.readString(file))
+                                .replaceAll(old -> moved.computeIfAbsent(
+                                        old.group(), _ -> FreePorts.next().toString())));
+            }
+        }
+    }
+
+    /** As in {@link FreePorts}, the UDP port stands for the TCP port, so tests that run side by side take turns. */
+    private static DatagramSocket awaitTurnAtSignedAddress() throws IOException, InterruptedException {
+        for (int seconds = 0; seconds < 600; seconds++) {
+            try {
+                return new DatagramSocket(SIGNED_ADDRESS);
+            } catch (BindException taken) {
+                Thread.sleep(1000);
+            }
+        }
+        return new DatagramSocket(SIGNED_ADDRESS);
+    }
+
+    /** Runs the present {@code tally} in the sample's folder, as the app that published its messages. */
+    public TallyProcess start(String arguments) {
+        return TallyProcess.tally(folder, Map.of("TALLY_PROFILE", "client.profile"), arguments);
+    }
+
+    public TallyProcess.Result tally(String arguments) {
+        return start(arguments).finish();
+    }
+
+    @Override
+    public void close() {
+        exchange.killAll();
+        exchange.close();
+        if (turn != null) {
+            turn.close();
+        }
+    }
+}

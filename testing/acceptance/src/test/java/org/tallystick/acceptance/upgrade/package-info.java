@@ -1,0 +1,2 @@
+/** What earlier releases stored, opened by the present one. */
+package org.tallystick.acceptance.upgrade;
