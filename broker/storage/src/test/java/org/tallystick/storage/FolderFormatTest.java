@@ -28,7 +28,7 @@ class FolderFormatTest {
         for (String kind : List.of(FolderStamp.FILE, "journal", "history", "state")) {
             assertThat(testStore.files(kind)).isNotEmpty();
             for (String file : testStore.files(kind).stream().sorted().toList()) {
-                sha256.update(read(testStore, file).array());
+                sha256.update(read(testStore, file));
             }
         }
 
@@ -63,21 +63,22 @@ class FolderFormatTest {
     }
 
     private static void stampAsLevelOne(TestStore testStore) throws IOException {
-        ByteBuffer stamp = read(testStore, FolderStamp.FILE);
+        byte[] bytes = read(testStore, FolderStamp.FILE);
+        var stamp = ByteBuffer.wrap(bytes);
         for (int copy : List.of(0, 4096)) {
-            stamp.putShort(copy + 8, (short) 11).putInt(copy + 124, Checksums.of(stamp.array(), copy, 124));
+            stamp.putShort(copy + 8, (short) 11).putInt(copy + 124, Checksums.of(bytes, copy, 124));
         }
         testStore.disk.write(FolderStamp.FILE, 0, stamp);
         testStore.disk.sync(FolderStamp.FILE);
     }
 
     private static int versionOf(TestStore testStore) throws IOException {
-        return read(testStore, FolderStamp.FILE).getShort(8);
+        return ByteBuffer.wrap(read(testStore, FolderStamp.FILE)).getShort(8);
     }
 
-    private static ByteBuffer read(TestStore testStore, String file) throws IOException {
+    private static byte[] read(TestStore testStore, String file) throws IOException {
         var bytes = ByteBuffer.allocate((int) testStore.disk.size(file));
         testStore.disk.read(file, 0, bytes);
-        return bytes.flip();
+        return bytes.array();
     }
 }

@@ -96,7 +96,7 @@ final class ReceiptVectors extends ProofVector.Maker {
         invalid("altered-publisher", replace(good, "release-desk", "release-disk"), "not in the batch");
         invalid("cut-short", resized(good, -1), "ends too early");
         invalid("bytes-left-over", resized(good, 1), "left over");
-        invalid("unknown-version", replace(good, "receipt-1", "receipt-9"), "first line");
+        invalid("unknown-version", replace(good, "receipt-1", "receipt-9"), "cannot read");
         invalid("empty-file", new byte[0], "does not begin like");
         SliceProof proof = receipt.proof();
         var moved = new SliceProof(proof.header(), proof.authorship(), 3, proof.path(), proof.batch());

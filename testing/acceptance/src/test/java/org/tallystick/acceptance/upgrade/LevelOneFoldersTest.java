@@ -37,9 +37,14 @@ class LevelOneFoldersTest {
         try (var sample = new LevelOneSample("clean", folder)) {
             goesOn(sample, 10);
 
-            sample.tally("proposal approve 2 --authority north-port/authority.key --roster roster.json")
+            assertThat(sample.tally("proposal list").succeeded().out())
+                    .containsPattern("1 +enacted")
+                    .containsPattern("2 +expired");
+            sample.tally("propose limit topics 77 --authority customs/authority.key --roster roster.json")
                     .succeeded();
-            sample.tally("proposal approve 2 --authority south-port/authority.key --roster roster.json")
+            sample.tally("proposal approve 3 --authority north-port/authority.key --roster roster.json")
+                    .succeeded();
+            sample.tally("proposal approve 3 --authority south-port/authority.key --roster roster.json")
                     .succeeded();
             assertThat(sample.tally("limit list").succeeded().out()).containsPattern("topics .*77");
             sample.tally("propose level 3 --authority customs/authority.key --roster roster.json")
