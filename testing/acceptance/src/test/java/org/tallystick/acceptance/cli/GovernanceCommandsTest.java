@@ -78,9 +78,12 @@ class GovernanceCommandsTest {
 
     @Test
     void aRevokedCredentialIsListedAndRefusedInEveryGroup() {
-        tally("topic create orders --partitions 2 --spread 2").succeeded();
-        tally("topic create orders --partitions 2 --spread 2").succeeded();
-        tally("topic create orders --partitions 2").failedSaying("already exists", "in 2 groups");
+        tally("topic create orders --publishers * --readers * --partitions 2 --spread 2")
+                .succeeded();
+        tally("topic create orders --publishers * --readers * --partitions 2 --spread 2")
+                .succeeded();
+        tally("topic create orders --publishers * --readers * --partitions 2")
+                .failedSaying("already exists", "in 2 groups");
         tally("credential issue kiosk" + as("south-port") + ROSTER).succeeded();
         try (TallyProcess first = start("publish orders --partition 0 --profile kiosk.profile")
                         .type("order\n");
@@ -128,7 +131,9 @@ class GovernanceCommandsTest {
         tally("propose limit topics 1 --authority exchange/client.profile").failedSaying("client.profile");
         tally("proposal submit exchange/roster.json").failedSaying("holds no signed proposal or vote");
 
-        assertThat(tally("proposal verify").succeeded().out()).isEqualTo(before);
+        // The count of records must stay. The height need not, as a checkpoint comes a minute after any record.
+        assertThat(tally("proposal verify").succeeded().out())
+                .startsWith(before.substring(0, before.indexOf("The history ends")));
     }
 
     @Test
