@@ -175,7 +175,7 @@ public final class Replica {
         disk = new DiskState(seat.size(), core.groupCommit());
         strain = new Strain(clock, disk);
         flushes = new FlushTimer(clock, core, disk, strain, sendInterval);
-        var usual = new UsualDelay(env, strain);
+        var usual = new UsualDelay(env, core.epochs(), strain);
         timeout = new LeaderTimeout(env, usual, recovered.counter() > 0);
         lateness = new Lateness(env, core.epochs(), usual, timeout);
         evidence = new EvidenceFinder(env, core.epochs(), lateness::onOffence);
@@ -611,6 +611,11 @@ public final class Replica {
     /** That of the latest roster that it has proof of. */
     public int epoch() {
         return core.epochs().roster().epoch();
+    }
+
+    /** The exchange's format level, by the governance log that this replica has. */
+    public int formatLevel() {
+        return core.partitions().catalog().level();
     }
 
     /** While there are any, the last change of this group's keys is not complete here. */

@@ -53,7 +53,7 @@ class LostRunsTest {
     @Test
     void aRetryIsNotTakenInAnotherPartitionIfItsMarkIsLost() throws Exception {
         Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
-        try (var gatewayRig = new GatewayRig(folder)) {
+        try (var gatewayRig = GatewayRig.withNodesInThisJvm(folder)) {
             gatewayRig.topic(8);
             String topic = gatewayRig.topic(3);
             String member = gatewayRig.exchange.roster().memberName(0);
@@ -77,7 +77,7 @@ class LostRunsTest {
     @Test
     void norDoesAGatewayLogARetryIfItsSuccessorsTakeoverIsLostToo() throws Exception {
         Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
-        try (var gatewayRig = new GatewayRig(folder)) {
+        try (var gatewayRig = GatewayRig.withNodesInThisJvm(folder)) {
             Path app = gatewayRig.newProfile(OWNER, "app");
             try (TallyProcess first = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
                 String topic = gatewayRig.topic(1);
@@ -96,7 +96,7 @@ class LostRunsTest {
     @Test
     void norDoesTheGatewayAfterThatOne() throws Exception {
         Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
-        try (var gatewayRig = new GatewayRig(folder)) {
+        try (var gatewayRig = GatewayRig.withNodesInThisJvm(folder)) {
             Path app = gatewayRig.newProfile(OWNER, "app");
             String topic;
             String other;
@@ -122,7 +122,7 @@ class LostRunsTest {
     @Test
     void norIsThatRetryTakenInAnotherPartition() throws Exception {
         Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
-        try (var gatewayRig = new GatewayRig(folder)) {
+        try (var gatewayRig = GatewayRig.withNodesInThisJvm(folder)) {
             Path app = gatewayRig.newProfile(OWNER, "app");
             try (TallyProcess first = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
                 String topic = gatewayRig.topic(2);
@@ -140,7 +140,7 @@ class LostRunsTest {
     @Test
     void norIsItIfTheMarksAreNewToThatGatewayAndANewProducerIsServed() throws Exception {
         Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
-        try (var gatewayRig = new GatewayRig(folder)) {
+        try (var gatewayRig = GatewayRig.withNodesInThisJvm(folder)) {
             Path app = gatewayRig.newProfile(OWNER, "app");
             try (TallyProcess first = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
                 String topic = gatewayRig.topic(2);
@@ -181,7 +181,7 @@ class LostRunsTest {
     @Test
     void aNewBatchIsNotAcknowledgedForATrimmedOneOfTheLostGateway() throws Exception {
         Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
-        try (var gatewayRig = new GatewayRig(folder)) {
+        try (var gatewayRig = GatewayRig.withNodesInThisJvm(folder)) {
             Path app = gatewayRig.newProfile(OWNER, "app");
             try (TallyProcess first = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
                 String topic = gatewayRig.name("brief");
@@ -206,7 +206,7 @@ class LostRunsTest {
     @Test
     void norIsItIfTheAppHasNoMarks() throws Exception {
         Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
-        try (var gatewayRig = new GatewayRig(folder)) {
+        try (var gatewayRig = GatewayRig.withNodesInThisJvm(folder)) {
             Path app = gatewayRig.newProfile(OWNER, "app");
             try (TallyProcess first = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
                 String topic = gatewayRig.name("brief");
@@ -237,7 +237,7 @@ class LostRunsTest {
     @Test
     void aProducerGoesOnUnharmedIfItsGatewayLivesThroughAShortRecovery() throws Exception {
         Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
-        try (var gatewayRig = new GatewayRig(folder);
+        try (var gatewayRig = GatewayRig.withNodesInThisJvm(folder);
                 var _ = gatewayRig
                         .startGateway(port, gatewayRig.newProfile(OWNER, "app"))
                         .awaitOutput("ready:")) {
@@ -292,7 +292,7 @@ class LostRunsTest {
 
     private void assertThatAJavaProducerGoesOnAfter(int batchesThatMayFail) throws Exception {
         Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
-        try (var gatewayRig = new GatewayRig(folder);
+        try (var gatewayRig = GatewayRig.withNodesInThisJvm(folder);
                 var producer = gatewayRig.producer("bootstrap.servers=127.0.0.1:" + port)) {
             Path app = gatewayRig.newProfile(OWNER, "app");
             String topic;
@@ -317,7 +317,7 @@ class LostRunsTest {
     @Test
     void norDoesItFailAgainWhenThatGatewayIsRestartedInTurn() throws Exception {
         Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
-        try (var gatewayRig = new GatewayRig(folder);
+        try (var gatewayRig = GatewayRig.withNodesInThisJvm(folder);
                 var producer = gatewayRig.producer("bootstrap.servers=127.0.0.1:" + port)) {
             Path app = gatewayRig.newProfile(OWNER, "app");
             String topic;
@@ -346,7 +346,7 @@ class LostRunsTest {
     @Test
     void butAFurtherRecoveryPutsItInDoubtAgain() throws Exception {
         Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
-        try (var gatewayRig = new GatewayRig(folder)) {
+        try (var gatewayRig = GatewayRig.withNodesInThisJvm(folder)) {
             Path app = gatewayRig.newProfile(OWNER, "app");
             String topic;
             try (var _ = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
@@ -379,7 +379,7 @@ class LostRunsTest {
     @Test
     void aFailureInOnePartitionDoesNotSpreadToOneInWhichTheProducerHasBeenBusySince() throws Exception {
         Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
-        try (var gatewayRig = new GatewayRig(folder);
+        try (var gatewayRig = GatewayRig.withNodesInThisJvm(folder);
                 var _ = gatewayRig
                         .startGateway(port, gatewayRig.newProfile(OWNER, "app"))
                         .awaitOutput("ready:");
@@ -406,7 +406,7 @@ class LostRunsTest {
     @Test
     void soDoesAProducerThatNeverRaisesItsEpoch() throws Exception {
         Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
-        try (var gatewayRig = new GatewayRig(folder)) {
+        try (var gatewayRig = GatewayRig.withNodesInThisJvm(folder)) {
             Path app = gatewayRig.newProfile(OWNER, "app");
             String topic;
             long producer;
@@ -432,7 +432,7 @@ class LostRunsTest {
     @Test
     void aProducerThatBeganAfterARecoveryGoesOnThroughARestartOfItsGateway() throws Exception {
         Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
-        try (var gatewayRig = new GatewayRig(folder)) {
+        try (var gatewayRig = GatewayRig.withNodesInThisJvm(folder)) {
             Path app = gatewayRig.newProfile(OWNER, "app");
             String topic;
             try (var _ = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
@@ -459,7 +459,7 @@ class LostRunsTest {
 
     private List<String> logAfterARetry(boolean survives) throws Exception {
         Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
-        try (var gatewayRig = new GatewayRig(folder)) {
+        try (var gatewayRig = GatewayRig.withNodesInThisJvm(folder)) {
             Path app = gatewayRig.newProfile(OWNER, "app");
             String topic;
             try (TallyProcess gateway = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
