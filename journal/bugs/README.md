@@ -382,6 +382,9 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-ops-10](bug-ops-10.md) | OPS-10: `/ready`, the metrics and the alerts counted members with full disks as voters |
 | [bug-ops-11](bug-ops-11.md) | OPS-11: `doctor` found no problem with a frozen node, or with another program on both ports |
 | [bug-ops-12](bug-ops-12.md) | OPS-12: `tally subscribe` printed raw escapes if its input was not a terminal |
+| [publish-kept-what-windows-adds](publish-kept-what-windows-adds.md) | `tally publish` logged byte order marks and carriage returns, and blamed the wrong line |
+| [saved-proofs-were-not-synced](saved-proofs-were-not-synced.md) | A power cut after exit 0 could take a receipt, evidence or a signed vote |
+| [a-sender-could-spoil-its-receipt](a-sender-could-spoil-its-receipt.md) | A sender could make the receipt of its own message read as a forgery |
 
 ## Tests, benchmarks and the promise check
 

@@ -113,6 +113,7 @@ final class RandomGovernance {
         return dice.oneOf(List.of(
                 Retention.DEFAULT,
                 new Retention(dice.anyScale(1_000, 8_000), Retention.UNLIMITED),
-                new Retention(Retention.UNLIMITED, dice.anyScale(Limits.KIB, 16 * Limits.KIB))));
+                new Retention(Retention.UNLIMITED, dice.anyScale(Limits.KIB, 16 * Limits.KIB)),
+                new Retention(16_000, Limits.KIB, 2_000)));
     }
 }

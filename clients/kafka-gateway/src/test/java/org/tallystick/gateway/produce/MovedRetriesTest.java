@@ -40,6 +40,7 @@ class MovedRetriesTest implements MovedRetries.Store {
             1,
             Retention.DEFAULT,
             false,
+            false,
             "customs",
             new Access(AppSet.NOBODY, AppSet.NOBODY),
             false);

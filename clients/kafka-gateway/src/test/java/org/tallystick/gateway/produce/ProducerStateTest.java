@@ -16,7 +16,7 @@ import org.tallystick.ledger.log.Retention;
 
 class ProducerStateTest {
     private static final Topic ORDERS =
-            new Topic("orders", 1, 1, List.of(0), 1, Retention.DEFAULT, false, "customs", Access.OPEN, false);
+            new Topic("orders", 1, 1, List.of(0), 1, Retention.DEFAULT, false, false, "customs", Access.OPEN, false);
 
     /** It has no IDs and nowhere to store runs, so a batch that it tried to send would fail with another error. */
     @SuppressWarnings("NullAway")

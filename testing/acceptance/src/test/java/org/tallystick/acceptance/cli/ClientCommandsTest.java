@@ -75,7 +75,7 @@ class ClientCommandsTest {
         createTopic("lines", 3);
         String input = "first\n\nzweite Zeile: \u00e4\u20ac\t\\\r\n" + "x".repeat(1 << 20) + "\nno line feed";
 
-        assertThat(publish("lines --partition 2 --compression zstd", input)
+        assertThat(publish("lines --partition 2 --compression zstd --any-lines", input)
                         .succeeded()
                         .out())
                 .contains("5 messages");
@@ -86,6 +86,13 @@ class ClientCommandsTest {
                         .succeeded()
                         .lines())
                 .containsExactly("no line feed");
+
+        publish("lines --partition 1", "\ufeff" + input).succeeded();
+        assertThat(tally("subscribe lines --partition 1 --from-beginning --max 5")
+                        .succeeded()
+                        .out())
+                .as("as text, without what Windows adds")
+                .isEqualTo(input.replace("\r\n", "\n") + "\n");
     }
 
     @Test
