@@ -22,6 +22,7 @@
     <module>core/config</module>
     <module>core/transport</module>
     <module>clients/java</module>
+    <module>clients/java-shaded</module>
     <module>broker/consensus</module>
     <module>broker/storage</module>
     <module>broker/serving</module>

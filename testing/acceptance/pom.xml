@@ -73,5 +73,13 @@
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
+    <!-- Only so that it is built first. Its classes are not on the tests' class path. -->
+    <dependency>
+      <groupId>org.tallystick</groupId>
+      <artifactId>tallystick-client-shaded</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>
