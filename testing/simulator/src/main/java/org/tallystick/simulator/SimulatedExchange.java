@@ -176,7 +176,11 @@ public final class SimulatedExchange {
         createAsAsked(
                 first,
                 home,
-                topic -> enact(home, List.of(new SetRetention(topic.name(), asked)), () -> whenCreated.accept(topic)));
+                topic -> topicCouriers.add(GovernanceApp.enact(
+                        context,
+                        home,
+                        List.of(new SetRetention(topic.name(), asked)),
+                        () -> whenCreated.accept(topic))));
     }
 
     private void createAsAsked(CreateTopic command, int home, Consumer<Topic> whenCreated) {
@@ -212,6 +216,8 @@ public final class SimulatedExchange {
     void dismissApps() {
         apps.forEach(app -> app.process().kill());
         apps.clear();
+        topicCouriers.forEach(AppProcess::kill);
+        topicCouriers.clear();
     }
 
     /** Submits the group's charter, and calls back once it is in the exchange. */

@@ -29,12 +29,15 @@ public final class GovernanceApp {
         courier = new AppProcess(context, context.founders().app(proposer, Courier.NAME), ClientOptions.DEFAULT);
     }
 
-    public static void enact(GroupContext context, int proposer, List<Change> changes, Runnable whenEnacted) {
+    /** Returns the process that does so. */
+    public static AppProcess enact(GroupContext context, int proposer, List<Change> changes, Runnable whenEnacted) {
         SimulatedMembers founders = context.founders();
         var motion = new Motion(proposer, context.dice().nextLong(), Retention.UNLIMITED, "", changes);
         OpenMotion signed = OpenMotion.sign(founders.roster().exchange(), founders.authority(proposer), motion);
         context.world().trace("office", () -> "proposes " + changes);
-        new GovernanceApp(context, proposer, whenEnacted).submit(adminEngine -> adminEngine.propose(signed));
+        var app = new GovernanceApp(context, proposer, whenEnacted);
+        app.submit(adminEngine -> adminEngine.propose(signed));
+        return app.courier;
     }
 
     private void submit(Function<AdminEngine, CompletableFuture<Decision>> record) {
