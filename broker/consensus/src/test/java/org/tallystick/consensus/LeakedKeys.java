@@ -73,7 +73,9 @@ final class LeakedKeys {
     }
 
     LeakedKeys(Retention retention) {
-        exchange.govern(new CreateTopic("topic", 2, retention, false, 2));
+        var topic = new CreateTopic("topic", 2, retention, false, 2);
+        // Only one member's topic can have a limit by size without a least age.
+        exchange.govern(retention.bytes() == Retention.UNLIMITED ? topic : topic.ownedBy("member-0"));
     }
 
     /** Names a batch in an assertion. */

@@ -24,7 +24,7 @@ class UnaskedCheckpointsTest {
 
     @Test
     void aLiarsCheckpointsPushNoRecordOutOfATopicWithASizeLimit() {
-        var topic = new CreateTopic("topic", 1, new Retention(Retention.UNLIMITED, Limits.KIB), false, 1);
+        var topic = new CreateTopic("topic", 1, new Retention(Retention.UNLIMITED, Limits.KIB), false, 1).ownedBy(group.roster.memberName(0));
         group.submit(0, 0, 0, List.of(Catalog.GOVERNANCE_PARTITION), topic.encode());
         group.runFor(SECOND);
         group.hosts.getFirst().submit(group.firstSlices(0, PARTITION, IntStream.of(0), new byte[1]));

@@ -1,5 +1,6 @@
 package org.tallystick.storage;
 
+import org.tallystick.ledger.governance.Access;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -58,8 +59,8 @@ final class BatchSource {
                 .mapToObj(i -> batch(
                         0,
                         0,
-                        new CreateTopic("topic-" + i, partitionsEach, retentions.apply(1 + i * partitionsEach))
-                                .encode()))
+                        new CreateTopic("topic-" + i, partitionsEach, retentions.apply(1 + i * partitionsEach)).with(Access.CLOSED)
+.encode()))
                 .toList());
     }
 

@@ -56,6 +56,9 @@ public final class SimulatedExchange {
     private final Conspiracy conspiracy;
     private final List<SimulatedExchange> groups;
     private final List<SimulatedApp> apps;
+    /** Those that carry votes on new topics, which a recovery may lose. */
+    private final List<AppProcess> topicCouriers = new ArrayList<>();
+
     private int names;
     private boolean awaitsPlacements;
 
