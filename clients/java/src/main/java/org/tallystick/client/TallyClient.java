@@ -237,6 +237,15 @@ public final class TallyClient implements AutoCloseable {
         return call(() -> driver.engine.status(withViews));
     }
 
+    /**
+     * Whether a quorum of one group's nodes answers now, and says that it takes publishes. That is their unproven word. Ask it
+     * before sending a message that must not be logged late, since one that has been sent cannot be withdrawn.
+     */
+    public CompletableFuture<Boolean> hasQuorum(int group) {
+        Objects.checkIndex(group, roster().groups().size());
+        return call(() -> driver.engine.hasQuorum(group));
+    }
+
     /** Asks the nodes of one group. */
     public CompletableFuture<List<MemberStatus>> statusOf(int group, boolean withViews) {
         Objects.checkIndex(group, roster().groups().size());

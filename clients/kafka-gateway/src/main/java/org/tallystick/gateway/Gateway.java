@@ -20,6 +20,7 @@ import org.tallystick.gateway.groups.GroupCoordinator;
 import org.tallystick.gateway.produce.ProduceHandler;
 import org.tallystick.gateway.wire.ConnectionHandle;
 import org.tallystick.gateway.wire.GatewayApp;
+import org.tallystick.gateway.wire.Inflow;
 import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.gateway.wire.KafkaListener;
 import org.tallystick.gateway.wire.LoginPolicy;
@@ -108,8 +109,9 @@ public final class Gateway implements AutoCloseable {
                 MemoryShare memory,
                 ScheduledExecutorService thread,
                 String clientHost,
-                ConnectionHandle connection) {
-            return new RequestRouter(sharedBy(profile), cluster, memory, thread, clientHost, connection);
+                ConnectionHandle connection,
+                Inflow inflow) {
+            return new RequestRouter(sharedBy(profile), cluster, memory, thread, clientHost, connection, inflow);
         }
     }
 

@@ -26,15 +26,14 @@ import org.tallystick.gateway.claim.ServingClaim;
 import org.tallystick.gateway.fetch.FetchHandler;
 import org.tallystick.gateway.fetch.ListOffsetsHandler;
 import org.tallystick.gateway.groups.GroupCoordinator;
-import org.tallystick.gateway.produce.MovedRetries;
 import org.tallystick.gateway.produce.ProduceHandler;
 import org.tallystick.gateway.wire.ClientSoftware;
 import org.tallystick.gateway.wire.ConnectionHandle;
 import org.tallystick.gateway.wire.GatewayApp;
+import org.tallystick.gateway.wire.Inflow;
 import org.tallystick.gateway.wire.MemoryShare;
 import org.tallystick.gateway.wire.RequestHandler;
 import org.tallystick.gateway.wire.ServedElsewhereException;
-import org.tallystick.gateway.wire.StepQueue;
 
 /** Sends each request of one connection to the part that answers it. */
 final class RequestRouter implements RequestHandler {
@@ -48,8 +47,7 @@ final class RequestRouter implements RequestHandler {
 
     private final FetchHandler fetchHandler;
     private final MemoryShare memory;
-    private final MovedRetries movedRetries;
-    private final StepQueue producing = new StepQueue();
+    private final ProduceHandler.Connection producing;
 
     RequestRouter(
             Shared shared,
@@ -57,19 +55,20 @@ final class RequestRouter implements RequestHandler {
             MemoryShare memory,
             ScheduledExecutorService thread,
             String clientHost,
-            ConnectionHandle connection) {
+            ConnectionHandle connection,
+            Inflow inflow) {
         this.shared = shared;
         this.cluster = cluster;
         this.clientHost = clientHost;
         this.connection = connection;
         this.memory = memory;
-        this.movedRetries = shared.produce.newMovedRetries();
+        this.producing = shared.produce.connect(memory, thread, inflow);
         this.fetchHandler = new FetchHandler(shared.app, memory, thread);
     }
 
     @Override
     public CompletableFuture<? extends ApiMessage> answer(
-            RequestHeader header, AbstractRequest request, ClientSoftware software) {
+            RequestHeader header, AbstractRequest request, ClientSoftware software, long beganAtNanos) {
         ServedElsewhereException end = shared.claim.lost().getNow(null);
         if (end != null) {
             // That closes the connection, and the client looks for another gateway.
@@ -78,8 +77,7 @@ final class RequestRouter implements RequestHandler {
         GatewayApp app = shared.app;
         ClusterMetadata shown = cluster.shownTo(software);
         return switch (request) {
-            case ProduceRequest produce ->
-                shared.produce.answer(produce, new ProduceHandler.Caller(software, memory, producing, movedRetries));
+            case ProduceRequest produce -> producing.answer(produce, software, beganAtNanos);
             case FetchRequest fetch -> fetchHandler.answer(fetch);
             case ListOffsetsRequest offsets -> ListOffsetsHandler.answer(app, offsets);
             case InitProducerIdRequest producer -> shared.produce.newProducerId(producer);
@@ -102,7 +100,7 @@ final class RequestRouter implements RequestHandler {
     private MetadataResponseData inTheClientsOrder(MetadataResponseData answer) {
         for (var topic : answer.topics()) {
             if (topic.name() != null) {
-                topic.setPartitions(movedRetries.partitionOrder().tell(topic.name(), topic.partitions()));
+                topic.setPartitions(producing.partitionOrder().tell(topic.name(), topic.partitions()));
             }
         }
         return answer;
@@ -110,6 +108,7 @@ final class RequestRouter implements RequestHandler {
 
     @Override
     public void close() {
+        producing.close();
         fetchHandler.close();
     }
 }

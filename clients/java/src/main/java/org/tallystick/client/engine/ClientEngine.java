@@ -232,6 +232,10 @@ public final class ClientEngine {
                 .ask(withViews);
     }
 
+    public CompletableFuture<Boolean> hasQuorum(int group) {
+        return StatusQueries.hasQuorum(routes.main(group));
+    }
+
     /** Closes every connection, and keeps all positions and unacknowledged messages. */
     public void disconnect() {
         routes.disconnect();

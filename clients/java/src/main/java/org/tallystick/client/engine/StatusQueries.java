@@ -9,6 +9,7 @@ import org.tallystick.client.engine.route.Route;
 import org.tallystick.client.engine.verify.TrustedRoster;
 import org.tallystick.client.model.MemberStatus;
 import org.tallystick.ledger.wire.NodeStatus;
+import org.tallystick.ledger.wire.Standing;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
@@ -30,6 +31,19 @@ final class StatusQueries {
         awaitingNext.add(result);
         wantsViews |= withViews;
         askNext();
+        return result;
+    }
+
+    /** It asks for the time, which costs a node nothing. A node's standing comes with its connection. */
+    static CompletableFuture<Boolean> hasQuorum(Route route) {
+        var result = new CompletableFuture<Boolean>();
+        int quorum = route.members.quorum();
+        QuorumQuery.run(
+                route,
+                ToNode.ClockQuery::new,
+                (member, answer) -> route.linkTo(member).standing() == Standing.CURRENT,
+                quorum,
+                count -> result.complete(count >= quorum));
         return result;
     }
 

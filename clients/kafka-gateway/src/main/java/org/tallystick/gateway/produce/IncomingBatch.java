@@ -11,7 +11,6 @@ import java.util.Objects;
 import java.util.function.LongConsumer;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.errors.ApiException;
-import org.apache.kafka.common.errors.NotEnoughReplicasException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.record.internal.BaseRecords;
 import org.apache.kafka.common.record.internal.CompressionType;
@@ -68,14 +67,20 @@ record IncomingBatch(
     }
 
     /** @throws ApiException with the error for the client */
+    static boolean isCompressed(@Nullable BaseRecords records) {
+        return onlyBatchOf(records).isCompressed();
+    }
+
+    /** @throws ApiException with the error for the client */
+    static IncomingBatch refused(@Nullable BaseRecords records, ClientSoftware sender, ApiException why) {
+        return refused(onlyBatchOf(records), sender, why);
+    }
+
+    /** @throws ApiException with the error for the client */
     static IncomingBatch of(@Nullable BaseRecords records, ClientSoftware sender, UnpackingAllowance allowance) {
         try {
             DefaultRecordBatch batch = onlyBatchOf(records);
             int count = Objects.requireNonNull(batch.countOrNull());
-            if (count < 1 || (batch.hasProducerId() && Math.min(batch.baseSequence(), batch.producerEpoch()) < 0)) {
-                throw new InvalidRecordException(
-                        "A batch needs records, and an idempotent one a sequence number and an epoch.");
-            }
             if (count > MAX_RECORDS) {
                 return refused(batch, sender, tooLarge());
             }
@@ -86,12 +91,6 @@ record IncomingBatch(
                     .position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
             if (!batch.isCompressed()) {
                 return read(batch, count, body, sender, _ -> {});
-            }
-            if (!allowance.hasSomeLeft()) {
-                return refused(
-                        batch,
-                        sender,
-                        new NotEnoughReplicasException("This user's batches unpack to over 128 MiB a second."));
             }
             return unpack(batch, count, body, sender, allowance);
         } catch (ApiException e) {
@@ -112,6 +111,11 @@ record IncomingBatch(
         batch.ensureValid();
         if (batch.isTransactional() || batch.isControlBatch()) {
             throw ProduceHandler.noTransactions();
+        }
+        if (Objects.requireNonNull(batch.countOrNull()) < 1
+                || (batch.hasProducerId() && Math.min(batch.baseSequence(), batch.producerEpoch()) < 0)) {
+            throw new InvalidRecordException(
+                    "A batch needs records, and an idempotent one a sequence number and an epoch.");
         }
         return batch;
     }

@@ -156,6 +156,11 @@ public final class MovedRetries {
             return allowed.thenCompose(topic -> admitted.thenApply(_ -> topic));
         }
 
+        /** None of them is sent before the request has all. */
+        boolean hasBatches() {
+            return !topics.isEmpty();
+        }
+
         private void addKeyed(TopicPartition partition, IncomingBatch batch) {
             long sum = batch.contents().stream()
                     .filter(content -> content.key() != null)

@@ -2,15 +2,16 @@ package org.tallystick.gateway.produce;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.errors.InvalidTopicException;
-import org.apache.kafka.common.errors.NotEnoughReplicasException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
@@ -27,6 +28,7 @@ import org.apache.kafka.common.requests.ProduceRequest;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.Publisher;
 import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Content;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
@@ -35,6 +37,7 @@ import org.tallystick.gateway.fetch.ReceiptTopics;
 import org.tallystick.gateway.wire.ClientSoftware;
 import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.GatewayApp;
+import org.tallystick.gateway.wire.Inflow;
 import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.gateway.wire.MemoryShare;
 import org.tallystick.gateway.wire.ServedElsewhereException;
@@ -46,6 +49,7 @@ import org.tallystick.ledger.roster.Names;
 /** Answers one app's produce requests. An answer without an error means that a certificate has been verified. Thread-safe. */
 public final class ProduceHandler {
     private static final int MAX_PARTITIONS = 16_384;
+    private static final long LEAST_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     /** The Java client knows this value alone. */
     private static final long UNKNOWN_OFFSET = -1;
@@ -53,35 +57,34 @@ public final class ProduceHandler {
     /** Other clients count on from whatever they are given, so theirs stays negative over the largest batch. */
     private static final long UNKNOWN_OFFSETS = -1_000_000;
 
-    /**
-     * The connection on which a request came.
-     *
-     * @param order its batches must reach the publishers as they came
-     */
-    public record Caller(ClientSoftware software, MemoryShare memory, StepQueue order, MovedRetries movedRetries) {}
+    /** What the batches of one request share. */
+    private record Call(ClientSoftware software, Deadline deadline, MovedRetries.Request moves) {}
 
     private final GatewayApp app;
     private final IdempotentProducers idempotent;
     private final ServingClaim claim;
-    private final Executor thread;
+    private final PlainProducers plain;
+    private final Map<Integer, QuorumCheck> quorumsByGroup = new ConcurrentHashMap<>();
+    private final ScheduledExecutorService thread;
     private final Duration producerIdle;
     private final LateRequests lateRequests = new LateRequests();
     private final MovedKeys movedKeys;
-    private @Nullable Publisher plain;
+    private @Nullable Publisher plainPublisher;
 
     /** @param thread the claim's */
-    public ProduceHandler(GatewayApp app, ServingClaim claim, Executor thread, Duration producerIdle) {
+    public ProduceHandler(GatewayApp app, ServingClaim claim, ScheduledExecutorService thread, Duration producerIdle) {
         this.app = app;
         this.idempotent = new IdempotentProducers(app, claim, thread, producerIdle);
+        this.plain = new PlainProducers(this::publishPlainly, thread);
         this.claim = claim;
         this.thread = thread;
         this.producerIdle = producerIdle;
         this.movedKeys = new MovedKeys(producerIdle);
     }
 
-    /** Each connection has its own. */
-    public MovedRetries newMovedRetries() {
-        return new MovedRetries(idempotent, lateRequests, movedKeys, thread, producerIdle, System::currentTimeMillis);
+    /** @param itsThread the connection's */
+    public Connection connect(MemoryShare memory, ScheduledExecutorService itsThread, Inflow inflow) {
+        return new Connection(memory, itsThread, inflow);
     }
 
     public static ApiException noTransactions() {
@@ -99,54 +102,117 @@ public final class ProduceHandler {
                         .thenApply(id -> response.setProducerId(id).setProducerEpoch((short) 0));
     }
 
-    public CompletableFuture<ProduceResponseData> answer(ProduceRequest request, Caller caller) {
-        if (request.data().topicData().stream()
-                        .mapToLong(topic -> Math.max(1, topic.partitionData().size()))
-                        .sum()
-                > MAX_PARTITIONS) {
-            throw new InvalidRequestException("a produce request names too many partitions");
+    /** One connection's produce requests. Its thread calls it. */
+    public final class Connection {
+        private final BatchIntake intake;
+        private final Inflow inflow;
+        private final PlainProducers.Connection plainOrder;
+        private final MovedRetries movedRetries =
+                new MovedRetries(idempotent, lateRequests, movedKeys, thread, producerIdle, System::currentTimeMillis);
+
+        /** Its batches must reach the publishers as they came. */
+        private final StepQueue order;
+
+        private Connection(MemoryShare memory, ScheduledExecutorService itsThread, Inflow inflow) {
+            this.intake = new BatchIntake(memory, itsThread);
+            this.inflow = inflow;
+            this.plainOrder = plain.connect(inflow::hangUp);
+            this.order = new StepQueue(itsThread);
         }
-        MovedRetries.Request whole = caller.movedRetries().begin(request.timeout());
-        CompletableFuture<List<TopicProduceResponse>> answers = Futures.forEach(
-                request.data().topicData(),
-                topic -> Futures.forEach(
-                                topic.partitionData(),
-                                part -> answer(topic.name(), part, request.timeout(), caller, whole))
-                        .thenApply(parts ->
-                                new TopicProduceResponse().setName(topic.name()).setPartitionResponses(parts)));
-        caller.movedRetries().end(whole);
-        return answers.thenApply(topics -> {
-            List<Errors> errors = topics.stream()
-                    .flatMap(topic -> topic.partitionResponses().stream())
-                    .map(part -> Errors.forCode(part.errorCode()))
-                    .filter(error -> error != Errors.NONE)
-                    .toList();
-            boolean asksForARetry = errors.stream().anyMatch(error -> error.exception() instanceof RetriableException);
-            if (errors.isEmpty() || asksForARetry) {
-                whole.onAnswered(asksForARetry);
-            } else {
-                whole.onFailed();
+
+        public PartitionOrder partitionOrder() {
+            return movedRetries.partitionOrder();
+        }
+
+        public CompletableFuture<ProduceResponseData> answer(
+                ProduceRequest request, ClientSoftware software, long beganAtNanos) {
+            if (request.data().topicData().stream()
+                            .mapToLong(
+                                    topic -> Math.max(1, topic.partitionData().size()))
+                            .sum()
+                    > MAX_PARTITIONS) {
+                throw new InvalidRequestException("a produce request names too many partitions");
             }
-            return new ProduceResponseData().setResponses(new TopicProduceResponseCollection(topics));
-        });
+            var call = new Call(software, Deadline.of(request, beganAtNanos), movedRetries.begin(request.timeout()));
+            CompletableFuture<List<TopicProduceResponse>> answers = Futures.forEach(
+                    request.data().topicData(),
+                    topic -> Futures.forEach(topic.partitionData(), part -> answer(topic.name(), part, call))
+                            .thenApply(parts -> new TopicProduceResponse()
+                                    .setName(topic.name())
+                                    .setPartitionResponses(parts)));
+            CompletableFuture<Void> taken = order.then(() -> {
+                movedRetries.end(call.moves);
+                return CompletableFuture.completedFuture(null);
+            });
+            inflow.pauseUntil(taken);
+            return taken.thenCompose(_ -> answers).thenApply(topics -> responseOf(topics, call));
+        }
+
+        private CompletableFuture<PartitionProduceResponse> answer(String topic, PartitionProduceData part, Call call) {
+            long unknown = call.software == ClientSoftware.JAVA ? UNKNOWN_OFFSET : UNKNOWN_OFFSETS;
+            var response = new PartitionProduceResponse().setIndex(part.index()).setBaseOffset(unknown);
+            var answered = new CompletableFuture<Errors>();
+            return order.then(() -> intake.take(part.records(), call.software, call.deadline, !call.moves.hasBatches())
+                            .thenApply(batch -> publishCharged(topic, part.index(), batch, call, answered)))
+                    .thenCompose(base -> base)
+                    .thenApply(base -> base.orElse(unknown))
+                    .orTimeout(Math.max(call.deadline.leftNanos(), LEAST_WAIT_NANOS), TimeUnit.NANOSECONDS)
+                    .handle((offset, error) -> {
+                        ApiException cause = error == null ? null : answerFor(error);
+                        answered.complete(cause == null ? Errors.NONE : Errors.forException(cause));
+                        if (cause == null) {
+                            return response.setBaseOffset(offset);
+                        }
+                        return response.setErrorCode(KafkaErrors.codeOf(cause)).setErrorMessage(cause.getMessage());
+                    });
+        }
+
+        /** A batch that has been sent stays with the client library after its request has timed out, and is charged as long. */
+        private CompletableFuture<OptionalLong> publishCharged(
+                String topic, int index, IncomingBatch batch, Call call, CompletableFuture<Errors> answered) {
+            int bytes = batch.bytes();
+            int count = batch.contents().size();
+            return Futures.attempt(() -> publish(topic, index, batch, call, answered))
+                    .whenComplete((_, _) -> intake.release(bytes))
+                    .thenApply(logged -> baseOffsetOf(logged, count));
+        }
+
+        private CompletableFuture<List<Receipt>> publish(
+                String topic, int index, IncomingBatch batch, Call call, CompletableFuture<Errors> answered) {
+            CompletableFuture<Topic> allowed = allow(topic, index, batch, call.deadline);
+            if (!Names.isValid(topic) || index < 0) {
+                // No such partition is ever allowed.
+                return allowed.thenApply(_ -> List.of());
+            }
+            // Even a batch that is refused must be noted, as its producer's next one may not overtake it.
+            var partition = new TopicPartition(topic, index);
+            CompletableFuture<List<Receipt>> receipts = batch.isIdempotent()
+                    ? publishOnce(partition, batch, allowed, call, answered)
+                    : plain.publish(plainOrder, partition, batch, call.deadline, allowed, answered);
+            return receipts.thenApply(logged -> {
+                quorumOf(allowed.resultNow(), index).onHeard();
+                return logged;
+            });
+        }
+
+        public void close() {
+            intake.close();
+        }
     }
 
-    private CompletableFuture<PartitionProduceResponse> answer(
-            String topic, PartitionProduceData part, int timeoutMillis, Caller caller, MovedRetries.Request whole) {
-        long unknown = caller.software() == ClientSoftware.JAVA ? UNKNOWN_OFFSET : UNKNOWN_OFFSETS;
-        var response = new PartitionProduceResponse().setIndex(part.index()).setBaseOffset(unknown);
-        var answered = new CompletableFuture<Errors>();
-        return Futures.attempt(() -> publish(topic, part, caller, whole, answered))
-                .thenApply(base -> base.orElse(unknown))
-                .orTimeout(Math.max(timeoutMillis, 1), TimeUnit.MILLISECONDS)
-                .handle((offset, error) -> {
-                    ApiException cause = error == null ? null : answerFor(error);
-                    answered.complete(cause == null ? Errors.NONE : Errors.forException(cause));
-                    if (cause == null) {
-                        return response.setBaseOffset(offset);
-                    }
-                    return response.setErrorCode(KafkaErrors.codeOf(cause)).setErrorMessage(cause.getMessage());
-                });
+    private static ProduceResponseData responseOf(List<TopicProduceResponse> topics, Call call) {
+        List<Errors> errors = topics.stream()
+                .flatMap(topic -> topic.partitionResponses().stream())
+                .map(part -> Errors.forCode(part.errorCode()))
+                .filter(error -> error != Errors.NONE)
+                .toList();
+        boolean asksForARetry = errors.stream().anyMatch(error -> error.exception() instanceof RetriableException);
+        if (errors.isEmpty() || asksForARetry) {
+            call.moves.onAnswered(asksForARetry);
+        } else {
+            call.moves.onFailed();
+        }
+        return new ProduceResponseData().setResponses(new TopicProduceResponseCollection(topics));
     }
 
     /**
@@ -169,38 +235,27 @@ public final class ProduceHandler {
                 : cause;
     }
 
-    /** A batch stays with the client library after its request has timed out or its connection has closed, and is charged as long. */
-    private CompletableFuture<OptionalLong> publish(
-            String topic,
-            PartitionProduceData part,
-            Caller caller,
-            MovedRetries.Request whole,
-            CompletableFuture<Errors> answered) {
-        MemoryShare memory = caller.memory();
-        IncomingBatch batch = IncomingBatch.of(part.records(), caller.software(), memory.unpacking());
+    /** Fails if the batch must not be sent. One that wants no answer is kept through an outage, as nobody would send it again. */
+    private CompletableFuture<Topic> allow(String topic, int index, IncomingBatch batch, Deadline deadline) {
         ApiException refusal = ReceiptTopics.isReceiptsTopic(topic)
                 ? new InvalidTopicException(
                         "The gateway keeps names that begin so for receipts, which can only be read.")
                 : batch.refusal();
-        boolean isTaken = refusal == null && memory.takeForBatch(batch.bytes());
-        int charged = isTaken ? batch.bytes() : 0;
-        CompletableFuture<TopicPartition> allowed = isTaken
-                ? app.partition(topic, part.index(), Right.PUBLISH)
-                : CompletableFuture.failedFuture(
-                        refusal != null ? refusal : new NotEnoughReplicasException(memory.describeLack()));
-        // Even a batch that is refused must be noted, as its producer's next one may not overtake it.
-        CompletableFuture<List<Receipt>> receipts = batch.isIdempotent() && Names.isValid(topic) && part.index() >= 0
-                ? publishOnce(
-                        new TopicPartition(topic, part.index()),
-                        batch,
-                        allowed.thenCompose(_ -> app.topic(topic)),
-                        whole,
-                        answered)
-                : caller.order()
-                        .then(() -> allowed.thenApply(partition -> publishPlainly(partition, batch)))
-                        .thenCompose(sent -> sent);
-        int count = batch.contents().size();
-        return receipts.whenComplete((_, _) -> memory.give(charged)).thenApply(logged -> baseOffsetOf(logged, count));
+        if (refusal != null) {
+            return CompletableFuture.failedFuture(refusal);
+        }
+        CompletableFuture<Topic> found =
+                app.partition(topic, index, Right.PUBLISH).thenCompose(_ -> app.topic(topic));
+        return deadline.isNever()
+                ? found
+                : found.thenCompose(its -> quorumOf(its, index).confirm().thenApply(_ -> its));
+    }
+
+    private QuorumCheck quorumOf(Topic topic, int index) {
+        return quorumsByGroup.computeIfAbsent(
+                topic.groupOf(index),
+                group -> new QuorumCheck(
+                        () -> Futures.attempt(() -> app.client().hasQuorum(group)), thread, System::nanoTime));
     }
 
     /** Of the clients that are tested, only kafkajs deals a retry's records anew, and it gives no name. */
@@ -208,23 +263,24 @@ public final class ProduceHandler {
             TopicPartition partition,
             IncomingBatch batch,
             CompletableFuture<Topic> allowed,
-            MovedRetries.Request whole,
+            Call call,
             CompletableFuture<Errors> answered) {
         boolean mayMove = batch.sender() == ClientSoftware.UNNAMED;
-        return idempotent.publish(partition, batch, mayMove ? whole.add(partition, batch, allowed) : allowed, answered);
+        return idempotent.publish(
+                partition, batch, mayMove ? call.moves.add(partition, batch, allowed) : allowed, answered);
     }
 
     /** Producers that are not idempotent share one publisher, whose IDs the client library draws and renews. */
-    private CompletableFuture<List<Receipt>> publishPlainly(TopicPartition partition, IncomingBatch batch) {
-        return BatchOutcome.of(plainPublisher().sendTogether(partition, null, batch.contents()))
+    private CompletableFuture<List<Receipt>> publishPlainly(TopicPartition partition, List<Content> contents) {
+        return BatchOutcome.of(plainPublisher().sendTogether(partition, null, contents))
                 .thenApply(BatchOutcome::receiptsOrThrow);
     }
 
     private synchronized Publisher plainPublisher() {
-        if (plain == null) {
-            plain = app.client().newPublisher(PublisherOptions.DEFAULT);
+        if (plainPublisher == null) {
+            plainPublisher = app.client().newPublisher(PublisherOptions.DEFAULT);
         }
-        return plain;
+        return plainPublisher;
     }
 
     /**

@@ -4,16 +4,19 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.DuplexChannel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.common.errors.IllegalSaslStateException;
 import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
@@ -33,11 +36,12 @@ import org.tallystick.config.ClientProfile;
 import org.tallystick.ledger.log.Limits;
 
 /** One Kafka client's connection. Requests are worked on side by side, and answered in the order in which they came. */
-final class KafkaConnection extends ChannelInboundHandlerAdapter {
+final class KafkaConnection extends ChannelInboundHandlerAdapter implements Inflow {
     private static final Logger LOG = LoggerFactory.getLogger(KafkaConnection.class);
     private static final AtomicLong NUMBERS = new AtomicLong();
     private static final int MAX_UNANSWERED = 256;
     private static final int LOGIN_SECONDS = 30;
+    private static final int LINGER_SECONDS = 10;
 
     /** For all requests together until it has logged in. */
     private static final int MAX_BYTES_BEFORE_LOGIN = 16 * Limits.KIB;
@@ -46,6 +50,8 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
 
     /** A few bytes name a topic or a partition, and become several objects. Records are charged when they are unpacked. */
     private static final int GROWTH_WHEN_PARSED = 32;
+
+    private record Unread(ByteBuffer frame, long beganAtNanos) {}
 
     private static final class OpenRequest {
         final RequestHeader header;
@@ -65,7 +71,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
     private final Channel channel;
     private final Login login;
     private final RequestHandler.Source sessions;
-    private final Deque<ByteBuffer> unread = new ArrayDeque<>();
+    private final Deque<Unread> unread = new ArrayDeque<>();
     private final Deque<OpenRequest> unanswered = new ArrayDeque<>();
     private final UserShares shares;
     private long number;
@@ -80,6 +86,12 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
     private @Nullable RequestHandler requestHandler;
     private ClientSoftware software = ClientSoftware.UNNAMED;
     private boolean isWorking;
+    private boolean isPaused;
+    private boolean isHangingUp;
+    private boolean hasHungUp;
+
+    /** For the request that is being read, if it has had to take one. */
+    private @Nullable ReadingTurn turn;
 
     KafkaConnection(Channel channel, Login login, UserShares shares, RequestHandler.Source sessions) {
         this.channel = channel;
@@ -113,6 +125,57 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
             memory = shares.addUser(login.user(), this);
         }
         charge(BYTES_AROUND_A_REQUEST);
+    }
+
+    void onProduceUnfinished(int missingBytes) {
+        if (turn == null && memory != null) {
+            turn = new ReadingTurn(memory.batches(), missingBytes, channel.eventLoop(), this::work);
+            work();
+        }
+    }
+
+    private void endTurn() {
+        if (turn != null) {
+            turn.end();
+            turn = null;
+        }
+    }
+
+    @Override
+    public void pauseUntil(CompletableFuture<?> resumed) {
+        if (!resumed.isDone()) {
+            isPaused = true;
+            resumed.whenCompleteAsync(
+                    (_, _) -> {
+                        isPaused = false;
+                        work();
+                    },
+                    channel.eventLoop());
+        }
+    }
+
+    @Override
+    public void hangUp() {
+        channel.eventLoop().execute(() -> {
+            isHangingUp = true;
+            work();
+        });
+    }
+
+    /** Whether what the client sends is to be thrown away. */
+    boolean isEnding() {
+        return isHangingUp || !channel.isActive();
+    }
+
+    /**
+     * To close a socket with unread requests would reset it. The client could then lose the last acknowledgements, and send those
+     * batches again. So it is left to close the socket itself.
+     */
+    private void endOutput() {
+        hasHungUp = true;
+        channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> ((DuplexChannel) channel).shutdownOutput());
+        var timeout = channel.eventLoop().schedule((Runnable) channel::close, LINGER_SECONDS, TimeUnit.SECONDS);
+        channel.closeFuture().addListener(_ -> timeout.cancel(false));
     }
 
     /** Closing is the last resort: a user that is short of memory is first slowed down. */
@@ -153,7 +216,8 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object frame) {
-        unread.add((ByteBuffer) frame);
+        endTurn();
+        unread.add(new Unread((ByteBuffer) frame, heardAtNanos));
         work();
     }
 
@@ -169,7 +233,11 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
         isWorking = true;
         try {
             while (channel.isActive() && (sendNext() || takeNext())) {}
-            channel.config().setAutoRead(unread.isEmpty());
+            if (isHangingUp && !hasHungUp && unanswered.isEmpty()) {
+                endOutput();
+            }
+            boolean wantsMore = unread.isEmpty() && !isPaused && (turn == null || turn.hasBegun());
+            channel.config().setAutoRead(wantsMore || isHangingUp);
         } catch (RuntimeException e) {
             drop(e);
         } finally {
@@ -183,10 +251,15 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
                 && unanswered.size() < (login.profile() == null ? 1 : MAX_UNANSWERED)
                 && unansweredBytes < RequestDecoder.MAX_BYTES
                 && (unanswered.isEmpty() || memory == null || memory.hasSpare());
-        if (unread.isEmpty() || !hasRoom || (isOf(ApiKeys.FETCH, unread.element()) && isFetching())) {
+        if (unread.isEmpty()
+                || isPaused
+                || isHangingUp
+                || !hasRoom
+                || (isOf(ApiKeys.FETCH, unread.element().frame) && isFetching())) {
             return false;
         }
-        ByteBuffer frame = unread.remove();
+        Unread next = unread.remove();
+        ByteBuffer frame = next.frame;
         long growth = isOf(ApiKeys.PRODUCE, frame) ? 0 : (long) GROWTH_WHEN_PARSED * frame.remaining();
         charge(growth);
         long bytes = frame.remaining() + BYTES_AROUND_A_REQUEST + growth;
@@ -207,7 +280,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
                 .request;
         OpenRequest openRequest = expect(
                 new OpenRequest(header, bytes, !(request instanceof ProduceRequest produce && produce.acks() == 0)));
-        answer(header, request)
+        answer(header, request, next.beganAtNanos)
                 .whenComplete((answer, error) ->
                         channel.eventLoop().execute(() -> onAnswer(openRequest, request, answer, error)));
         return true;
@@ -227,7 +300,8 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
         return openRequest;
     }
 
-    private CompletableFuture<? extends ApiMessage> answer(RequestHeader header, AbstractRequest request) {
+    private CompletableFuture<? extends ApiMessage> answer(
+            RequestHeader header, AbstractRequest request, long beganAtNanos) {
         ClientProfile profile = login.profile();
         return switch (request) {
             case ApiVersionsRequest versions -> {
@@ -246,9 +320,10 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
                             memory,
                             channel.eventLoop(),
                             "/" + ((InetSocketAddress) channel.remoteAddress()).getHostString(),
-                            new ConnectionHandle(number, channel::close));
+                            new ConnectionHandle(number, channel::close),
+                            this);
                 }
-                yield requestHandler.answer(header, request, software);
+                yield requestHandler.answer(header, request, software, beganAtNanos);
             }
         };
     }
@@ -256,12 +331,30 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
     private void onAnswer(
             OpenRequest openRequest, AbstractRequest request, @Nullable ApiMessage answer, @Nullable Throwable error) {
         try {
+            if (!openRequest.wantsAnswer) {
+                requireLogged(answer, error);
+            }
             openRequest.answer = error == null
                     ? answer
                     : request.getErrorResponse(0, KafkaErrors.asKafkas(error)).data();
             work();
         } catch (RuntimeException e) {
             drop(e);
+        }
+    }
+
+    /** With {@code acks=0}, a closed connection is the only sign of a failure that the client can get. */
+    private static void requireLogged(@Nullable ApiMessage answer, @Nullable Throwable error) {
+        if (error != null) {
+            throw KafkaErrors.asKafkas(error);
+        }
+        for (var topic : ((ProduceResponseData) Objects.requireNonNull(answer)).responses()) {
+            for (var part : topic.partitionResponses()) {
+                if (part.errorCode() != Errors.NONE.code()) {
+                    throw Errors.forCode(part.errorCode())
+                            .exception("A batch with acks=0 failed. " + part.errorMessage());
+                }
+            }
         }
     }
 
@@ -306,6 +399,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter {
         if (requestHandler != null) {
             requestHandler.close();
         }
+        endTurn();
         unread.clear();
         unanswered.clear();
         release(chargedBytes);

@@ -8,6 +8,7 @@ public final class MemoryShare {
     private final AtomicLong freeBytes;
     private final AtomicLong heldBytes = new AtomicLong();
     private final UnpackingAllowance unpacking = new UnpackingAllowance(System::nanoTime);
+    private final BatchMemory batches = new BatchMemory(this);
 
     MemoryShare(String user, AtomicLong freeBytes) {
         this.user = user;
@@ -20,8 +21,15 @@ public final class MemoryShare {
     }
 
     /** For batches on their way to the exchange. It stops short of the limit, so the user can still read when there is no quorum. */
-    public boolean takeForBatch(long bytes) {
+    boolean takeForBatch(long bytes) {
         return take(bytes, 2);
+    }
+
+    /** P8: the requests that wait may hold all of the user's share, and give it back only if one batch at a time gets through. */
+    boolean takeForOnlyBatch(long bytes) {
+        boolean fits = bytes * 3 <= freeBytes.get();
+        takeAnyway(fits ? bytes : 0);
+        return fits;
     }
 
     /** For reading ahead. It stops shorter still, so consumers that are behind leave room for the user's producers. */
@@ -45,6 +53,10 @@ public final class MemoryShare {
     public void give(long bytes) {
         heldBytes.addAndGet(-bytes);
         freeBytes.addAndGet(bytes);
+    }
+
+    public BatchMemory batches() {
+        return batches;
     }
 
     public UnpackingAllowance unpacking() {

@@ -6,6 +6,7 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.log.Limits;
 
@@ -25,7 +26,7 @@ final class RequestDecoder extends ByteToMessageDecoder {
 
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
-        if (!context.channel().isActive()) {
+        if (connection.isEnding()) {
             in.skipBytes(in.readableBytes());
             return;
         }
@@ -50,6 +51,15 @@ final class RequestDecoder extends ByteToMessageDecoder {
         if (frame.position(frame.position() + count).position() == length) {
             out.add(frame.flip());
             frame = null;
+        } else if (frame.position() >= Short.BYTES && frame.getShort(0) == ApiKeys.PRODUCE.id) {
+            connection.onProduceUnfinished(length - frame.position());
         }
+    }
+
+    /** Netty's decoder would read on until a request is whole, even if the connection has stopped reading. */
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        discardSomeReadBytes();
+        context.fireChannelReadComplete();
     }
 }

@@ -9,9 +9,13 @@ import org.tallystick.config.ClientProfile;
 
 /** Answers the requests of one connection that has logged in. It is called on that connection's thread. */
 public interface RequestHandler {
-    /** The next request may come before this one's answer is ready. */
+    /**
+     * The next request may come before this one's answer is ready.
+     *
+     * @param beganAtNanos when its first bytes were read
+     */
     CompletableFuture<? extends ApiMessage> answer(
-            RequestHeader header, AbstractRequest request, ClientSoftware software);
+            RequestHeader header, AbstractRequest request, ClientSoftware software, long beganAtNanos);
 
     void close();
 
@@ -26,6 +30,7 @@ public interface RequestHandler {
                 MemoryShare memory,
                 ScheduledExecutorService thread,
                 String clientHost,
-                ConnectionHandle connection);
+                ConnectionHandle connection,
+                Inflow inflow);
     }
 }

@@ -28,9 +28,9 @@ public final class UnpackingAllowance {
         this.wholeAtNanos = clockNanos.getAsLong();
     }
 
-    /** If so, one more batch may be unpacked, whatever it comes to. */
-    public synchronized boolean hasSomeLeft() {
-        return wholeAtNanos - clockNanos.getAsLong() < SECOND_NANOS;
+    /** At 0, one more batch may be unpacked, whatever it comes to. */
+    public synchronized long nanosUntilSomeIsLeft() {
+        return Math.max(0, wholeAtNanos - clockNanos.getAsLong() - SECOND_NANOS);
     }
 
     public synchronized void spend(long bytes) {

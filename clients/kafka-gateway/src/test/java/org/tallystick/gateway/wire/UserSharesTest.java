@@ -48,7 +48,8 @@ class UserSharesTest implements RequestHandler.Source {
             MemoryShare memory,
             ScheduledExecutorService thread,
             String clientHost,
-            ConnectionHandle connection) {
+            ConnectionHandle connection,
+            Inflow inflow) {
         throw new UnsupportedOperationException();
     }
 }

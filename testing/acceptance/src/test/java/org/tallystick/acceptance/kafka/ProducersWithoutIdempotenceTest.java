@@ -1,0 +1,145 @@
+package org.tallystick.acceptance.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.client.model.Message;
+import org.tallystick.faults.ActiveFault;
+import org.tallystick.faults.control.Fault;
+
+/** Their batches have no numbers, so only the gateway's own care keeps them in order and single. That is librdkafka's default. */
+@SuppressWarnings("NullAway.Init")
+class ProducersWithoutIdempotenceTest {
+    @TempDir
+    static Path folder;
+
+    private static GatewayRig gatewayRig;
+
+    @BeforeAll
+    static void start() throws IOException, InterruptedException {
+        gatewayRig = new GatewayRig(folder);
+    }
+
+    @AfterAll
+    static void stop() {
+        gatewayRig.close();
+    }
+
+    private final String topic = gatewayRig.topic(1);
+
+    @Test
+    void aBatchThatWantsNoAnswerClosesItsConnectionIfItFails() throws IOException {
+        try (var client = new RawKafkaClient(gatewayRig.port)) {
+            sendWithoutAcks(client, topic);
+            assertThat(client.produce(topic, batchOf("answered"))).isEqualTo("1");
+
+            sendWithoutAcks(client, "no-such-topic");
+
+            assertThatThrownBy(client::askForBrokerId).isInstanceOf(IOException.class);
+        }
+    }
+
+    @Test
+    void aRecordThatIsSentAgainAndAgainInAnOutageIsRefusedAndThenLoggedOnce() throws Exception {
+        try (var producer = gatewayRig.producer("enable.idempotence=false", "request.timeout.ms=10000");
+                var client = new RawKafkaClient(gatewayRig.port);
+                var unanswered = new RawKafkaClient(gatewayRig.port)) {
+            producer.send(new ProducerRecord<>(topic, "before")).get();
+            Future<RecordMetadata> sent;
+            ActiveFault outage = gatewayRig.exchange.begin(Fault.PAUSE, 4, 5, 6);
+            try {
+                Thread.sleep(4_000);
+                sent = producer.send(new ProducerRecord<>(topic, "pay 4711"));
+                sendWithoutAcks(unanswered, topic);
+                Thread.sleep(22_000);
+
+                assertThat(client.produce(topic, batchOf("given up"))).isEqualTo("NOT_ENOUGH_REPLICAS");
+                assertThat(client.produce(topic, RawKafkaClient.records(Compression.NONE, 1, 0, 0, "idempotent")))
+                        .isEqualTo("NOT_ENOUGH_REPLICAS");
+            } finally {
+                outage.end();
+            }
+            sent.get();
+            assertThat(unanswered.produce(topic, batchOf("after"))).isEqualTo("3");
+        }
+        gatewayRig.exchange.awaitCurrent();
+
+        assertThat(gatewayRig.log(topic))
+                .map(Message::text)
+                .containsExactlyInAnyOrder("before", "pay 4711", "unanswered", "after");
+    }
+
+    /** It unpacks to more than the user's share of the memory, and than its allowance for a second. */
+    @Test
+    void aBulkLoadIsSlowedDownByAStallAndNoBatchIsRefused() throws Exception {
+        int batches = 250;
+        try (var client = new RawKafkaClient(gatewayRig.port)) {
+            assertThat(client.produce(topic, documentOf(0, Compression.zstd().build())))
+                    .isEqualTo("0");
+            ActiveFault stall = gatewayRig.exchange.begin(Fault.PAUSE, 4, 5, 6);
+            try {
+                for (int number = 1; number < batches; number++) {
+                    client.sendBatch(
+                            topic, documentOf(number, Compression.zstd().build()));
+                }
+                Thread.sleep(1_000);
+            } finally {
+                stall.end();
+            }
+
+            for (int number = 1; number < batches; number++) {
+                assertThat(client.receiveOutcome()).isEqualTo(Integer.toString(number));
+            }
+        }
+        gatewayRig.exchange.awaitCurrent();
+    }
+
+    /** Their requests alone come to more than the user's share of the memory. */
+    @Test
+    void norIsAnyOfManyProducersThatSendAtOnce() throws Exception {
+        var outcomes = new ArrayList<Future<String>>();
+        MemoryRecords document = documentOf(0, Compression.NONE);
+        try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (int n = 0; n < 200; n++) {
+                outcomes.add(threads.submit(() -> {
+                    try (var client = new RawKafkaClient(gatewayRig.port)) {
+                        return client.produce(topic, document);
+                    }
+                }));
+            }
+        }
+
+        assertThat(outcomes).map(Future::get).doesNotHaveDuplicates().allMatch(offset -> offset.matches("\\d+"));
+    }
+
+    private static void sendWithoutAcks(RawKafkaClient client, String topic) throws IOException {
+        client.send(RawKafkaClient.encode(
+                RawKafkaClient.batchOf(topic, batchOf("unanswered")).setAcks((short) 0), (short) 9));
+    }
+
+    private static MemoryRecords batchOf(String value) {
+        return MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(value.getBytes(StandardCharsets.UTF_8)));
+    }
+
+    private static MemoryRecords documentOf(int number, Compression codec) {
+        return MemoryRecords.withRecords(
+                codec,
+                new SimpleRecord(ByteBuffer.allocate(700_000).putInt(number).array()));
+    }
+}
