@@ -67,14 +67,6 @@ final class Deal {
         return hands.values().stream().mapToLong(hand -> hand.layoutAfter(0)).sum();
     }
 
-    /** Whether kafkajs would deal so right after it has dealt the same records in that layout. */
-    boolean comesNextAfter(long layout) {
-        return layout
-                == hands.values().stream()
-                        .mapToLong(hand -> hand.layoutAfter(-hand.records))
-                        .sum();
-    }
-
     /** By how much each topic's list of partitions must be turned for the very next deal to have that layout. */
     Optional<Map<String, Integer>> turnsTo(long layout) {
         List<Hand> all = List.copyOf(hands.values());

@@ -17,6 +17,8 @@ import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.claim.HandoverLog;
@@ -36,6 +38,8 @@ import org.tallystick.ledger.log.Records;
 
 /** One app's idempotent producers, and their {@link SequenceRun}s in the handover log. Any thread may call it, and the claim's does the work. */
 final class IdempotentProducers implements ProducerState.Runs, MovedRetries.Store {
+    private static final Logger LOG = LoggerFactory.getLogger(IdempotentProducers.class);
+
     /** At about 1 KiB each, a sixteenth of the heap. Beyond it, newcomers wait for room. */
     private static final long MAX_STATES =
             Math.min(HandoverLog.MAX_ENTRIES / 2, Runtime.getRuntime().maxMemory() / 16 / Limits.KIB);
@@ -79,35 +83,34 @@ final class IdempotentProducers implements ProducerState.Runs, MovedRetries.Stor
 
     /**
      * @param allowed fails if the batch must not be sent
+     * @param whole nothing happens before that has ended
      * @param answered completes when the batch is answered
      */
     CompletableFuture<List<Receipt>> publish(
             TopicPartition partition,
             IncomingBatch batch,
             CompletableFuture<Topic> allowed,
+            WholeRequest whole,
             CompletableFuture<Errors> answered) {
-        return CompletableFuture.supplyAsync(
-                        () -> {
-                            CompletableFuture<Void> loaded = whenRunsAreInherited();
-                            forgetIdle();
-                            var key = new Pair(batch.producerId(), partition);
-                            boolean hasRoom = states.size() < MAX_STATES || states.containsKey(key);
-                            ProducerState state = hasRoom ? stateOf(key) : waitingStateOf(key);
-                            CompletableFuture<Topic> ready = hasRoom
-                                    ? allowed.thenCompose(topic -> loaded.thenApplyAsync(
-                                            _ -> unlessOverfull(unlessInDoubt(batch, topic)), thread))
-                                    : CompletableFuture.failedFuture(noRoom());
-                            CompletableFuture<List<Receipt>> outcome =
-                                    state.publish(batch, ready).exceptionallyCompose(this::failAsTheHolder);
-                            // The Java client renumbers one partition only, and does not say when it has given a batch
-                            // up.
-                            if (batch.sender() != ClientSoftware.JAVA) {
-                                outcome = doubts.putOffIfEarly(partition, batch, outcome, answered);
-                            }
-                            return state.refusals.putOffIfEarly(batch, outcome, answered);
-                        },
-                        thread)
-                .thenCompose(receipts -> receipts);
+        return whole.add(partition, batch, part -> {
+            CompletableFuture<Void> loaded = whenRunsAreInherited();
+            forgetIdle();
+            var key = new Pair(batch.producerId(), partition);
+            boolean hasRoom = states.size() < MAX_STATES || states.containsKey(key);
+            ProducerState state = hasRoom ? stateOf(key) : waitingStateOf(key);
+            CompletableFuture<Topic> ready = hasRoom
+                    ? allowed.thenCompose(
+                            topic -> loaded.thenApplyAsync(_ -> unlessOverfull(unlessInDoubt(batch, topic)), thread))
+                    : CompletableFuture.failedFuture(noRoom());
+            CompletableFuture<List<Receipt>> outcome =
+                    part.conclude(state.publish(batch, ready, part)).exceptionallyCompose(this::failAsTheHolder);
+            // The Java client renumbers one partition only, and does not say when it has given a batch
+            // up.
+            if (batch.sender() != ClientSoftware.JAVA) {
+                outcome = doubts.putOffIfEarly(partition, batch, outcome, answered);
+            }
+            return state.refusals.putOffIfEarly(batch, outcome, answered);
+        });
     }
 
     /**
@@ -277,6 +280,24 @@ final class IdempotentProducers implements ProducerState.Runs, MovedRetries.Stor
     @Override
     public CompletableFuture<Void> whenInherited() {
         return whenRunsAreInherited().thenComposeAsync(_ -> marks.whenInherited(), thread);
+    }
+
+    @Override
+    public CompletableFuture<Void> whenInheritedIfAny() {
+        return whenRunsAreInherited().thenComposeAsync(_ -> whenMarksAreKnown(), thread);
+    }
+
+    @Override
+    public void abandonNumbers(TopicPartition partition, AbandonedNumbers.NumberedBatch next) {
+        ProducerState state = states.get(new Pair(next.producerId(), partition));
+        if (state != null) {
+            state.abandonFrom(next.firstSequence());
+            LOG.warn(
+                    "A producer of {} gave up on an answer and sent the records again elsewhere, so its last batch in {} is logged twice."
+                            + " The gateway's guide shows how a kafkajs app prevents that.",
+                    app.name(),
+                    partition);
+        }
     }
 
     /** The claim need not be confirmed again: a gateway that has been replaced can begin no run. */

@@ -4,10 +4,15 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.NotEnoughReplicasException;
@@ -16,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.client.model.Content;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.claim.Marks;
+import org.tallystick.gateway.produce.AbandonedNumbers.NumberedBatch;
 import org.tallystick.gateway.wire.StepQueue;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
@@ -30,16 +36,14 @@ import org.tallystick.ledger.log.Records;
  * {@link Marks} says where they go. While it is there, the same records are taken only in the same places, and their sequence
  * numbers then tell a retry from a new request. Elsewhere they must be sent again, and {@link PartitionOrder} brings them there.
  *
- * <p>An app may well send the same records twice, so the mark goes once a later request on the connection shows that the answer has arrived.
- * If that request could itself be the retry, it is first asked to come to the same places.
+ * <p>An app may well send the same records twice. So the mark goes at the connection's next request, unless something shows that the answer
+ * was lost: it asked for a retry, it came too late, or the next request overtakes it or has its numbers. A pause shows nothing.
  *
  * <p>Records with a key move only under a partitioner of the app's own, and {@link MovedKeys} holds those back.
  *
  * <p>This is one connection's part. Its thread begins and fills a {@link Request}, and the claim's does all else.
  */
 public final class MovedRetries {
-    /** No client gives up on an answer this soon. */
-    private static final long PROMPT_MILLIS = 1000;
 
     private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
 
@@ -69,10 +73,16 @@ public final class MovedRetries {
     /** The part of a request that still has its mark. */
     private record MarkedBatch(long key, int firstSequence) {}
 
-    /** The app's marks. */
+    /** A request that was refused for coming to other places than its mark names. */
+    private record Misplaced(long key, long layout, long stampMillis, long listings) {}
+
+    /** The app's marks and producers. */
     interface Store {
         /** Completes once {@link #mark} knows those of earlier gateways. */
         CompletableFuture<Void> whenInherited();
+
+        /** The same, but it also completes if the app can have no marks. */
+        CompletableFuture<Void> whenInheritedIfAny();
 
         /** False after a freeze. Any thread may call it. */
         boolean isClaimValid();
@@ -83,13 +93,17 @@ public final class MovedRetries {
         CompletableFuture<Void> setMark(long key, byte[] value);
 
         void removeMark(long key);
+
+        /** The producer's next batch in the partition is a new one, though its numbers are used. */
+        void abandonNumbers(TopicPartition partition, NumberedBatch next);
     }
 
     /** The idempotent batches of one request. */
     final class Request {
         private final long arrivedAtMillis = clockMillis.getAsLong();
         private final int timeoutMillis;
-        private final Map<TopicPartition, Integer> firstSequences = new HashMap<>();
+        private final Map<TopicPartition, NumberedBatch> batches = new HashMap<>();
+        private final Set<String> topicsWithKeys = new HashSet<>();
         private final List<CompletableFuture<Topic>> topics = new ArrayList<>();
         private final Deal deal = new Deal();
         private final CompletableFuture<Void> admitted = new CompletableFuture<>();
@@ -113,9 +127,6 @@ public final class MovedRetries {
         /** Of its last record without a key, if that may be the time at which the client sent it. */
         private @Nullable Long stampMillis;
 
-        /** That of the request with the same records which was last asked to come to this one's places. */
-        private @Nullable Long askedLayout;
-
         /** Whether it has an answer that asks for no retry. */
         private volatile boolean isSettled;
 
@@ -134,21 +145,22 @@ public final class MovedRetries {
 
         /** Returns the topic, once the batch may be sent. */
         CompletableFuture<Topic> add(TopicPartition partition, IncomingBatch batch, CompletableFuture<Topic> allowed) {
-            firstSequences.put(partition, batch.firstSequence());
+            producerId = batch.producerId();
             topics.add(allowed);
             List<Content> keyless = batch.contents().stream()
                     .filter(content -> content.key() == null)
                     .toList();
+            long sum = keyless.stream()
+                    .mapToLong(content -> hashOf(batch.producerId(), partition.topic(), content))
+                    .sum();
+            long keyedSum = 0;
             if (keyless.size() < batch.contents().size()) {
                 var _ = allowed.thenRun(() -> partitionOrder.neverTurn(partition.topic()));
-                addKeyed(partition, batch);
+                keyedSum = addKeyed(partition, batch);
             }
+            batches.put(partition, new NumberedBatch(batch.producerId(), batch.firstSequence(), sum + keyedSum));
             if (!keyless.isEmpty()) {
-                long sum = keyless.stream()
-                        .mapToLong(content -> hashOf(batch.producerId(), partition.topic(), content))
-                        .sum();
                 key += sum;
-                producerId = batch.producerId();
                 Long stamp = keyless.getLast().timestampMillis();
                 stampMillis = PinnedBatch.isFresh(stamp, arrivedAtMillis) ? stamp : null;
                 deal.add(partition, allowed, keyless.size(), sum);
@@ -156,12 +168,9 @@ public final class MovedRetries {
             return allowed.thenCompose(topic -> admitted.thenApply(_ -> topic));
         }
 
-        /** None of them is sent before the request has all. */
-        boolean hasBatches() {
-            return !topics.isEmpty();
-        }
-
-        private void addKeyed(TopicPartition partition, IncomingBatch batch) {
+        /** Returns a hash of the batch's records with keys. */
+        private long addKeyed(TopicPartition partition, IncomingBatch batch) {
+            topicsWithKeys.add(partition.topic());
             long sum = batch.contents().stream()
                     .filter(content -> content.key() != null)
                     .mapToLong(content -> hashOf(batch.producerId(), partition.topic(), content))
@@ -170,6 +179,7 @@ public final class MovedRetries {
             keyed = keyed == null
                     ? new MovedKeys.Placing(sum, layout, arrivedAtMillis)
                     : new MovedKeys.Placing(keyed.records() + sum, keyed.layout() + layout, arrivedAtMillis);
+            return sum;
         }
 
         /** P8: a pause or a slow answer does not count against it, or apps with no fault would be held up. */
@@ -182,7 +192,7 @@ public final class MovedRetries {
         }
 
         void onAnswered(boolean asksForARetry) {
-            if (clockMillis.getAsLong() - arrivedAtMillis > PROMPT_MILLIS) {
+            if (clockMillis.getAsLong() - arrivedAtMillis > timeoutMillis * 9L / 10) {
                 isLate = true;
             }
             isSettled = !asksForARetry;
@@ -194,21 +204,16 @@ public final class MovedRetries {
             onAnswered(false);
         }
 
-        /** An answer that is held up on its way shows only in the pause, which is as long as the client's timeout. */
-        private boolean followsWithin(long millis, Request earlier) {
-            long pauseMillis = arrivedAtMillis - earlier.arrivedAtMillis;
-            if (stampMillis != null && earlier.stampMillis != null) {
-                // If the earlier request was itself held up, only these show when they were sent.
-                pauseMillis = Math.max(pauseMillis, stampMillis - earlier.stampMillis);
-            }
-            return !earlier.isLate && pauseMillis < millis;
-        }
-
         /** kafkajs takes back the numbers of a request that has failed. */
         private boolean numbersOnFrom(Request earlier) {
-            return firstSequences.entrySet().stream().anyMatch(entry -> {
-                Integer was = earlier.firstSequences.get(entry.getKey());
-                return was != null && isBeyond(entry.getValue(), was);
+            return hasNumber(earlier, MovedRetries::isBeyond);
+        }
+
+        /** Whether its first number in some partition stands in that relation to the earlier request's. */
+        private boolean hasNumber(Request earlier, BiPredicate<Integer, Integer> relation) {
+            return batches.entrySet().stream().anyMatch(entry -> {
+                NumberedBatch was = earlier.batches.get(entry.getKey());
+                return was != null && relation.test(entry.getValue().firstSequence(), was.firstSequence());
             });
         }
     }
@@ -221,6 +226,11 @@ public final class MovedRetries {
     private final LongSupplier clockMillis;
     private final StepQueue order;
     private final PartitionOrder partitionOrder = new PartitionOrder();
+    private final AbandonedNumbers abandonedNumbers = new AbandonedNumbers();
+    private final TurnedLists turnedLists;
+
+    /** When each of the last few arrived. */
+    private final SequencedMap<Misplaced, Long> misplaced = new LinkedHashMap<>();
 
     /** For each partition the latest batch, if it is such a one. */
     private final Map<TopicPartition, MarkedBatch> marked = new HashMap<>();
@@ -234,11 +244,11 @@ public final class MovedRetries {
     /** Of the latest request, even if that was refused. */
     private long latestKey;
 
-    /** Whether the client has numbered on from a request without its answer, which one that deals anew never does. */
-    private boolean keepsItsNumbers;
+    /** Whether {@link #abandonedNumbers} knows that {@link #last} was acknowledged. */
+    private boolean isLastNoted;
 
-    /** The key of the records that the app was last seen to send twice on purpose, such as a heartbeat. */
-    private long repeated;
+    /** Whether the client has done what one that deals anew never does, such as to number on from a request without its answer. */
+    private boolean keepsItsNumbers;
 
     /** @param idle a batch that is sent again is recognised for this long */
     MovedRetries(
@@ -249,6 +259,7 @@ public final class MovedRetries {
             Duration idle,
             LongSupplier clockMillis) {
         this.store = store;
+        this.turnedLists = new TurnedLists(store);
         this.lateRequests = lateRequests.connect();
         this.movedKeys = movedKeys;
         this.thread = thread;
@@ -278,7 +289,7 @@ public final class MovedRetries {
         CompletableFuture<Void> ready = request.deal.topics().isEmpty()
                 ? DONE
                 : CompletableFuture.allOf(request.topics.toArray(CompletableFuture<?>[]::new));
-        order.then(() -> ready.thenComposeAsync(_ -> canMove(request) ? store.whenInherited() : DONE, thread)
+        order.then(() -> ready.thenComposeAsync(_ -> whenMarksAreKnownFor(request), thread)
                         .thenApplyAsync(_ -> admit(request), thread))
                 .thenCompose(stored -> stored)
                 .whenComplete((_, error) -> {
@@ -288,6 +299,13 @@ public final class MovedRetries {
                 });
     }
 
+    private CompletableFuture<Void> whenMarksAreKnownFor(Request request) {
+        if (canMove(request)) {
+            return store.whenInherited();
+        }
+        return request.keyed == null ? DONE : store.whenInheritedIfAny();
+    }
+
     private boolean canMove(Request request) {
         return !keepsItsNumbers && request.deal.canMove();
     }
@@ -295,6 +313,15 @@ public final class MovedRetries {
     private CompletableFuture<Void> admit(Request request) {
         if (last != null && last.keyed != null && last.leavesNoRetry()) {
             movedKeys.onAnswered(last.keyed);
+        }
+        if (last != null && last.isSettled && !last.hasFailed && !isLastNoted) {
+            isLastNoted = true;
+            abandonedNumbers.onAcknowledged(last.batches);
+        }
+        if (request.keyed != null
+                && turnedLists.refuses(
+                        request.producerId, request.topicsWithKeys, request.keyed, partitionOrder.listings())) {
+            return CompletableFuture.failedFuture(new AskedOnce());
         }
         if (request.keyed != null && !keepsItsNumbers && movedKeys.refuses(request.keyed)) {
             return CompletableFuture.failedFuture(mayBeElsewhere());
@@ -308,10 +335,6 @@ public final class MovedRetries {
         }
         boolean followsItself = request.key == latestKey;
         latestKey = request.key;
-        if (last != null && mustAsk(last, request) && partitionOrder.aim(request.deal, last.deal.layout())) {
-            last.askedLayout = request.deal.layout();
-            return CompletableFuture.failedFuture(new AskedOnce());
-        }
         // P4: the marks of this connection's earlier requests may by now be those of equal records on another.
         if (!mayBeLate) {
             if (last != null) {
@@ -327,22 +350,45 @@ public final class MovedRetries {
         Mark mark = Mark.decode(store.mark(request.key));
         if (mark != null && mark.refusedSinceMillis > 0 && nowMillis - mark.refusedSinceMillis > maxRefusedMillis) {
             // Soon the first try would no longer be recognised in its own places either.
-            repeated = request.key;
             return failing(
                     setMark(request, mark),
                     new UnknownServerException("These records may have been logged in other partitions, so they were"
                             + " not logged again. Give records a key or a partition, and restart the producer."));
         }
         if (mark != null && mark.layout != request.deal.layout()) {
-            // Sends that take turns would each be led to the other's partitions for ever.
-            if (mark.refusedSinceMillis == 0 || followsItself) {
-                partitionOrder.aim(request.deal, mark.layout);
+            if (hasComeBackUnchanged(request)) {
+                take(request);
+                return DONE;
             }
+            // Sends that take turns would each be led to the other's partitions for ever.
+            Map<String, Integer> turns = mark.refusedSinceMillis == 0 || followsItself
+                    ? partitionOrder.turnsTo(request.deal, mark.layout)
+                    : Map.of();
             long sinceMillis = mark.refusedSinceMillis > 0 ? mark.refusedSinceMillis : nowMillis;
-            return failing(store.setMark(request.key, new Mark(mark.layout, sinceMillis).encode()), mayBeElsewhere());
+            CompletableFuture<Void> stored = CompletableFuture.allOf(
+                    store.setMark(request.key, new Mark(mark.layout, sinceMillis).encode()),
+                    turnedLists.mark(request.producerId, turns.keySet()));
+            return failing(stored.thenRun(() -> partitionOrder.turn(turns)), mayBeElsewhere());
         }
         request.sharesMark = mark != null;
         return setMark(request, new Mark(request.deal.layout(), 0));
+    }
+
+    /**
+     * P8: the other clients without a name send a refused batch again as it is, and would never come round. kafkajs first asks for the
+     * partitions, and stamps its records anew.
+     */
+    private boolean hasComeBackUnchanged(Request request) {
+        if (request.stampMillis == null) {
+            return false;
+        }
+        Long firstAtMillis = misplaced.putIfAbsent(
+                new Misplaced(request.key, request.deal.layout(), request.stampMillis, partitionOrder.listings()),
+                request.arrivedAtMillis);
+        if (misplaced.size() > RecentBatches.IN_FLIGHT) {
+            misplaced.pollFirstEntry();
+        }
+        return firstAtMillis != null && firstAtMillis < request.arrivedAtMillis;
     }
 
     private CompletableFuture<Void> setMark(Request request, Mark mark) {
@@ -351,14 +397,20 @@ public final class MovedRetries {
         lateRequests.onTaken(request.producerId, request.stampMillis);
         // P4: the mark is now this request's, so the answer to an earlier one with the same records must not remove it.
         forgetBatchesOf(request.key);
-        request.firstSequences.forEach(
-                (partition, sequence) -> marked.put(partition, new MarkedBatch(request.key, sequence)));
+        request.batches.forEach(
+                (partition, batch) -> marked.put(partition, new MarkedBatch(request.key, batch.firstSequence())));
         take(request);
         return stored;
     }
 
     private void take(Request request) {
         last = request;
+        isLastNoted = false;
+        request.batches.forEach((partition, batch) -> {
+            if (abandonedNumbers.areTakenOverBy(partition, batch)) {
+                store.abandonNumbers(partition, batch);
+            }
+        });
         request.sharesPlacing = request.keyed != null && !keepsItsNumbers && movedKeys.onSent(request.keyed);
     }
 
@@ -371,44 +423,20 @@ public final class MovedRetries {
         return stored.thenCompose(_ -> CompletableFuture.failedFuture(error));
     }
 
-    /**
-     * P4: the same records in the next turn are also what kafkajs sends if it has given up unnoticed. So they are asked to come to the
-     * earlier one's places, where their numbers will tell.
-     *
-     * <p>P8: only one refusal reaches the client, as it then asks for the partitions or stays where it is.
-     */
-    private boolean mustAsk(Request earlier, Request next) {
-        if (!earlier.hasMark
-                || earlier.key != next.key
-                || !canMove(next)
-                || next.numbersOnFrom(earlier)
-                || next.followsWithin(PROMPT_MILLIS, earlier)
-                || !seemsAnswered(earlier, next)
-                || next.deal.layout() == earlier.deal.layout()) {
-            return false;
-        }
-        return earlier.askedLayout == null
-                ? next.deal.comesNextAfter(earlier.deal.layout())
-                : earlier.askedLayout != next.deal.layout() && partitionOrder.isUntold(next.deal);
-    }
-
-    /** The time that asking takes does not count. */
-    private boolean seemsAnswered(Request earlier, Request next) {
+    private static boolean seemsAnswered(Request earlier, Request next) {
         if (earlier.sharesMark && earlier.hasFailed) {
             // P4: its failure says nothing of the send that set the mark, whose retry must still be kept in its places.
             return false;
         }
-        boolean isInTime = next.followsWithin(earlier.timeoutMillis * 9L / 10, earlier) || earlier.key == repeated;
-        return earlier.askedLayout != null || (earlier.isSettled && !earlier.isOvertaken && isInTime);
+        return earlier.isSettled
+                && !earlier.isOvertaken
+                && !earlier.isLate
+                && (earlier.hasFailed || !next.hasNumber(earlier, Integer::equals));
     }
 
     private void removeMarkIfAnswered(Request earlier, Request next) {
         boolean isProven = next.numbersOnFrom(earlier);
         keepsItsNumbers |= isProven && earlier.isOvertaken;
-        // P4: a repeat that was only asked to come here is in time as it is, so its pauses must still count.
-        if (isProven && earlier.hasMark && earlier.key == next.key && earlier.askedLayout == null) {
-            repeated = next.key;
-        }
         if (earlier.hasMark && (isProven || seemsAnswered(earlier, next))) {
             earlier.hasMark = false;
             removeMark(earlier.key);
@@ -417,9 +445,9 @@ public final class MovedRetries {
 
     /** P4: only a partition's very next batch is proof. If that has the same number, later ones may number on from it instead. */
     private void removeMarksNumberedOnFrom(Request next) {
-        next.firstSequences.forEach((partition, sequence) -> {
+        next.batches.forEach((partition, batch) -> {
             MarkedBatch earlier = marked.remove(partition);
-            if (earlier != null && isBeyond(sequence, earlier.firstSequence)) {
+            if (earlier != null && isBeyond(batch.firstSequence(), earlier.firstSequence)) {
                 removeMark(earlier.key);
             }
         });

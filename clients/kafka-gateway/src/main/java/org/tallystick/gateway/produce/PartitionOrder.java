@@ -20,7 +20,7 @@ public final class PartitionOrder {
 
     private final Map<String, Integer> toldTurns = new HashMap<>();
 
-    /** P2: an app's own partitioner might place keys by position in the list. */
+    /** Their lists are left alone, or each turn would cost the sends with keys a try. */
     private final Set<String> topicsWithKeys = new HashSet<>();
 
     private long listings;
@@ -37,19 +37,18 @@ public final class PartitionOrder {
         wantedTurns.remove(topic);
     }
 
-    /** Returns whether it has found an order in which the deal after this one has that layout. */
-    synchronized boolean aim(Deal refused, long layout) {
-        if (!Collections.disjoint(topicsWithKeys, refused.topics())) {
-            return false;
-        }
-        Map<String, Integer> turns = refused.turnsTo(layout).orElse(Map.of());
-        turns.forEach((topic, turn) -> wantedTurns.put(topic, toldTurns.getOrDefault(topic, 0) + turn));
-        return !turns.isEmpty();
+    /** By how much to turn each topic's list so that the deal after this one has that layout. Empty if that cannot be done. */
+    synchronized Map<String, Integer> turnsTo(Deal refused, long layout) {
+        return Collections.disjoint(topicsWithKeys, refused.topics())
+                ? refused.turnsTo(layout).orElse(Map.of())
+                : Map.of();
     }
 
-    /** Whether the client has yet to ask for the order that was aimed at. */
-    synchronized boolean isUntold(Deal refused) {
-        return !Collections.disjoint(wantedTurns.keySet(), refused.topics());
+    /** Call it only once the topics are marked in the {@link TurnedLists}. */
+    synchronized void turn(Map<String, Integer> turns) {
+        if (Collections.disjoint(topicsWithKeys, turns.keySet())) {
+            turns.forEach((topic, turn) -> wantedTurns.put(topic, toldTurns.getOrDefault(topic, 0) + turn));
+        }
     }
 
     /** Call it once for each time that the topic is described to the client. */

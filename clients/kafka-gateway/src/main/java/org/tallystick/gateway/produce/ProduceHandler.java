@@ -58,7 +58,7 @@ public final class ProduceHandler {
     private static final long UNKNOWN_OFFSETS = -1_000_000;
 
     /** What the batches of one request share. */
-    private record Call(ClientSoftware software, Deadline deadline, MovedRetries.Request moves) {}
+    private record Call(ClientSoftware software, Deadline deadline, MovedRetries.Request moves, WholeRequest whole) {}
 
     private final GatewayApp app;
     private final IdempotentProducers idempotent;
@@ -133,7 +133,11 @@ public final class ProduceHandler {
                     > MAX_PARTITIONS) {
                 throw new InvalidRequestException("a produce request names too many partitions");
             }
-            var call = new Call(software, Deadline.of(request, beganAtNanos), movedRetries.begin(request.timeout()));
+            var call = new Call(
+                    software,
+                    Deadline.of(request, beganAtNanos),
+                    movedRetries.begin(request.timeout()),
+                    new WholeRequest());
             CompletableFuture<List<TopicProduceResponse>> answers = Futures.forEach(
                     request.data().topicData(),
                     topic -> Futures.forEach(topic.partitionData(), part -> answer(topic.name(), part, call))
@@ -142,6 +146,7 @@ public final class ProduceHandler {
                                     .setPartitionResponses(parts)));
             CompletableFuture<Void> taken = order.then(() -> {
                 movedRetries.end(call.moves);
+                call.whole.end(thread);
                 return CompletableFuture.completedFuture(null);
             });
             inflow.pauseUntil(taken);
@@ -152,7 +157,7 @@ public final class ProduceHandler {
             long unknown = call.software == ClientSoftware.JAVA ? UNKNOWN_OFFSET : UNKNOWN_OFFSETS;
             var response = new PartitionProduceResponse().setIndex(part.index()).setBaseOffset(unknown);
             var answered = new CompletableFuture<Errors>();
-            return order.then(() -> intake.take(part.records(), call.software, call.deadline, !call.moves.hasBatches())
+            return order.then(() -> intake.take(part.records(), call.software, call.deadline, call.whole.isEmpty())
                             .thenApply(batch -> publishCharged(topic, part.index(), batch, call, answered)))
                     .thenCompose(base -> base)
                     .thenApply(base -> base.orElse(unknown))
@@ -258,16 +263,21 @@ public final class ProduceHandler {
                         () -> Futures.attempt(() -> app.client().hasQuorum(group)), thread, System::nanoTime));
     }
 
-    /** Of the clients that are tested, only kafkajs deals a retry's records anew, and it gives no name. */
+    /** Of the clients that are tested, only kafkajs deals a retry's records anew and lends out its numbers, and it gives no name. */
     private CompletableFuture<List<Receipt>> publishOnce(
             TopicPartition partition,
             IncomingBatch batch,
             CompletableFuture<Topic> allowed,
             Call call,
             CompletableFuture<Errors> answered) {
-        boolean mayMove = batch.sender() == ClientSoftware.UNNAMED;
-        return idempotent.publish(
-                partition, batch, mayMove ? call.moves.add(partition, batch, allowed) : allowed, answered);
+        if (batch.sender() == ClientSoftware.UNNAMED) {
+            return idempotent.publish(
+                    partition, batch, call.moves.add(partition, batch, allowed), call.whole, answered);
+        }
+        var alone = new WholeRequest();
+        CompletableFuture<List<Receipt>> receipts = idempotent.publish(partition, batch, allowed, alone, answered);
+        alone.end(thread);
+        return receipts;
     }
 
     /** Producers that are not idempotent share one publisher, whose IDs the client library draws and renews. */

@@ -107,6 +107,7 @@ final class ProducerState {
     private boolean hasSeenEpochRise;
     private boolean mustAskTheLog;
     private int unanswered;
+    private int abandonedSequence = -1;
 
     /** Of the last record that was logged as it came. */
     private @Nullable Long lastStampMillis;
@@ -178,7 +179,8 @@ final class ProducerState {
      *
      * @param ready fails if the batch must not be sent
      */
-    CompletableFuture<List<Receipt>> publish(IncomingBatch batch, CompletableFuture<Topic> ready) {
+    CompletableFuture<List<Receipt>> publish(
+            IncomingBatch batch, CompletableFuture<Topic> ready, WholeRequest.Part part) {
         if (isOfAnEarlierEpoch(batch)) {
             return CompletableFuture.failedFuture(
                     new InvalidProducerEpochException("The producer has gone on to a later epoch."));
@@ -195,15 +197,51 @@ final class ProducerState {
             return ready.thenApply(_ -> List.of());
         }
         unanswered++;
-        return order.then(() -> Futures.on(thread, ready).thenCompose(topic -> {
-                    arrivedAtMillis = nowMillis;
-                    return send(topic, batch);
-                }))
+        return order.then(() -> Futures.on(thread, ready)
+                        .thenCompose(topic -> endRunsIfAbandoned(batch)
+                                .thenCompose(_ -> part.whenItMayBeSent(() -> areNumbersUsed(batch)))
+                                .thenCompose(_ -> {
+                                    arrivedAtMillis = nowMillis;
+                                    return send(topic, batch);
+                                })))
                 .thenCompose(receipts -> receipts)
                 .whenComplete((_, _) -> {
                     unanswered--;
                     usedAtMillis = System.currentTimeMillis();
                 });
+    }
+
+    /** See {@link AbandonedNumbers}. */
+    void abandonFrom(int sequence) {
+        abandonedSequence = sequence;
+    }
+
+    /** The batch then begins a run of its own, in which its numbers are free. */
+    private CompletableFuture<Void> endRunsIfAbandoned(IncomingBatch batch) {
+        boolean takesThemOver = batch.epoch() == epoch && batch.firstSequence() == abandonedSequence;
+        abandonedSequence = -1;
+        if (!takesThemOver) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return settled.thenRun(() -> {
+            nextPosition = nearest(nextPosition, batch.firstSequence());
+            runs.forEach(run -> run.endAt(nextPosition));
+            recent = new RecentBatches();
+        });
+    }
+
+    /** Whether something has been sent under its first number. If so, it can only be found to be a retry, or be refused. */
+    private CompletableFuture<Boolean> areNumbersUsed(IncomingBatch batch) {
+        if (batch.epoch() != epoch || runs.isEmpty() || isForgotten(runs.getLast())) {
+            return CompletableFuture.completedFuture(false);
+        }
+        SequenceRun run = runs.getLast();
+        long position = nearest(run.sentUpTo(), batch.firstSequence());
+        if (!run.isOpen() || !isInherited || position < run.sentUpTo()) {
+            return CompletableFuture.completedFuture(position < (run.isOpen() ? run.sentUpTo() : run.endPosition()));
+        }
+        return Futures.on(thread, ids.publisherOf(run.id).nextSequence(partition))
+                .thenApply(next -> run.sequenceAt(position) < next);
     }
 
     private boolean isOfAnEarlierEpoch(IncomingBatch batch) {

@@ -7,10 +7,15 @@ public enum ClientSoftware {
     /** Mostly librdkafka, which goes by the name of each library that wraps it. */
     OTHER,
 
-    /** It has used a version of the request that has no name, as kafkajs does. */
+    /** It does not give a name on every connection. kafkajs and aiokafka never do. */
     UNNAMED;
 
     static ClientSoftware named(String name) {
-        return name.isEmpty() ? UNNAMED : name.equals("apache-kafka-java") ? JAVA : OTHER;
+        return switch (name) {
+            case "apache-kafka-java" -> JAVA;
+            // It names itself on its first connection only, and must be shown the same broker on all.
+            case "", "kafka-python" -> UNNAMED;
+            default -> OTHER;
+        };
     }
 }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -48,7 +49,6 @@ class MovedRetriesTest implements MovedRetries.Store {
         CONNECTION_BREAKS,
         ANSWER_IS_A_TIMEOUT,
         ANSWER_IS_TOO_SLOW,
-        ANSWER_IS_HELD_UP_ON_ITS_WAY,
         RETRY_OVERTAKES_THE_ANSWER,
         GATEWAY_WAS_FROZEN
     }
@@ -92,12 +92,11 @@ class MovedRetriesTest implements MovedRetries.Store {
             isClaimValid = loss != Loss.GATEWAY_WAS_FROZEN;
             Try first = attempt(deal(values));
             isClaimValid = true;
-            nowMillis += loss == Loss.ANSWER_IS_TOO_SLOW ? 5_000 : 0;
+            nowMillis += loss == Loss.ANSWER_IS_TOO_SLOW ? TIMEOUT_MILLIS : 0;
             if (loss == Loss.RETRY_OVERTAKES_THE_ANSWER) {
                 attempt(deal(values)).request.onAnswered(true);
             }
             first.request.onAnswered(loss == Loss.ANSWER_IS_A_TIMEOUT);
-            nowMillis += loss == Loss.ANSWER_IS_HELD_UP_ON_ITS_WAY ? TIMEOUT_MILLIS : 0;
             connection = loss == Loss.CONNECTION_BREAKS ? connect() : connection;
 
             assertThat(send(values)).isEqualTo(Verdict.SENT);
@@ -129,22 +128,11 @@ class MovedRetriesTest implements MovedRetries.Store {
     }
 
     @Test
-    void ifItPausesEachRepeatIsHeldUpOnce() {
+    void norIsItIfItPauses() {
         pingSlowly();
 
         assertThat(log).hasSize(20);
-        assertThat(refusals).isEqualTo(20 - 1);
-    }
-
-    @Test
-    void itsOtherRecordsAreStillSuspectAfterSuchAPause() {
-        pingSlowly();
-        attempt(deal(List.of("a"))).request.onAnswered(false);
-        nowMillis += TIMEOUT_MILLIS;
-
-        send(List.of("a"));
-
-        assertThat(log.values()).containsOnlyOnce("a");
+        assertThat(refusals).isZero();
     }
 
     /** Other sends may have taken a whole round of turns in between, or the app may deal at random. */
@@ -232,16 +220,32 @@ class MovedRetriesTest implements MovedRetries.Store {
     }
 
     /** The app's own partitioner takes the fourth entry of the list for this key. */
-    @KnownBug("NEW-KAFKA-73")
     @Test
-    void norDoesAnEarlierTurnMoveItsFirstKey() {
+    void aHeartbeatMovesNoKey() {
         ping(3, 2_000);
+        askForPartitions();
 
-        if (!takesAKeyIn(listed.get(3))) {
-            askForPartitions();
-        }
+        assertThat(listed).isSorted();
+        assertThat(takesAKeyIn(listed.get(3))).isTrue();
+    }
 
-        assertThat(listed.get(3)).isEqualTo(3);
+    /** Two equal sends have been placed by the turned list before either is answered. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void norDoesAListThatWasTurnedForARetry(boolean connectsAnew) {
+        attempt(deal(List.of("a")));
+        connection = connect();
+        send(List.of("a"));
+        assertThat(listed.get(3)).isNotEqualTo(3);
+        connection = connectsAnew ? connect() : connection;
+
+        assertThat(takesAKeyIn(listed.get(3))).isFalse();
+        assertThat(takesAKeyIn(listed.get(3))).isFalse();
+        askForPartitions();
+
+        assertThat(listed).isSorted();
+        assertThat(takesAKeyIn(3)).isTrue();
+        assertThat(takesAKeyIn(3)).isTrue();
     }
 
     private boolean takesAKeyIn(int partition) {
@@ -255,105 +259,85 @@ class MovedRetriesTest implements MovedRetries.Store {
         return !taken.isCompletedExceptionally();
     }
 
-    @Test
-    void aClientThatGivesUpEarlyOnAnAnswerThatIsHeldUpIsLoggedOnce() {
+    /** The gateway sees what it sees of a record that the app sends twice. The next record in that partition has the first try's number. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRetryThatMovesAfterAnUnnoticedLossIsLoggedAgainAndNoLaterRecordIsLost(boolean hasKeys) {
+        keyOfRecords = hasKeys ? new byte[1] : null;
         attempt(deal(List.of("a"))).request.onAnswered(false);
-        nowMillis += TIMEOUT_MILLIS / 10;
+        nowMillis += TIMEOUT_MILLIS;
 
-        send(List.of("a"));
+        assertThat(List.of("b", "a", "c", "d", "e", "f")).allMatch(value -> tryOnce(List.of(value)) == Verdict.SENT);
 
-        assertThat(log.values()).containsExactly("a");
+        assertThat(log.values()).containsExactlyInAnyOrder("a", "b", "a", "c", "d", "e", "f");
     }
 
-    /** The other send's numbers say nothing of the first, whose retry then looks like a record that the app sends again. */
-    @KnownBug("NEW-KAFKA-30")
-    @Test
-    void soIsOneThatSendsSomethingElseBeforeItsRetry() {
-        attempt(deal(List.of("a"))).request.onAnswered(false);
-        nowMillis += TIMEOUT_MILLIS / 10;
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void oneThatStaysInItsPartitionIsLoggedOnce(boolean hasKeys) {
+        keyOfRecords = hasKeys ? new byte[1] : null;
+        var layout = deal(List.of("a"));
+        attempt(layout).request.onAnswered(false);
+        nowMillis += TIMEOUT_MILLIS;
 
         send(List.of("b"));
-        send(List.of("a"));
+        acknowledge(layout);
 
         assertThat(log.values()).containsExactlyInAnyOrder("a", "b");
     }
 
+    /** If they were, the retry would come back under the next number. */
     @Test
-    void aRequestThatArrivesJustAsItsClientGivesUpIsLoggedOnce() {
-        assertThatALateRequestIsLoggedOnce();
+    void soItsNumbersAreNotGivenToAnotherSendBeforeItHasComeElsewhere() {
+        attempt(Map.of(0, List.of("a"))).request.onAnswered(false);
+
+        attempt(Map.of(0, List.of("b")));
+
+        assertThat(log.values()).containsExactly("a conflict");
     }
 
-    private void assertThatALateRequestIsLoggedOnce() {
-        delayMillis = TIMEOUT_MILLIS;
-        attempt(deal(List.of("a"))).request.onAnswered(false);
-        delayMillis = 0;
-        nowMillis += 300;
+    @Test
+    void andThatSendShowsThatTheAnswerWasLost() {
+        attempt(Map.of(0, List.of("a"))).request.onAnswered(false);
+        attempt(Map.of(0, List.of("b"))).request.onFailed();
 
-        send(List.of("a"));
-
-        assertThat(log.values()).containsExactly("a");
+        assertThat(attempt(Map.of(2, List.of("a"))).verdict).isEqualTo(Verdict.AGAIN);
     }
 
-    /** The list of partitions cannot be turned for it, so only the timestamps keep the retry out. */
+    /** As aiokafka does. It has connected anew, and sends its last value to a further partition. */
     @Test
-    void alsoIfThatClientUsesKeys() {
-        takesAKeyIn(3);
+    void aClientThatSendsARefusedBatchAgainUnchangedIsTakenAtItsWord() {
+        acknowledge(Map.of(0, List.of("flush")));
+        connection = connect();
+        assertThat(attempt(Map.of(1, List.of("flush"))).verdict).isEqualTo(Verdict.AGAIN);
 
-        assertThatALateRequestIsLoggedOnce();
+        nowMillis += 100;
+        delayMillis = 100;
+
+        assertThat(attempt(Map.of(1, List.of("flush"))).verdict).isEqualTo(Verdict.SENT);
     }
 
-    /** The gateway sees what it sees of a request that arrives just as its client gives up. */
-    @KnownBug("NEW-KAFKA-72")
     @Test
-    void suchAClientMaySendEqualRecordsWhoseOwnTimestampsAreFarApart() {
+    void oneThatHasAskedForThePartitionsMeanwhileIsNot() {
+        attempt(Map.of(0, List.of("a")));
+        connection = connect();
+        attempt(Map.of(1, List.of("a")));
+
+        askForPartitions();
+        nowMillis += 100;
+        delayMillis = 100;
+
+        assertThat(attempt(Map.of(1, List.of("a"))).verdict).isEqualTo(Verdict.AGAIN);
+    }
+
+    @Test
+    void anAppMaySendEqualRecordsWhoseOwnTimestampsAreFarApart() {
         takesAKeyIn(3);
         delayMillis = TIMEOUT_MILLIS;
         acknowledge(Map.of(0, List.of("reading")));
         delayMillis = 0;
 
-        assertThat(IntStream.range(0, 6).mapToObj(_ -> attempt(Map.of(1, List.of("reading"))).verdict))
-                .contains(Verdict.SENT);
-    }
-
-    @Test
-    void aQuickHeartbeatWhoseAnswerIsHeldUpWhileAnotherSendWaitsIsLoggedOnce() {
-        ping(3, 2_000);
-        send(List.of("a"));
-        attempt(deal(List.of("ping"))).request.onAnswered(false);
-        nowMillis += TIMEOUT_MILLIS;
-
-        send(List.of("b"));
-        send(List.of("ping"));
-
-        assertThat(log.values()).containsExactlyInAnyOrder("ping", "ping", "ping", "a", "ping", "b");
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {1, 3})
-    void soIsARecordThatTheAppHasBeenRepeating(int answersHeldUp) {
-        pingSlowly();
-        for (int n = 0; n < answersHeldUp; n++, nowMillis += TIMEOUT_MILLIS) {
-            // In the place of the last one, so that this try is taken.
-            Try next = attempt(n == 0 ? Map.of(0, List.of("ping")) : deal(List.of("ping")));
-            next.request.onAnswered(next.verdict == Verdict.AGAIN);
-        }
-
-        assertThat(send(List.of("ping"))).isEqualTo(Verdict.SENT);
-        assertThat(log).hasSize(20 + 1);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void anAppThatRepeatsARecordInPartitionsOfItsOwnChoiceIsAskedOnlyOnce(boolean isDrawn) {
-        acknowledge(Map.of(0, List.of("ping")));
-        nowMillis += TIMEOUT_MILLIS * 9 / 10 - 1;
-        assertThat(attempt(Map.of(1, List.of("ping"))).verdict).isEqualTo(Verdict.AGAIN);
-        nowMillis += 300;
-        if (isDrawn) {
-            askForPartitions();
-        }
-
-        assertThat(attempt(Map.of(isDrawn ? 3 : 1, List.of("ping"))).verdict).isEqualTo(Verdict.SENT);
+        assertThat(attempt(Map.of(1, List.of("reading"))).verdict).isEqualTo(Verdict.SENT);
     }
 
     @Test
@@ -379,21 +363,28 @@ class MovedRetriesTest implements MovedRetries.Store {
     }
 
     @Test
-    void aClientThatPausesLeavesNoMoreMarksThanThereArePartitions() {
+    void aClientThatPausesLeavesOneMark() {
         sendSlowly(4 * PARTITIONS);
 
         assertThat(log).hasSize(4 * PARTITIONS);
-        assertThat(marks).hasSize(PARTITIONS);
+        assertThat(marks).hasSize(1);
     }
 
-    @KnownBug("NEW-KAFKA-48")
     @Test
     void anAppMaySendTheSameRecordToAnotherPartitionOfItsChoiceAfterAPause() {
         acknowledge(Map.of(0, List.of("gate open")));
         nowMillis += 10L * TIMEOUT_MILLIS;
 
-        assertThat(IntStream.range(0, 6).mapToObj(_ -> attempt(Map.of(1, List.of("gate open"))).verdict))
-                .contains(Verdict.SENT);
+        assertThat(attempt(Map.of(1, List.of("gate open"))).verdict).isEqualTo(Verdict.SENT);
+    }
+
+    @Test
+    void orAfterASlowAnswer() {
+        Try first = attempt(Map.of(0, List.of("gate open")));
+        nowMillis += 5_000;
+        first.request.onAnswered(false);
+
+        assertThat(attempt(Map.of(1, List.of("gate open"))).verdict).isEqualTo(Verdict.SENT);
     }
 
     @Test
@@ -470,18 +461,19 @@ class MovedRetriesTest implements MovedRetries.Store {
     }
 
     /** Its timestamps are the app's own, so it looks like a record that the app sends again on a new connection. */
-    @KnownBug("NEW-KAFKA-92")
-    @Test
-    void evenIfItsTimestampsDoNotShowThat() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void oneWhoseTimestampsDoNotShowThatIsLoggedAgainOnlyIfItsRetryHasMoved(boolean moves) {
         delayMillis = IDLE.toMillis();
         var first = deal(List.of("a"));
-        send(List.of("a"));
+        acknowledge(moves ? deal(List.of("a")) : first);
         send(List.of("b"));
 
         connection = connect();
         attempt(first);
 
-        assertThat(log.values()).containsExactlyInAnyOrder("a", "b");
+        assertThat(log.values())
+                .containsExactlyInAnyOrderElementsOf(moves ? List.of("a", "b", "a") : List.of("a", "b"));
     }
 
     @Test
@@ -535,15 +527,6 @@ class MovedRetriesTest implements MovedRetries.Store {
         keyOfRecords = new byte[1];
 
         assertThatRequestsAreLoggedOnceDespite(loss);
-    }
-
-    /** The gateway sees what it sees of an app that names its partitions, and sends the record to another after a pause. */
-    @KnownBug("NEW-KAFKA-91")
-    @Test
-    void alsoIfTheirAnswerIsHeldUpOnItsWay() {
-        keyOfRecords = new byte[1];
-
-        assertThatRequestsAreLoggedOnceDespite(Loss.ANSWER_IS_HELD_UP_ON_ITS_WAY);
     }
 
     @Test
@@ -703,6 +686,17 @@ class MovedRetriesTest implements MovedRetries.Store {
     @Override
     public CompletableFuture<Void> whenInherited() {
         return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public CompletableFuture<Void> whenInheritedIfAny() {
+        return whenInherited();
+    }
+
+    @Override
+    public void abandonNumbers(TopicPartition partition, AbandonedNumbers.NumberedBatch next) {
+        String number = partition.partition() + "/" + next.firstSequence();
+        log.put(number + " in an earlier run", Objects.requireNonNull(log.remove(number)));
     }
 
     @Override

@@ -25,7 +25,12 @@ class ProducerStateTest {
 
     private CompletableFuture<List<Receipt>> publish(int epoch, CompletableFuture<Topic> ready) {
         var record = new Content(null, new byte[1], List.of(), null);
-        return producer.publish(new IncomingBatch(7, (short) epoch, 0, List.of(record), 1), ready);
+        var batch = new IncomingBatch(7, (short) epoch, 0, List.of(record), 1);
+        var alone = new WholeRequest();
+        CompletableFuture<List<Receipt>> receipts =
+                alone.add(producer.partition, batch, part -> producer.publish(batch, ready, part));
+        alone.end(Runnable::run);
+        return receipts;
     }
 
     /** The Java client has renumbered that batch. It sends it again after the one error, and fails it after the other. */

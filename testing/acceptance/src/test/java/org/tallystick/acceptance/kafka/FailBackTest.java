@@ -72,6 +72,17 @@ class FailBackTest {
         }
     }
 
+    /** It gives its name on its first connection only. */
+    @Test
+    void kafkaPythonIsShownTheSameBrokerOnAllItsConnections() throws IOException {
+        try (var first = new RawKafkaClient(gatewayRig.port);
+                var second = new RawKafkaClient(gatewayRig.port)) {
+            first.introduceAs("kafka-python");
+
+            assertThat(first.askForBrokerId()).isEqualTo(second.askForBrokerId());
+        }
+    }
+
     private void failOverAndBack(Consumer<String> send) throws InterruptedException {
         List<String> stages = List.of("at the first", "at the second", "at the first again");
         for (int stage = 0; stage < stages.size(); stage++) {

@@ -7,6 +7,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -15,11 +17,12 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.client.Register;
 import org.tallystick.client.model.LogSpan;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.TopicPartition;
-import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Retention;
 
@@ -278,13 +281,49 @@ class KafkajsRetryTest {
 
     /** On the wire these two events are just what a record and its retry are. */
     @Test
-    @KnownBug("NEW-KAFKA-31")
-    void norIsOneThatTheAppHasStampedWithThePresentTime() throws IOException {
+    void oneThatTheAppHasStampedWithThePresentTimeIsAndTheLogKeepsTheFirstTimestamp() throws IOException {
         String topic = gatewayRig.topic(1);
         long nowMillis = System.currentTimeMillis();
         produceStamped(topic, 0, nowMillis, "gate-in");
 
-        assertThat(produceStamped(topic, 0, nowMillis + 1, "gate-in")).isNotEqualTo("0");
+        assertThat(produceStamped(topic, 0, nowMillis + 1, "gate-in")).isEqualTo("0");
+        assertThat(produceStamped(topic, 1, nowMillis, "gate-in"))
+                .as("the first one's retry")
+                .isEqualTo("1");
+
+        assertThat(gatewayRig.log(topic))
+                .map(message -> message.content().timestampMillis())
+                .containsExactly(nowMillis, nowMillis);
+    }
+
+    /** The first send has not had its answer, and the second has been lent its number in partition 1. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noPartOfASendWithKeysIsLoggedWhileAnEarlierOneHoldsItsNumbers(boolean isKilled) throws IOException {
+        String topic = gatewayRig.topic(3);
+        assertThat(produceWithKeys(topic, "first", Map.of(0, 0, 1, 0))).containsExactly("0", "0");
+        if (isKilled) {
+            gatewayRig.killAndRestartGateway();
+        }
+
+        assertThat(produceWithKeys(topic, "second", Map.of(1, 0, 2, 0))).containsOnly("NOT_ENOUGH_REPLICAS");
+        assertThat(gatewayRig.log(topic)).hasSize(2);
+
+        assertThat(produceWithKeys(topic, "first", Map.of(0, 0, 1, 0))).containsExactly("0", "0");
+        assertThat(produceWithKeys(topic, "second", Map.of(1, 1, 2, 0))).containsExactly("1", "0");
+    }
+
+    private static List<String> produceWithKeys(String topic, String value, Map<Integer, Integer> sequences)
+            throws IOException {
+        var record = new SimpleRecord(System.currentTimeMillis(), new byte[1], value.getBytes(StandardCharsets.UTF_8));
+        var batches = new TreeMap<Integer, MemoryRecords>();
+        sequences.forEach((partition, sequence) -> batches.put(
+                partition,
+                MemoryRecords.withIdempotentRecords(Compression.NONE, producerOf(topic), (short) 0, sequence, record)));
+        try (var client = new RawKafkaClient(gatewayRig.port)) {
+            client.sendBatches(topic, batches);
+            return client.receiveOutcomes();
+        }
     }
 
     @Test

@@ -7,8 +7,10 @@ import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -22,7 +24,6 @@ import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitReque
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
-import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -162,8 +163,15 @@ final class RawKafkaClient implements AutoCloseable {
     }
 
     void sendBatch(String topic, int partition, MemoryRecords records) throws IOException {
-        ProduceRequestData request = batchOf(topic, records);
-        request.topicData().iterator().next().partitionData().getFirst().setIndex(partition);
+        sendBatches(topic, Map.of(partition, records));
+    }
+
+    void sendBatches(String topic, Map<Integer, MemoryRecords> byPartition) throws IOException {
+        var parts = new ArrayList<PartitionProduceData>();
+        byPartition.forEach((index, records) ->
+                parts.add(new PartitionProduceData().setIndex(index).setRecords(records)));
+        ProduceRequestData request = batchOf(topic, MemoryRecords.EMPTY);
+        request.topicData().iterator().next().setPartitionData(parts);
         send(encode(request, PRODUCE_VERSION));
     }
 
@@ -211,13 +219,17 @@ final class RawKafkaClient implements AutoCloseable {
     }
 
     String receiveOutcome() throws IOException {
+        return receiveOutcomes().getFirst();
+    }
+
+    List<String> receiveOutcomes() throws IOException {
         var answer = (ProduceResponse)
                 AbstractResponse.parseResponse(receive(), new RequestHeader(ApiKeys.PRODUCE, PRODUCE_VERSION, "", 1));
-        PartitionProduceResponse part =
-                answer.data().responses().iterator().next().partitionResponses().getFirst();
-        return part.errorCode() == 0
-                ? Long.toString(part.baseOffset())
-                : Errors.forCode(part.errorCode()).name();
+        return answer.data().responses().iterator().next().partitionResponses().stream()
+                .map(part -> part.errorCode() == 0
+                        ? Long.toString(part.baseOffset())
+                        : Errors.forCode(part.errorCode()).name())
+                .toList();
     }
 
     /** Whether the gateway has neither answered nor hung up. */

@@ -1,0 +1,100 @@
+package org.tallystick.acceptance.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Idempotent kafkajs producers behind a proxy that cuts and delays. Each script compares what its app was told with the log. */
+@SuppressWarnings("NullAway.Init")
+@Tag("slow")
+class KafkajsThroughFaultsTest {
+    private static final String EXACTLY_ONCE = ": lost 0, doubled 0,";
+    private static final String FLAWLESS = EXACTLY_ONCE + " failed sends {}";
+    private static final String DOUBLED_ONCE = ": lost 0, doubled 1, failed sends {}";
+
+    @TempDir
+    static Path folder;
+
+    private static GatewayRig gatewayRig;
+
+    @BeforeAll
+    static void start() throws IOException, InterruptedException {
+        gatewayRig = new GatewayRig(folder);
+    }
+
+    @AfterAll
+    static void stop() {
+        gatewayRig.close();
+    }
+
+    private final int port = GatewayRig.freePort();
+    private final Path app = gatewayRig.newProfile(0, gatewayRig.name("app"));
+
+    @ParameterizedTest
+    @CsvSource({"1, 1", "1, 3", "8, 1", "8, 3"})
+    void busyProducersLoseAndDoubleNothingAndNoSendWithKeysFails(int atOnce, int records) {
+        String kind = "keys, " + atOnce + " at once, " + records + " a send";
+
+        assertThat(play("soak.js", "plain", kind))
+                .satisfiesExactly(
+                        line -> assertThat(line).startsWith("no " + kind + (atOnce == 1 ? FLAWLESS : EXACTLY_ONCE)),
+                        line -> assertThat(line).startsWith(kind + FLAWLESS));
+    }
+
+    @Test
+    void norDoesOneWhenAllConnectionsAreCutAgainAndAgain() {
+        assertThat(play("cuts.js", "plain")).hasSize(2).allMatch(line -> line.contains(FLAWLESS));
+    }
+
+    /** The guide names the three doubles as exceptions. Kafka's own broker has them too. */
+    @Test
+    void eachStoryEndsAsTheGuideSays() {
+        assertThat(play("cases.js", "plain"))
+                .contains(
+                        "no key, connection closes in place of the answer" + FLAWLESS,
+                        "two different records with keys under way, one answer lost" + FLAWLESS,
+                        "no fault: heartbeat, then a key placed by position" + FLAWLESS + " the key's partitions: 5,5",
+                        "no key, answer lost, then a key placed by position" + FLAWLESS + " the key's partition: 5",
+                        "no fault: one value to two named partitions, 30 s apart" + FLAWLESS,
+                        "no fault: equal records stamped 30 s apart" + FLAWLESS,
+                        "no key, answer dropped, keys in use too" + DOUBLED_ONCE,
+                        "key, partitioner deals in turn, answer dropped" + DOUBLED_ONCE,
+                        "no key, first try of a connection arrives late" + DOUBLED_ONCE)
+                .filteredOn(line -> line.contains(EXACTLY_ONCE))
+                .hasSize(9);
+    }
+
+    @Test
+    void withTheGuidesRemedyAllAreLoggedOnceAndNoSendFails() {
+        assertThat(play("cases.js", "remedy"))
+                .hasSize(12)
+                .allMatch(line -> line.contains(FLAWLESS))
+                .anyMatch(line -> line.endsWith("timestamps sent 0,7, logged 0,7"));
+    }
+
+    private List<String> play(String script, String kindOfApp) {
+        return play(script, kindOfApp, ".");
+    }
+
+    private List<String> play(String script, String kindOfApp, String pattern) {
+        try (var _ = gatewayRig
+                        .startGateway(port, app, "--advertise", LossyRelay.HOST)
+                        .awaitOutput("ready:");
+                var kafkajs = gatewayRig.kafkajs("faults/" + script, Integer.toString(port), kindOfApp, pattern)) {
+            List<String> verdicts = kafkajs.finish().succeeded().lines().stream()
+                    .map(String::strip)
+                    .toList();
+            verdicts.forEach(System.out::println);
+            return verdicts;
+        }
+    }
+}
