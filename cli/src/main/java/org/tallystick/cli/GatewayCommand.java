@@ -135,7 +135,7 @@ final class GatewayCommand implements Callable<Integer> {
 
     @Command(
             name = "remove-user",
-            description = "Remove a user. Connections that are open stay so until the gateway restarts.")
+            description = "Remove a user. A running gateway closes its connections within a second or two.")
     void removeUser(
             @Parameters(paramLabel = "NAME") String name,
             @Option(names = "--users", paramLabel = "FILE", required = true) Path file)
@@ -143,6 +143,6 @@ final class GatewayCommand implements Callable<Integer> {
         if (!new Users(file).remove(name)) {
             throw new CommandException(file + " has no user " + name + ".");
         }
-        System.out.println(name + " can no longer log in.");
+        System.out.println(name + " can no longer log in. A running gateway is about to close its connections.");
     }
 }

@@ -1,5 +1,7 @@
 package org.tallystick.gateway.wire;
 
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.common.errors.SaslAuthenticationException;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -263,6 +265,10 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter implements Infl
         long growth = isOf(ApiKeys.PRODUCE, frame) ? 0 : (long) GROWTH_WHEN_PARSED * frame.remaining();
         charge(growth);
         long bytes = frame.remaining() + BYTES_AROUND_A_REQUEST + growth;
+        if (login.awaitsBarePassword()) {
+            pauseUntil(login.check(Utils.toArray(frame)).whenCompleteAsync((_, error) -> onBareLogin(error), channel.eventLoop()));
+            return true;
+        }
         RequestHeader header = RequestHeader.parse(frame);
         if (header.apiKey() == ApiKeys.API_VERSIONS && !Apis.takes(ApiKeys.API_VERSIONS, header.apiVersion())) {
             // Said in the oldest version, which is how a newer client finds one that both speak.
@@ -284,6 +290,15 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter implements Infl
                 .whenComplete((answer, error) ->
                         channel.eventLoop().execute(() -> onAnswer(openRequest, request, answer, error)));
         return true;
+    }
+
+    /** Such a login has no way to say what is wrong. */
+    private void onBareLogin(@Nullable Throwable error) {
+        if (error != null || login.hasFailed()) {
+            drop(error == null ? new SaslAuthenticationException("its user name or password is wrong") : KafkaErrors.causeOf(error));
+        } else {
+            channel.writeAndFlush(Unpooled.copyInt(0));
+        }
     }
 
     private static boolean isOf(ApiKeys api, ByteBuffer frame) {
@@ -309,7 +324,7 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter implements Infl
                 yield CompletableFuture.completedFuture(Apis.versions());
             }
             case SaslHandshakeRequest handshake -> CompletableFuture.completedFuture(login.begin(handshake));
-            case SaslAuthenticateRequest attempt -> login.check(attempt);
+            case SaslAuthenticateRequest attempt -> login.check(attempt.data().authBytes());
             default -> {
                 if (profile == null || memory == null) {
                     throw new IllegalSaslStateException("it sent " + header.apiKey() + " before logging in");
@@ -331,6 +346,11 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter implements Infl
     private void onAnswer(
             OpenRequest openRequest, AbstractRequest request, @Nullable ApiMessage answer, @Nullable Throwable error) {
         try {
+            if (error != null && request instanceof SaslAuthenticateRequest) {
+                // Clients take any error here for a wrong password, and stop. After a closed connection they try the next gateway.
+                drop(KafkaErrors.causeOf(error));
+                return;
+            }
             if (!openRequest.wantsAnswer) {
                 requireLogged(answer, error);
             }

@@ -27,6 +27,7 @@ public final class KafkaListener implements AutoCloseable {
     private final EventLoopGroup threads;
     private final PasswordChecks passwordChecks = new PasswordChecks();
     private final UserShares shares = new UserShares();
+    private final @Nullable LoginFiles loginFiles;
     private final Channel port;
 
     /** It accepts nobody until {@link #open}. */
@@ -37,7 +38,7 @@ public final class KafkaListener implements AutoCloseable {
             throw new IOException("Anyone who reaches " + address
                     + " could publish as this app, so only loopback may go without TLS and passwords");
         }
-        SslContext tls = loginPolicy instanceof LoginPolicy.ByPassword locked ? tlsOf(locked) : null;
+        loginFiles = loginPolicy instanceof LoginPolicy.ByPassword locked ? new LoginFiles(locked) : null;
         threads = new MultiThreadIoEventLoopGroup(
                 threadCount, new DefaultThreadFactory("gateway", true), NioIoHandler.newFactory());
         var bound = new ServerBootstrap()
@@ -51,7 +52,7 @@ public final class KafkaListener implements AutoCloseable {
                 .childHandler(new ChannelInitializer<SocketChannel>() {
                     @Override
                     protected void initChannel(SocketChannel channel) {
-                        admit(channel, tls, new Login(loginPolicy, passwordChecks.of(channel), sessions), sessions);
+                        admit(channel, new Login(loginPolicy, passwordChecks.of(channel), sessions), sessions);
                     }
                 })
                 .bind(address)
@@ -64,22 +65,10 @@ public final class KafkaListener implements AutoCloseable {
         }
     }
 
-    private static SslContext tlsOf(LoginPolicy.ByPassword locked) throws IOException {
-        try {
-            return SslContextBuilder.forServer(
-                            locked.certificateChain().toFile(),
-                            locked.privateKey().toFile())
-                    .build();
-        } catch (IllegalArgumentException e) {
-            throw new IOException(
-                    e.getMessage() + ". The certificate and an unencrypted PKCS #8 key must be PEM files", e);
-        }
-    }
-
-    private void admit(SocketChannel channel, @Nullable SslContext tls, Login login, RequestHandler.Source sessions) {
+    private void admit(SocketChannel channel, Login login, RequestHandler.Source sessions) {
         shares.addStranger(channel);
-        if (tls != null) {
-            channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+        if (loginFiles != null) {
+            channel.pipeline().addLast(loginFiles.watch(channel, login));
         }
         var connection = new KafkaConnection(channel, login, shares, sessions);
         channel.pipeline().addLast(new RequestDecoder(connection), connection);
@@ -104,6 +93,9 @@ public final class KafkaListener implements AutoCloseable {
 
     @Override
     public void close() {
+        if (loginFiles != null) {
+            loginFiles.close();
+        }
         passwordChecks.close();
         threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     }

@@ -21,10 +21,11 @@ final class Login {
     private final @Nullable Users users;
     private final Executor checker;
     private final RequestHandler.Source sessions;
-    private volatile String user = "The app";
+    private volatile Users.@Nullable Account account;
     private volatile @Nullable ClientProfile profile;
     private volatile boolean hasFailed;
     private boolean hasBegun;
+    private boolean isBare;
 
     Login(LoginPolicy loginPolicy, Executor checker, RequestHandler.Source sessions) {
         this.sessions = sessions;
@@ -41,7 +42,17 @@ final class Login {
 
     /** Whose share its memory and its connection count against. */
     String user() {
-        return user;
+        return account().map(Users.Account::name).orElse("The app");
+    }
+
+    /** Empty unless it has logged in with a password. Any thread may call it. */
+    Optional<Users.Account> account() {
+        return Optional.ofNullable(account);
+    }
+
+    /** After version 0 of the handshake, the next frame is the password, with no request around it. */
+    boolean awaitsBarePassword() {
+        return hasBegun && isBare;
     }
 
     boolean hasFailed() {
@@ -49,10 +60,9 @@ final class Login {
     }
 
     SaslHandshakeResponseData begin(SaslHandshakeRequest request) {
-        // After version 0 the password would come outside any request.
+        isBare = request.version() == 0;
         hasBegun = users != null
                 && profile == null
-                && request.version() > 0
                 && MECHANISM.equals(request.data().mechanism());
         hasFailed |= !hasBegun;
         return new SaslHandshakeResponseData()
@@ -60,35 +70,32 @@ final class Login {
                 .setErrorCode((hasBegun ? Errors.NONE : Errors.UNSUPPORTED_SASL_MECHANISM).code());
     }
 
-    CompletableFuture<SaslAuthenticateResponseData> check(SaslAuthenticateRequest request) {
+    /** It fails if the user is turned away for any other reason than a wrong name or password. */
+    CompletableFuture<SaslAuthenticateResponseData> check(byte[] token) {
         Users known = users;
         if (known == null || !hasBegun || hasFailed) {
             throw new IllegalSaslStateException("it sent a password out of turn");
         }
         hasBegun = false;
-        String[] parts = new String(request.data().authBytes(), StandardCharsets.UTF_8).split("\0", -1);
+        String[] parts = new String(token, StandardCharsets.UTF_8).split("\0", -1);
         boolean isWellFormed = parts.length == 3 && (parts[0].isEmpty() || parts[0].equals(parts[1]));
         return CompletableFuture.supplyAsync(
-                        () -> isWellFormed ? known.profileOf(parts[1], parts[2]) : Optional.<ClientProfile>empty(),
+                        () -> isWellFormed ? known.accountOf(parts[1], parts[2]) : Optional.<Users.Account>empty(),
                         checker)
-                .thenCompose(found -> found.map(app -> admit(parts[1], app))
+                .thenCompose(found -> found.map(this::admit)
                         .orElseGet(() -> CompletableFuture.completedFuture(fail(
                                 "The user name or the password is wrong. Whoever runs this gateway can set them."))));
     }
 
-    private CompletableFuture<SaslAuthenticateResponseData> admit(String name, ClientProfile app) {
-        return sessions.admit(app).handle((_, refusal) -> {
-            if (refusal != null) {
-                return fail(KafkaErrors.causeOf(refusal).getMessage());
-            }
-            user = name;
-            profile = app;
+    private CompletableFuture<SaslAuthenticateResponseData> admit(Users.Account found) {
+        return sessions.admit(found.profile()).thenApply(_ -> {
+            account = found;
+            profile = found.profile();
             return new SaslAuthenticateResponseData();
         });
     }
 
-    /** This is the one error whose text every client shows. */
-    private SaslAuthenticateResponseData fail(@Nullable String reason) {
+    private SaslAuthenticateResponseData fail(String reason) {
         hasFailed = true;
         return new SaslAuthenticateResponseData()
                 .setErrorCode(Errors.SASL_AUTHENTICATION_FAILED.code())

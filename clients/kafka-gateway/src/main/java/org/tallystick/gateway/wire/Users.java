@@ -20,14 +20,16 @@ import org.tallystick.config.ClientProfile;
 import org.tallystick.ledger.roster.Names;
 
 /**
- * The file of a gateway's users. A line is {@code name salt hash profile}. It is read at each login, so changes need no
- * restart.
+ * The file of a gateway's users. A line is {@code name salt hash profile}. Changes need no restart.
  */
 public record Users(Path file) {
     private static final int ITERATIONS = 100_000;
     private static final int SALT_BYTES = 16;
     private static final int HASH_BITS = 256;
     private static final HexFormat HEX = HexFormat.of();
+
+    /** @param line the one by which the user has logged in. The login lasts as long as the file has it */
+    record Account(String name, String line, ClientProfile profile) {}
 
     /** Adds a user, or replaces the one of that name. */
     public void set(String name, String password, Path profile) throws IOException {
@@ -44,17 +46,20 @@ public record Users(Path file) {
         save(lines);
     }
 
-    /** Returns false if there was no such user. Connections that are open stay so. */
+    /** Returns false if there was no such user. */
     public boolean remove(String name) throws IOException {
         List<String> rest = linesWithout(name);
-        boolean wasThere =
-                Files.exists(file) && rest.size() < Files.readAllLines(file).size();
+        boolean wasThere = rest.size() < lines().size();
         save(rest);
         return wasThere;
     }
 
+    List<String> lines() throws IOException {
+        return Files.notExists(file) ? List.of() : Files.readAllLines(file);
+    }
+
     private List<String> linesWithout(String name) throws IOException {
-        var lines = new ArrayList<>(Files.exists(file) ? Files.readAllLines(file) : List.<String>of());
+        var lines = new ArrayList<>(lines());
         lines.removeIf(line -> line.startsWith(name + " "));
         return lines;
     }
@@ -64,7 +69,7 @@ public record Users(Path file) {
         AtomicFile.write(file, text.getBytes(StandardCharsets.UTF_8), AtomicFile.FOR_OWNER);
     }
 
-    Optional<ClientProfile> profileOf(String name, String password) {
+    Optional<Account> accountOf(String name, String password) {
         try {
             String[] user = Files.readAllLines(file).stream()
                     .map(line -> line.split(" ", 4))
@@ -74,7 +79,7 @@ public record Users(Path file) {
             // An unknown name takes as long as a wrong password.
             byte[] hash = hash(password, user == null ? new byte[SALT_BYTES] : HEX.parseHex(user[1]));
             return user != null && MessageDigest.isEqual(hash, HEX.parseHex(user[2]))
-                    ? Optional.of(ClientProfile.read(file.resolveSibling(user[3])))
+                    ? Optional.of(new Account(name, String.join(" ", user), ClientProfile.read(file.resolveSibling(user[3]))))
                     : Optional.empty();
         } catch (IOException e) {
             throw new UncheckedIOException(e);

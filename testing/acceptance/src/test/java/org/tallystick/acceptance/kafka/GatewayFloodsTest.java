@@ -74,19 +74,7 @@ class GatewayFloodsTest {
     }
 
     private RawKafkaClient connectOverTls(String fromAddress) throws IOException, GeneralSecurityException {
-        var trusted = KeyStore.getInstance(KeyStore.getDefaultType());
-        trusted.load(null, null);
-        try (InputStream pem = Files.newInputStream(folder.resolve("cert.pem"))) {
-            trusted.setCertificateEntry(
-                    "gateway", CertificateFactory.getInstance("X.509").generateCertificate(pem));
-        }
-        var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-        trust.init(trusted);
-        var tls = SSLContext.getInstance("TLS");
-        tls.init(null, trust.getTrustManagers(), null);
-        Socket socket = tls.getSocketFactory().createSocket("127.0.0.1", port, InetAddress.getByName(fromAddress), 0);
-        socket.setTcpNoDelay(true);
-        return hold(new RawKafkaClient(socket));
+        return hold(gatewayRig.connectOverTls(port, fromAddress));
     }
 
     private RawKafkaClient logInAsMallory() throws IOException, GeneralSecurityException {

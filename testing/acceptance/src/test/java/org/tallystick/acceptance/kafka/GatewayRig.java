@@ -1,5 +1,13 @@
 package org.tallystick.acceptance.kafka;
 
+import java.security.KeyStore;
+import javax.net.ssl.TrustManagerFactory;
+import java.security.GeneralSecurityException;
+import javax.net.ssl.SSLContext;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.io.InputStream;
+import java.security.cert.CertificateFactory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -86,18 +94,33 @@ final class GatewayRig implements AutoCloseable {
     /** A gateway with TLS, whose users are in the file {@code users}. */
     TallyProcess startGatewayWithPasswords(int itsPort) {
         if (!Files.exists(folder.resolve("cert.pem"))) {
-            TallyProcess.start(
-                            folder,
-                            Map.of(),
-                            List.of(
-                                    "openssl req -x509 -newkey rsa:2048 -nodes -keyout key.pem -out cert.pem -subj /CN=localhost"
-                                            .split(" ")))
-                    .finish()
-                    .succeeded();
+            makeCertificate("cert.pem", "key.pem");
         }
         return tally("gateway --advertise localhost --users users --certificate cert.pem --key key.pem --port "
                         + itsPort)
                 .awaitOutput("ready:");
+    }
+
+    void makeCertificate(String file, String keyFile) {
+        String command = "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=localhost -keyout " + keyFile + " -out " + file;
+        TallyProcess.start(folder, Map.of(), List.of(command.split(" "))).finish().succeeded();
+    }
+
+    /** It trusts only the certificate that {@code cert.pem} holds now. */
+    RawKafkaClient connectOverTls(int itsPort, String fromAddress) throws IOException, GeneralSecurityException {
+        var trusted = KeyStore.getInstance(KeyStore.getDefaultType());
+        trusted.load(null, null);
+        try (InputStream pem = Files.newInputStream(folder.resolve("cert.pem"))) {
+            trusted.setCertificateEntry(
+                    "gateway", CertificateFactory.getInstance("X.509").generateCertificate(pem));
+        }
+        var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+        trust.init(trusted);
+        var tls = SSLContext.getInstance("TLS");
+        tls.init(null, trust.getTrustManagers(), null);
+        Socket socket = tls.getSocketFactory().createSocket("127.0.0.1", itsPort, InetAddress.getByName(fromAddress), 0);
+        socket.setTcpNoDelay(true);
+        return new RawKafkaClient(socket);
     }
 
     /** With an app of the same name, and the password "secret". */

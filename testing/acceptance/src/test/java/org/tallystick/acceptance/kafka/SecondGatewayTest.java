@@ -1,5 +1,6 @@
 package org.tallystick.acceptance.kafka;
 
+import java.util.concurrent.FutureTask;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -258,21 +259,22 @@ class SecondGatewayTest {
                 .startGateway(firstPort, folder.resolve("ana.profile"))
                 .awaitOutput("ready:")) {
             int port = GatewayRig.freePort();
-            try (var _ = gatewayRig.startGatewayWithPasswords(port)) {
-                assertThatThrownBy(() -> sendAs("ana", port, topic))
-                        .hasRootCauseInstanceOf(SaslAuthenticationException.class)
-                        .hasMessageContaining("Another gateway already serves");
+            try (var second = gatewayRig.startGatewayWithPasswords(port)) {
+                var turnedAway = new FutureTask<>(() -> sendAs("ana", port, topic));
+                Thread.startVirtualThread(turnedAway);
+                second.awaitOutput("Another gateway already serves");
                 sendAs("ben", port, topic);
+                assertThat(turnedAway).as("a client that is not told that its password is wrong").isNotDone();
                 first.stop();
-                sendAs("ana", port, topic);
+                turnedAway.get();
             }
         }
         assertThat(gatewayRig.log(topic)).map(Message::publisherApp).containsExactly("ben", "ana");
     }
 
-    private static void sendAs(String user, int port, String topic) throws ExecutionException, InterruptedException {
-        try (var producer = gatewayRig.producer(gatewayRig.loginAs(user, port))) {
-            producer.send(new ProducerRecord<>(topic, "hello")).get();
+    private static RecordMetadata sendAs(String user, int port, String topic) throws ExecutionException, InterruptedException {
+        try (var producer = gatewayRig.producer(gatewayRig.loginAs(user, port, "max.block.ms=" + GatewayRig.PATIENCE.toMillis()))) {
+            return producer.send(new ProducerRecord<>(topic, "hello")).get();
         }
     }
 }

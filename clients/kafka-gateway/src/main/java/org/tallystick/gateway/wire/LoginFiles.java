@@ -1,0 +1,83 @@
+package org.tallystick.gateway.wire;
+
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.HashMap;
+import java.util.concurrent.TimeUnit;
+import java.io.IOException;
+import java.util.concurrent.ScheduledExecutorService;
+import io.netty.channel.Channel;
+import java.util.Set;
+import org.slf4j.Logger;
+import java.util.concurrent.ConcurrentHashMap;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.Map;
+import org.slf4j.LoggerFactory;
+import io.netty.handler.ssl.SslHandler;
+
+/** Looks at the files of a gateway with users every second, and makes their changes take effect. Thread-safe. */
+final class LoginFiles implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(LoginFiles.class);
+
+    private interface Reading {
+        void run() throws IOException;
+    }
+
+    private final Users users;
+    private final ServerCertificate certificate;
+    private final Map<Channel, Login> logins = new ConcurrentHashMap<>();
+
+    /** A slow disk must not hold up a thread that serves sockets. */
+    private final ScheduledExecutorService thread =
+            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("gateway-files", true));
+
+    LoginFiles(LoginPolicy.ByPassword files) throws IOException {
+        this.users = files.users();
+        this.certificate = new ServerCertificate(files);
+        repeat(certificate::reload, "The earlier certificate stays in use");
+        repeat(this::disconnectRemovedUsers, "The users who are connected stay so, and nobody can log in");
+    }
+
+    /** Returns the handler that puts TLS on the connection. */
+    SslHandler watch(Channel channel, Login login) {
+        logins.put(channel, login);
+        channel.closeFuture().addListener(_ -> logins.remove(channel));
+        return certificate.newHandler(channel);
+    }
+
+    private void repeat(Reading reading, String consequence) {
+        var hasFailed = new AtomicBoolean();
+        var _ = thread.scheduleWithFixedDelay(
+                () -> {
+                    try {
+                        reading.run();
+                        hasFailed.set(false);
+                    } catch (IOException | RuntimeException e) {
+                        if (!hasFailed.getAndSet(true)) {
+                            LOG.warn("{}: {}", consequence, e.toString());
+                        }
+                    }
+                },
+                1,
+                1,
+                TimeUnit.SECONDS);
+    }
+
+    /** The logins are looked at before the file, or one by a line that was added in between would pass for removed. */
+    private void disconnectRemovedUsers() throws IOException {
+        var admitted = new HashMap<Channel, Users.Account>();
+        logins.forEach((channel, login) -> login.account().ifPresent(account -> admitted.put(channel, account)));
+        Set<String> lines = Set.copyOf(users.lines());
+        admitted.forEach((channel, account) -> {
+            if (!lines.contains(account.line())) {
+                LOG.info("Closed a connection of {}, who has been removed or replaced.", account.name());
+                channel.close();
+            }
+        });
+    }
+
+    @Override
+    public void close() {
+        thread.shutdown();
+    }
+}

@@ -1,0 +1,106 @@
+package org.tallystick.acceptance.kafka;
+
+import java.nio.file.Path;
+import java.nio.charset.StandardCharsets;
+import org.junit.jupiter.api.AfterAll;
+import java.nio.file.Files;
+import org.tallystick.acceptance.cli.TallyProcess;
+import org.junit.jupiter.api.BeforeAll;
+import java.io.IOException;
+import org.tallystick.gateway.wire.Users;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.StandardCopyOption;
+
+/** A gateway with users follows its files while it runs, and takes a password in both of Kafka's ways. */
+@SuppressWarnings("NullAway.Init")
+class GatewayLoginTest {
+    @TempDir
+    static Path folder;
+
+    private static GatewayRig gatewayRig;
+    private static TallyProcess gateway;
+    private static int port;
+
+    @BeforeAll
+    static void start() throws IOException, InterruptedException {
+        gatewayRig = new GatewayRig(folder);
+        gatewayRig.addUser("ana");
+        port = GatewayRig.freePort();
+        gateway = gatewayRig.startGatewayWithPasswords(port);
+    }
+
+    @AfterAll
+    static void stop() {
+        gateway.close();
+        gatewayRig.close();
+    }
+
+    @Test
+    void aUserWhoIsRemovedOrGetsANewPasswordIsDisconnectedAndNoOtherIs() throws Exception {
+        var users = new Users(folder.resolve("users"));
+        Path app = folder.resolve("ana.profile");
+        users.set("leaver", "secret", app);
+        users.set("leaked", "secret", app);
+        try (var ana = logIn("ana");
+                var leaver = logIn("leaver");
+                var leaked = logIn("leaked")) {
+            int broker = leaver.askForBrokerId();
+
+            users.remove("leaver");
+            users.set("leaked", "another secret", app);
+
+            assertThatThrownBy(leaver::receive).isInstanceOf(EOFException.class);
+            assertThatThrownBy(leaked::receive).isInstanceOf(EOFException.class);
+            assertThat(ana.askForBrokerId()).isEqualTo(broker);
+        }
+    }
+
+    @Test
+    void aRenewedCertificateIsShownOnceItsKeyIsThereToo() throws Exception {
+        gatewayRig.makeCertificate("new-cert.pem", "new-key.pem");
+        try (var earlier = logIn("ana")) {
+            Files.move(folder.resolve("new-key.pem"), folder.resolve("key.pem"), StandardCopyOption.ATOMIC_MOVE);
+            gateway.awaitOutput("does not belong to the certificate");
+            logIn("ana").close();
+
+            Files.move(folder.resolve("new-cert.pem"), folder.resolve("cert.pem"), StandardCopyOption.ATOMIC_MOVE);
+            gateway.awaitOutput("the renewed certificate");
+
+            try (var later = logIn("ana")) {
+                assertThat(later.askForBrokerId()).isEqualTo(earlier.askForBrokerId());
+            }
+        }
+    }
+
+    /** aiokafka and older versions of kafka-python do so. */
+    @Test
+    void afterVersionZeroOfTheHandshakeThePasswordComesBare() throws Exception {
+        try (var right = connect();
+                var wrong = connect()) {
+            right.beginHandshake((short) 0);
+            right.send("\0ana\0secret".getBytes(StandardCharsets.UTF_8));
+            wrong.beginHandshake((short) 0);
+            wrong.send("\0ana\0a guess".getBytes(StandardCharsets.UTF_8));
+
+            assertThat(right.receive().remaining()).isZero();
+            assertThat(right.askForBrokerId()).isZero();
+            assertThatThrownBy(wrong::receive).isInstanceOf(EOFException.class);
+        }
+    }
+
+    private static RawKafkaClient connect() throws Exception {
+        return gatewayRig.connectOverTls(port, "127.0.0.1");
+    }
+
+    private static RawKafkaClient logIn(String user) throws Exception {
+        RawKafkaClient client = connect();
+        client.beginHandshake();
+        client.sendPassword(user, "secret");
+        client.receive();
+        return client;
+    }
+}
