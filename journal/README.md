@@ -101,6 +101,8 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [cheap-clients](cheap-clients.md) | A client checks each vote once, and paces its requests. | Amended by [walling-off-the-client](walling-off-the-client.md) |
 | [a-gateway-without-a-disk](a-gateway-without-a-disk.md) | The gateway keeps what Kafka's clients expect of a broker in the exchange. | Amended by [producers-without-a-pool](producers-without-a-pool.md) and [one-gateway-for-an-app](one-gateway-for-an-app.md) |
 | [producers-without-a-pool](producers-without-a-pool.md) | Kafka producers use publisher IDs that expire. | Holds |
+| [slowing-down-and-not-refusing](slowing-down-and-not-refusing.md) | The gateway reads more slowly when it is short of memory, and sends nothing without a quorum. | Holds |
+| [kafkajs-without-guesses](kafkajs-without-guesses.md) | A pause no longer counts as a lost answer, and what Kafka's own broker does to kafkajs. | Holds |
 | [one-gateway-for-an-app](one-gateway-for-an-app.md) | Only one gateway at a time serves an app. | Holds |
 | [a-second-verifier](a-second-verifier.md) | A verifier was written from the specification alone, to test it. | Holds |
 

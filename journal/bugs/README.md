@@ -326,6 +326,9 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-new-kafka-93](bug-new-kafka-93.md) | NEW-KAFKA-93: a kafkajs producer that connects anew cannot repeat records with keys that it deals out itself |
 | [bug-new-kafka-100](bug-new-kafka-100.md) | NEW-KAFKA-100: a gateway that was stopping after a loss failed batches for good |
 | [bug-new-kafka-101](bug-new-kafka-101.md) | NEW-KAFKA-101: a request for a producer ID could stop waiting for the claim at once |
+| [bug-gateway-plain-producers](bug-gateway-plain-producers.md) | A producer that is not idempotent had its records multiplied, reordered or lost in silence |
+| [bug-gateway-lent-numbers](bug-gateway-lent-numbers.md) | One lost answer failed most sends of a busy kafkajs producer with keys |
+| [bug-gateway-logins](bug-gateway-logins.md) | A replaced gateway called a password wrong, and a removed user stayed connected |
 | [bug-gw-r1](bug-gw-r1.md) | GW-R1: a batch could be acknowledged though only its first slice was logged |
 | [bug-gw-r2](bug-gw-r2.md) | GW-R2: batches that waited for a lost claim stayed charged to their user |
 | [bug-gw-r3](bug-gw-r3.md) | GW-R3: with a short retention, a retry could be logged again |

@@ -1,6 +1,6 @@
 # NEW-KAFKA-30: a kafkajs record without a key is doubled if the client gives up on an answer unnoticed
 
-This bug is open, and was narrowed. It is what is left of [NEW-KAFKA-20](bug-new-kafka-20.md), and the author of that fix found it by reading.
+This was closed without a fix, since Kafka's own broker does the same ([kafkajs-without-guesses](../kafkajs-without-guesses.md)). The page describes it as it stood while it was open. It is what is left of [NEW-KAFKA-20](bug-new-kafka-20.md), and the author of that fix found it by reading.
 
 **How it shows.** The gateway answers promptly, the connection stays open, and the client gives up all the same. That took a `requestTimeout` well below the send's `timeout`, a request that arrives just as the client gives up,
 or records that the app has been repeating on purpose. The retry goes to another partition, and is logged there too.
@@ -21,3 +21,5 @@ For a partitioner of the app's own [no fix is possible](bug-new-kafka-48.md) but
 A send that the app has begun meanwhile can overtake it, as kafkajs itself lets sends do that are not awaited. An app's own timestamps that are 27 s apart, and within a minute of the present, count as a pause, and so can fail a send: [NEW-KAFKA-72](bug-new-kafka-72.md).
 
 **What followed.** The fix also caused [NEW-KAFKA-71](bug-new-kafka-71.md), which is fixed, and [NEW-KAFKA-73](bug-new-kafka-73.md), which is open.
+
+**How it ended.** The rules from pauses were deleted, so the double now follows every answer that is given up unnoticed. The producer goes on afterwards. `MovedRetriesTest#aRetryThatMovesAfterAnUnnoticedLossIsLoggedAgainAndNoLaterRecordIsLost` and `#oneThatStaysInItsPartitionIsLoggedOnce` hold what is promised.

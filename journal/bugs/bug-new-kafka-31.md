@@ -1,6 +1,6 @@
 # NEW-KAFKA-31: two kafkajs records that differ only in a present timestamp can be taken for each other
 
-This bug is open. It is what is left of [NEW-KAFKA-26](bug-new-kafka-26.md), and the author of that fix found it by reading.
+This was closed without a fix, since Kafka's own broker does the same ([kafkajs-without-guesses](../kafkajs-without-guesses.md)). The page describes it as it stood while it was open. It is what is left of [NEW-KAFKA-26](bug-new-kafka-26.md), and the author of that fix found it by reading.
 
 **How it shows.** An app stamps two otherwise equal records itself, within a minute of sending them. The first one's answer is lost, and kafkajs gives its number to the second. That is acknowledged, and the log holds the first one's timestamp.
 
@@ -10,3 +10,5 @@ A second developer weighed refusing it once, since a retry then comes with yet a
 However many tries the gateway asks for, as many events look the same, and each refusal takes one of the six tries that every real retry has. That was not built.
 
 **Test.** `KafkajsRetryTest#norIsOneThatTheAppHasStampedWithThePresentTime`, which is marked as expected to fail.
+
+**How it ended.** `KafkajsRetryTest#oneThatTheAppHasStampedWithThePresentTimeIsAndTheLogKeepsTheFirstTimestamp` holds what is promised.

@@ -1,6 +1,6 @@
 # NEW-KAFKA-48: a kafkajs app that names its partitions cannot send a value to a second one after a pause
 
-This bug is open. A tester of the gateway found it on real processes, in the fix of [NEW-KAFKA-20](bug-new-kafka-20.md). That stays, because it replaced a double.
+This bug is fixed ([kafkajs-without-guesses](../kafkajs-without-guesses.md)). The page describes it as it stood while it was open. A tester of the gateway found it on real processes, in the fix of [NEW-KAFKA-20](bug-new-kafka-20.md). That stays, because it replaced a double.
 
 **How it shows.** With no fault, a record without a key was acknowledged in partition 0. The same value, sent to partition 1 after 30 s, failed with `NOT_ENOUGH_REPLICAS`, and more retries did not help.
 An answer that takes over a second does it too. Nothing is lost or doubled, and records with a key are spared.
@@ -14,3 +14,5 @@ But a producer whose own partitioner goes by the clock had one answer held up fo
 So the gateway must log both or refuse both. A failed send is the lesser harm.
 
 **Test.** `MovedRetriesTest#anAppMaySendTheSameRecordToAnotherPartitionOfItsChoiceAfterAPause`, which is marked as expected to fail.
+
+**How it ended.** Neither a pause nor an answer within nine tenths of its timeout keeps a mark any more. The test passes, and now demands the first try.

@@ -1,6 +1,6 @@
 # NEW-KAFKA-73: a heartbeat turns the list of partitions, and an app's own partitioner then misplaces a key
 
-This bug is open. A tester of the gateway found it on real processes, in the fix of [NEW-KAFKA-30](bug-new-kafka-30.md). That stays, because it replaced a double with kafkajs's own partitioners. Here nothing is lost or doubled.
+This bug is fixed ([kafkajs-without-guesses](../kafkajs-without-guesses.md)). The page describes it as it stood while it was open. A tester of the gateway found it on real processes, in the fix of [NEW-KAFKA-30](bug-new-kafka-30.md). That stays, because it replaced a double with kafkajs's own partitioners. Here nothing is lost or doubled.
 
 **How it shows.** With no fault, a kafkajs producer sent the same record without a key three times, 1.5 s apart, and then its first with a key. Its partitioner takes the entry of the list that the key picks, and so sent it to partition 1 and not to 5.
 The key moves back when the client next asks for the list, within 5 minutes. kafkajs's own partitioners pick a key's partition by number, and are safe.
@@ -19,3 +19,5 @@ Two more ways were weighed against kafkajs's source. It asks for the list only a
 To steer by listing partitions without a leader, in their true order, would hold up every key that belongs to one of those.
 
 **Test.** `MovedRetriesTest#norDoesAnEarlierTurnMoveItsFirstKey`, which is marked as expected to fail.
+
+**How it ended.** A repeat no longer turns the list. After a lost answer has, `TurnedLists` refuses keys until the client has the true list again. The tests are `MovedRetriesTest#aHeartbeatMovesNoKey` and `#norDoesAListThatWasTurnedForARetry`.

@@ -1,6 +1,6 @@
 # NEW-KAFKA-91: a kafkajs record with a key was doubled if the app's partitioner did not go by the key
 
-This bug is open, and was narrowed. A tester of the gateway found it on real processes.
+This was closed without a fix, since Kafka's own broker does the same ([kafkajs-without-guesses](../kafkajs-without-guesses.md)). The page describes it as it stood while it was open. A tester of the gateway found it on real processes.
 
 **How it showed.** An idempotent kafkajs producer had a partitioner of its own that dealt all records out in turn. The connection closed in place of an answer, and a record with a key was logged in two partitions.
 
@@ -24,3 +24,5 @@ The tester's case was run again with kafkajs on real processes.
 **Cost.** The gateway hashes kafkajs's records with keys once more. A partitioner that goes by the key is never refused.
 An app that connects anew, and sends its last request's records to another partition, waits about 2 s and needs three retries. If it deals them out in turn or at random, its send can fail: [NEW-KAFKA-93](bug-new-kafka-93.md).
 So can a true retry that runs out of tries before it comes round, as in [NEW-KAFKA-60](bug-new-kafka-60.md).
+
+**How it ended.** The tests of [NEW-KAFKA-30](bug-new-kafka-30.md) run with keys too.

@@ -1,6 +1,6 @@
 # NEW-KAFKA-92: a kafkajs try that arrived after its retry was logged too
 
-This bug is open, and was narrowed. A tester of the gateway found it on real processes.
+This was closed without a fix, since Kafka's own broker does the same ([kafkajs-without-guesses](../kafkajs-without-guesses.md)). The page describes it as it stood while it was open. A tester of the gateway found it on real processes.
 
 **How it showed.** A proxy closed the connection of an idempotent kafkajs producer on its defaults, and passed its last request on 2 s later. The record had no key.
 By then its retry had been acknowledged in another partition, and the app had sent one more record. The late try was logged too.
@@ -19,3 +19,5 @@ To refuse the first would hold up every such producer that connects anew, and to
 `evenIfItsTimestampsDoNotShowThat` is marked as expected to fail. The tester's case was run again with kafkajs on real processes.
 
 **Cost.** A producer that goes back to an older connection takes one more try. So does one that connects anew, and then sends a record which the app has stamped within the last minute, but before its previous one. The gateway keeps about 100 bytes for each of an app's last 28,000 such producers.
+
+**How it ended.** `MovedRetriesTest#oneWhoseTimestampsDoNotShowThatIsLoggedAgainOnlyIfItsRetryHasMoved` holds what is promised.

@@ -1,7 +1,5 @@
 package org.tallystick.gateway.wire;
 
-import org.apache.kafka.common.utils.Utils;
-import org.apache.kafka.common.errors.SaslAuthenticationException;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -12,7 +10,6 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -31,6 +28,7 @@ import org.apache.kafka.common.requests.RequestUtils;
 import org.apache.kafka.common.requests.ResponseHeader;
 import org.apache.kafka.common.requests.SaslAuthenticateRequest;
 import org.apache.kafka.common.requests.SaslHandshakeRequest;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -190,6 +188,9 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter implements Infl
                 throw new InvalidRequestException("its user is short of memory");
             }
             chargedBytes += bytes;
+            if (turn != null) {
+                turn.onCharged(bytes);
+            }
         }
     }
 
@@ -266,7 +267,8 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter implements Infl
         charge(growth);
         long bytes = frame.remaining() + BYTES_AROUND_A_REQUEST + growth;
         if (login.awaitsBarePassword()) {
-            pauseUntil(login.check(Utils.toArray(frame)).whenCompleteAsync((_, error) -> onBareLogin(error), channel.eventLoop()));
+            pauseUntil(login.check(Utils.toArray(frame))
+                    .whenCompleteAsync((_, error) -> onBareLogin(error), channel.eventLoop()));
             return true;
         }
         RequestHeader header = RequestHeader.parse(frame);
@@ -294,8 +296,10 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter implements Infl
 
     /** Such a login has no way to say what is wrong. */
     private void onBareLogin(@Nullable Throwable error) {
-        if (error != null || login.hasFailed()) {
-            drop(error == null ? new SaslAuthenticationException("its user name or password is wrong") : KafkaErrors.causeOf(error));
+        if (error != null) {
+            closeAndSay(KafkaErrors.causeOf(error).getMessage());
+        } else if (login.hasFailed()) {
+            channel.close();
         } else {
             channel.writeAndFlush(Unpooled.copyInt(0));
         }
@@ -347,16 +351,17 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter implements Infl
             OpenRequest openRequest, AbstractRequest request, @Nullable ApiMessage answer, @Nullable Throwable error) {
         try {
             if (error != null && request instanceof SaslAuthenticateRequest) {
-                // Clients take any error here for a wrong password, and stop. After a closed connection they try the next gateway.
-                drop(KafkaErrors.causeOf(error));
+                // Clients take any error here for a wrong password, and stop. After a closed connection they try the
+                // next gateway.
+                closeAndSay(KafkaErrors.causeOf(error).getMessage());
                 return;
-            }
-            if (!openRequest.wantsAnswer) {
-                requireLogged(answer, error);
             }
             openRequest.answer = error == null
                     ? answer
                     : request.getErrorResponse(0, KafkaErrors.asKafkas(error)).data();
+            if (!openRequest.wantsAnswer && openRequest.answer instanceof ProduceResponseData produced) {
+                closeIfFailed(produced);
+            }
             work();
         } catch (RuntimeException e) {
             drop(e);
@@ -364,18 +369,20 @@ final class KafkaConnection extends ChannelInboundHandlerAdapter implements Infl
     }
 
     /** With {@code acks=0}, a closed connection is the only sign of a failure that the client can get. */
-    private static void requireLogged(@Nullable ApiMessage answer, @Nullable Throwable error) {
-        if (error != null) {
-            throw KafkaErrors.asKafkas(error);
+    private void closeIfFailed(ProduceResponseData answer) {
+        answer.responses().stream()
+                .flatMap(topic -> topic.partitionResponses().stream())
+                .filter(part -> part.errorCode() != Errors.NONE.code())
+                .findFirst()
+                .ifPresent(part -> closeAndSay("A batch with acks=0 failed. " + part.errorMessage()));
+    }
+
+    /** For a reason that the client is not told, and its operator needs. */
+    private void closeAndSay(@Nullable String reason) {
+        if (channel.isActive()) {
+            LOG.warn("Closed the connection from {}. {}", channel.remoteAddress(), reason);
         }
-        for (var topic : ((ProduceResponseData) Objects.requireNonNull(answer)).responses()) {
-            for (var part : topic.partitionResponses()) {
-                if (part.errorCode() != Errors.NONE.code()) {
-                    throw Errors.forCode(part.errorCode())
-                            .exception("A batch with acks=0 failed. " + part.errorMessage());
-                }
-            }
-        }
+        channel.close();
     }
 
     private boolean sendNext() {

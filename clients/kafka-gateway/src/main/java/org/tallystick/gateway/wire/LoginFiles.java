@@ -1,19 +1,19 @@
 package org.tallystick.gateway.wire;
 
-import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.HashMap;
-import java.util.concurrent.TimeUnit;
-import java.io.IOException;
-import java.util.concurrent.ScheduledExecutorService;
 import io.netty.channel.Channel;
-import java.util.Set;
-import org.slf4j.Logger;
-import java.util.concurrent.ConcurrentHashMap;
-import io.netty.util.concurrent.DefaultThreadFactory;
-import java.util.Map;
-import org.slf4j.LoggerFactory;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Looks at the files of a gateway with users every second, and makes their changes take effect. Thread-safe. */
 final class LoginFiles implements AutoCloseable {
@@ -70,7 +70,7 @@ final class LoginFiles implements AutoCloseable {
         Set<String> lines = Set.copyOf(users.lines());
         admitted.forEach((channel, account) -> {
             if (!lines.contains(account.line())) {
-                LOG.info("Closed a connection of {}, who has been removed or replaced.", account.name());
+                LOG.warn("Closed a connection of {}, who has been removed or replaced.", account.name());
                 channel.close();
             }
         });

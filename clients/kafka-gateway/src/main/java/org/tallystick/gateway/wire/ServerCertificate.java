@@ -1,20 +1,20 @@
 package org.tallystick.gateway.wire;
 
-import java.nio.charset.StandardCharsets;
-import io.netty.channel.embedded.EmbeddedChannel;
-import java.nio.file.Files;
-import java.util.List;
-import io.netty.handler.ssl.SslContext;
-import java.io.IOException;
-import io.netty.channel.Channel;
-import io.netty.handler.ssl.SslContextBuilder;
-import org.slf4j.Logger;
-import java.io.ByteArrayInputStream;
-import java.io.InputStream;
-import org.slf4j.LoggerFactory;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The certificate and key that the gateway shows its clients. They follow their files, so a renewal needs no restart. */
 final class ServerCertificate {
@@ -44,7 +44,7 @@ final class ServerCertificate {
         if (!found.equals(lastRead)) {
             lastRead = found;
             context = contextOf(found);
-            LOG.info("New connections get the renewed certificate in {}.", files.certificateChain());
+            LOG.warn("New connections get the renewed certificate in {}.", files.certificateChain());
         }
     }
 
@@ -56,7 +56,8 @@ final class ServerCertificate {
 
     private static SslContext contextOf(Pem pem) throws IOException {
         try {
-            SslContext context = SslContextBuilder.forServer(streamOf(pem.chain), streamOf(pem.key)).build();
+            SslContext context = SslContextBuilder.forServer(streamOf(pem.chain), streamOf(pem.key))
+                    .build();
             if (!completesAHandshake(context)) {
                 throw new IOException("The private key does not belong to the certificate");
             }
@@ -96,5 +97,6 @@ final class ServerCertificate {
         for (Object bytes; (bytes = from.readOutbound()) != null; ) {
             to.pipeline().fireChannelRead(bytes);
         }
+        to.pipeline().fireChannelReadComplete();
     }
 }

@@ -79,7 +79,8 @@ public record Users(Path file) {
             // An unknown name takes as long as a wrong password.
             byte[] hash = hash(password, user == null ? new byte[SALT_BYTES] : HEX.parseHex(user[1]));
             return user != null && MessageDigest.isEqual(hash, HEX.parseHex(user[2]))
-                    ? Optional.of(new Account(name, String.join(" ", user), ClientProfile.read(file.resolveSibling(user[3]))))
+                    ? Optional.of(
+                            new Account(name, String.join(" ", user), ClientProfile.read(file.resolveSibling(user[3]))))
                     : Optional.empty();
         } catch (IOException e) {
             throw new UncheckedIOException(e);

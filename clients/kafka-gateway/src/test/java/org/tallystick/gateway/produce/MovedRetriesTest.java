@@ -470,6 +470,7 @@ class MovedRetriesTest implements MovedRetries.Store {
         send(List.of("b"));
 
         connection = connect();
+        sequences[0] = 0;
         attempt(first);
 
         assertThat(log.values())

@@ -1,19 +1,20 @@
 package org.tallystick.acceptance.kafka;
 
-import java.nio.file.Path;
-import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.api.AfterAll;
-import java.nio.file.Files;
-import org.tallystick.acceptance.cli.TallyProcess;
-import org.junit.jupiter.api.BeforeAll;
-import java.io.IOException;
-import org.tallystick.gateway.wire.Users;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.acceptance.cli.TallyProcess;
+import org.tallystick.gateway.wire.Users;
 
 /** A gateway with users follows its files while it runs, and takes a password in both of Kafka's ways. */
 @SuppressWarnings("NullAway.Init")

@@ -1,18 +1,16 @@
 package org.tallystick.acceptance.kafka;
 
-import java.security.KeyStore;
-import javax.net.ssl.TrustManagerFactory;
-import java.security.GeneralSecurityException;
-import javax.net.ssl.SSLContext;
-import java.net.InetAddress;
-import java.net.Socket;
-import java.io.InputStream;
-import java.security.cert.CertificateFactory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -23,6 +21,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -102,8 +102,11 @@ final class GatewayRig implements AutoCloseable {
     }
 
     void makeCertificate(String file, String keyFile) {
-        String command = "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=localhost -keyout " + keyFile + " -out " + file;
-        TallyProcess.start(folder, Map.of(), List.of(command.split(" "))).finish().succeeded();
+        String command =
+                "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=localhost -keyout " + keyFile + " -out " + file;
+        TallyProcess.start(folder, Map.of(), List.of(command.split(" ")))
+                .finish()
+                .succeeded();
     }
 
     /** It trusts only the certificate that {@code cert.pem} holds now. */
@@ -118,7 +121,8 @@ final class GatewayRig implements AutoCloseable {
         trust.init(trusted);
         var tls = SSLContext.getInstance("TLS");
         tls.init(null, trust.getTrustManagers(), null);
-        Socket socket = tls.getSocketFactory().createSocket("127.0.0.1", itsPort, InetAddress.getByName(fromAddress), 0);
+        Socket socket =
+                tls.getSocketFactory().createSocket("127.0.0.1", itsPort, InetAddress.getByName(fromAddress), 0);
         socket.setTcpNoDelay(true);
         return new RawKafkaClient(socket);
     }

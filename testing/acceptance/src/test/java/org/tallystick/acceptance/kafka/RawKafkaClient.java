@@ -112,7 +112,11 @@ final class RawKafkaClient implements AutoCloseable {
     }
 
     void beginHandshake() throws IOException {
-        send(encode(new SaslHandshakeRequestData().setMechanism("PLAIN"), (short) 1));
+        beginHandshake((short) 1);
+    }
+
+    void beginHandshake(short version) throws IOException {
+        send(encode(new SaslHandshakeRequestData().setMechanism("PLAIN"), version));
         receive();
     }
 

@@ -1,6 +1,5 @@
 package org.tallystick.acceptance.kafka;
 
-import java.util.concurrent.FutureTask;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -21,7 +21,6 @@ import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.errors.SaslAuthenticationException;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -264,7 +263,9 @@ class SecondGatewayTest {
                 Thread.startVirtualThread(turnedAway);
                 second.awaitOutput("Another gateway already serves");
                 sendAs("ben", port, topic);
-                assertThat(turnedAway).as("a client that is not told that its password is wrong").isNotDone();
+                assertThat(turnedAway)
+                        .as("a client that is not told that its password is wrong")
+                        .isNotDone();
                 first.stop();
                 turnedAway.get();
             }
@@ -272,8 +273,10 @@ class SecondGatewayTest {
         assertThat(gatewayRig.log(topic)).map(Message::publisherApp).containsExactly("ben", "ana");
     }
 
-    private static RecordMetadata sendAs(String user, int port, String topic) throws ExecutionException, InterruptedException {
-        try (var producer = gatewayRig.producer(gatewayRig.loginAs(user, port, "max.block.ms=" + GatewayRig.PATIENCE.toMillis()))) {
+    private static RecordMetadata sendAs(String user, int port, String topic)
+            throws ExecutionException, InterruptedException {
+        try (var producer =
+                gatewayRig.producer(gatewayRig.loginAs(user, port, "max.block.ms=" + GatewayRig.PATIENCE.toMillis()))) {
             return producer.send(new ProducerRecord<>(topic, "hello")).get();
         }
     }
