@@ -121,6 +121,9 @@ public final class MovedRetries {
 
         private boolean hasMark;
 
+        /** The very array that it has stored as its mark. A later request with the same records stores another. */
+        private byte @Nullable [] storedMark;
+
         /** Whether that mark was there before, so that another send with the same records may have yet to retry. */
         private boolean sharesMark;
 
@@ -189,6 +192,19 @@ public final class MovedRetries {
                 return !sharesPlacing;
             }
             return isSettled && !isOvertaken && !(hasFailed && sharesPlacing);
+        }
+
+        /**
+         * P8: call it if none of its batches can be logged, because others have their numbers. Its mark would only lead it back to those.
+         * Returns false if the mark must stay, since it speaks of another try too.
+         */
+        boolean letGo() {
+            if (!hasMark || sharesMark || store.mark(key) != storedMark) {
+                return false;
+            }
+            hasMark = false;
+            removeMark(key);
+            return true;
         }
 
         void onAnswered(boolean asksForARetry) {
@@ -392,7 +408,9 @@ public final class MovedRetries {
     }
 
     private CompletableFuture<Void> setMark(Request request, Mark mark) {
-        CompletableFuture<Void> stored = store.setMark(request.key, mark.encode());
+        byte[] value = mark.encode();
+        CompletableFuture<Void> stored = store.setMark(request.key, value);
+        request.storedMark = value;
         request.hasMark = true;
         lateRequests.onTaken(request.producerId, request.stampMillis);
         // P4: the mark is now this request's, so the answer to an earlier one with the same records must not remove it.

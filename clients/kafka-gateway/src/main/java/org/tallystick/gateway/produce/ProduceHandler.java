@@ -146,7 +146,7 @@ public final class ProduceHandler {
                                     .setPartitionResponses(parts)));
             CompletableFuture<Void> taken = order.then(() -> {
                 movedRetries.end(call.moves);
-                call.whole.end(thread);
+                call.whole.end(thread, call.moves::letGo);
                 return CompletableFuture.completedFuture(null);
             });
             inflow.pauseUntil(taken);
@@ -276,7 +276,7 @@ public final class ProduceHandler {
         }
         var alone = new WholeRequest();
         CompletableFuture<List<Receipt>> receipts = idempotent.publish(partition, batch, allowed, alone, answered);
-        alone.end(thread);
+        alone.end(thread, () -> false);
         return receipts;
     }
 

@@ -1,5 +1,7 @@
 package org.tallystick.gateway.produce;
 
+import org.tallystick.gateway.wire.Futures;
+import java.util.function.BooleanSupplier;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -30,9 +32,12 @@ import org.tallystick.gateway.wire.KafkaErrors;
 final class WholeRequest {
     /** One of its batches. */
     final class Part {
+        private final CompletableFuture<Part> started = new CompletableFuture<>();
+
         /** Completes once the others need not wait for it, and fails if they must not be sent. */
         private final CompletableFuture<Void> compared = new CompletableFuture<>();
 
+        private final CompletableFuture<Boolean> isInConflict = new CompletableFuture<>();
         private boolean hasUsedNumbers;
 
         /** Call it when the batch's turn has come in its partition. */
@@ -56,47 +61,56 @@ final class WholeRequest {
                         var _ = (hasUsedNumbers && error != null && mayBeAnothers(error))
                                 ? compared.completeExceptionally(error)
                                 : compared.complete(null);
+                        isInConflict.complete(KafkaErrors.is(Failure.SEQUENCE_CONFLICT, error));
                     })
-                    // A send with keys comes back to the same partitions for its numbers, and this one then gets the
-                    // next.
-                    .exceptionallyCompose(
-                            error -> lendsNumbersOfKeys && KafkaErrors.is(Failure.SEQUENCE_CONFLICT, error)
-                                    ? CompletableFuture.failedFuture(new NotEnoughReplicasException(
-                                            "An earlier send holds these sequence numbers, and must be acknowledged first. If it has"
-                                                    + " been given up, restart the producer."))
-                                    : outcome);
+                    .exceptionallyCompose(_ -> isInConflict.resultNow() ? inPlaceOf(outcome) : outcome);
+        }
+
+        /** A send with keys comes back for its numbers, and this one then gets the next. One without keys can go elsewhere. */
+        private <T> CompletableFuture<T> inPlaceOf(CompletableFuture<T> conflict) {
+            if (lendsNumbersOfKeys) {
+                return CompletableFuture.failedFuture(new NotEnoughReplicasException(
+                        "An earlier send holds these sequence numbers, and must be acknowledged first. If it has"
+                                + " been given up, restart the producer."));
+            }
+            return mayGoElsewhere.thenCompose(may -> may ? CompletableFuture.failedFuture(new MovedRetries.AskedOnce()) : conflict);
         }
     }
 
     private final Map<TopicPartition, CompletableFuture<Void>> comparisons = new HashMap<>();
     private final CompletableFuture<Void> allCompared = new CompletableFuture<>();
-    private final List<Runnable> starts = new ArrayList<>();
+    private final CompletableFuture<Boolean> mayGoElsewhere = new CompletableFuture<>();
+    private final List<Part> parts = new ArrayList<>();
     private boolean lendsNumbersOfKeys;
 
     boolean isEmpty() {
-        return starts.isEmpty();
+        return parts.isEmpty();
     }
 
     /** @param publish puts the batch in its partition's queue. It is called after {@link #end} */
     <T> CompletableFuture<T> add(
             TopicPartition partition, IncomingBatch batch, Function<Part, CompletableFuture<T>> publish) {
         var part = new Part();
+        parts.add(part);
         // A second batch for one partition stands behind the first, which therefore cannot wait for it.
         comparisons.putIfAbsent(partition, part.compared);
         lendsNumbersOfKeys |= batch.sender() == ClientSoftware.UNNAMED
                 && batch.contents().stream().anyMatch(content -> content.key() != null);
-        var started = new CompletableFuture<Part>();
-        starts.add(() -> started.complete(part));
-        return started.thenCompose(publish);
+        return part.started.thenCompose(publish);
     }
 
-    /** @param thread the producers' */
-    void end(Executor thread) {
+    /**
+     * @param thread the producers'
+     * @param letGo is called if the log has proved that it takes no part, and says whether the records may now go to other partitions
+     */
+    void end(Executor thread, BooleanSupplier letGo) {
         if (!isEmpty()) {
             var _ = CompletableFuture.allOf(comparisons.values().toArray(CompletableFuture<?>[]::new))
                     .handle((_, error) ->
                             error == null ? allCompared.complete(null) : allCompared.completeExceptionally(error));
-            thread.execute(() -> starts.forEach(Runnable::run));
+            var _ = Futures.forEach(parts, part -> part.isInConflict)
+                    .thenAccept(each -> mayGoElsewhere.complete(!each.contains(false) && letGo.getAsBoolean()));
+            thread.execute(() -> parts.forEach(part -> part.started.complete(part)));
         }
     }
 

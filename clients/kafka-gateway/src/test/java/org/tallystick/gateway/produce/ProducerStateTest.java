@@ -29,7 +29,7 @@ class ProducerStateTest {
         var alone = new WholeRequest();
         CompletableFuture<List<Receipt>> receipts =
                 alone.add(producer.partition, batch, part -> producer.publish(batch, ready, part));
-        alone.end(Runnable::run);
+        alone.end(Runnable::run, () -> false);
         return receipts;
     }
 

@@ -116,6 +116,18 @@ class KafkajsRetryTest {
         assertThat(gatewayRig.log(topic)).map(Message::text).containsExactlyInAnyOrder("a", "b", "c");
     }
 
+    @Test
+    void aSendWithoutKeysThatIsLentUsedNumbersMayTryAgainInAnotherPartition() throws IOException {
+        String topic = gatewayRig.topic(3);
+        assertThat(produceTo(topic, 0, "unanswered")).isEqualTo("0");
+
+        assertThat(produceTo(topic, 0, "next")).isEqualTo("NOT_ENOUGH_REPLICAS");
+        assertThat(produceTo(topic, 1, "next")).isEqualTo("0");
+
+        assertThat(produceTo(topic, 2, "unanswered")).isEqualTo("NOT_ENOUGH_REPLICAS");
+        assertThat(gatewayRig.log(topic)).map(Message::text).containsExactly("unanswered", "next");
+    }
+
     /** The two events differ only in the app's own timestamps, so they share a mark. */
     @Test
     void anEqualRecordThatFailsInItsPlaceDoesNotLetARetryMove() throws IOException {
