@@ -76,6 +76,13 @@ final class LeakedKeys {
         exchange.govern(new CreateTopic("topic", 2, retention, false, 2));
     }
 
+    /** Names a batch in an assertion. */
+    static String appOf(Batch batch) {
+        return batch.slices().isEmpty()
+                ? "a checkpoint"
+                : batch.slices().getFirst().header().publisher().app().name();
+    }
+
     Node node(int member) {
         return exchange.node(GROUP, member);
     }
@@ -210,8 +217,10 @@ final class LeakedKeys {
         RecoveryImport into = new StoppedReplica(
                         new Seat(exchange.roster, GROUP, member), replayed.state(), journal::addAll, history)
                 .enact(new ApprovedRecovery(outcome.plan(), approvals), outcome.bases());
-        for (SuppliedRange range : supplied) {
-            into.addSupplied(range);
+        for (var pass : into.passes()) {
+            for (SuppliedRange range : supplied) {
+                pass.addSupplied(range);
+            }
         }
         into.finish();
         journal.add(new JournalRecord.Counter(

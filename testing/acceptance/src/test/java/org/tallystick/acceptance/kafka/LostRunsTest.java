@@ -21,6 +21,7 @@ import org.tallystick.acceptance.cli.TallyProcess;
 import org.tallystick.client.Register;
 import org.tallystick.client.model.Message;
 import org.tallystick.knownbugs.KnownBug;
+import org.tallystick.ledger.governance.Access;
 import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.SetCreators;
 import org.tallystick.ledger.log.Retention;
@@ -52,7 +53,7 @@ class LostRunsTest {
     @Test
     void aRetryIsNotTakenInAnotherPartitionIfItsMarkIsLost() throws Exception {
         Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
-        try (var gatewayRig = new GatewayRig(folder)) {
+        try (var gatewayRig = GatewayRig.withNodesInThisJvm(folder)) {
             gatewayRig.topic(8);
             String topic = gatewayRig.topic(3);
             String member = gatewayRig.exchange.roster().memberName(0);
@@ -76,7 +77,7 @@ class LostRunsTest {
     @Test
     void norDoesAGatewayLogARetryIfItsSuccessorsTakeoverIsLostToo() throws Exception {
         Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
-        try (var gatewayRig = new GatewayRig(folder)) {
+        try (var gatewayRig = GatewayRig.withNodesInThisJvm(folder)) {
             Path app = gatewayRig.newProfile(OWNER, "app");
             try (TallyProcess first = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
                 String topic = gatewayRig.topic(1);
@@ -95,7 +96,7 @@ class LostRunsTest {
     @Test
     void norDoesTheGatewayAfterThatOne() throws Exception {
         Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
-        try (var gatewayRig = new GatewayRig(folder)) {
+        try (var gatewayRig = GatewayRig.withNodesInThisJvm(folder)) {
             Path app = gatewayRig.newProfile(OWNER, "app");
             String topic;
             String other;
@@ -121,7 +122,7 @@ class LostRunsTest {
     @Test
     void norIsThatRetryTakenInAnotherPartition() throws Exception {
         Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
-        try (var gatewayRig = new GatewayRig(folder)) {
+        try (var gatewayRig = GatewayRig.withNodesInThisJvm(folder)) {
             Path app = gatewayRig.newProfile(OWNER, "app");
             try (TallyProcess first = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
                 String topic = gatewayRig.topic(2);
@@ -139,7 +140,7 @@ class LostRunsTest {
     @Test
     void norIsItIfTheMarksAreNewToThatGatewayAndANewProducerIsServed() throws Exception {
         Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
-        try (var gatewayRig = new GatewayRig(folder)) {
+        try (var gatewayRig = GatewayRig.withNodesInThisJvm(folder)) {
             Path app = gatewayRig.newProfile(OWNER, "app");
             try (TallyProcess first = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
                 String topic = gatewayRig.topic(2);
@@ -180,11 +181,14 @@ class LostRunsTest {
     @Test
     void aNewBatchIsNotAcknowledgedForATrimmedOneOfTheLostGateway() throws Exception {
         Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
-        try (var gatewayRig = new GatewayRig(folder)) {
+        try (var gatewayRig = GatewayRig.withNodesInThisJvm(folder)) {
             Path app = gatewayRig.newProfile(OWNER, "app");
             try (TallyProcess first = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
                 String topic = gatewayRig.name("brief");
-                gatewayRig.client.createTopic(topic, 1, Retention.SHORTEST).join();
+                gatewayRig
+                        .client
+                        .createTopic(topic, 1, Retention.SHORTEST, Access.OPEN)
+                        .join();
                 produceAs(1, topic, 0, "first");
                 loseATakeover(gatewayRig, first, app, other -> produce(other, topic, 0, keyed(1, 1, "given up")));
                 produceAs(RawKafkaClient.newProducerId(port), gatewayRig.topic(1), 0, "shows the recovery");
@@ -202,11 +206,14 @@ class LostRunsTest {
     @Test
     void norIsItIfTheAppHasNoMarks() throws Exception {
         Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
-        try (var gatewayRig = new GatewayRig(folder)) {
+        try (var gatewayRig = GatewayRig.withNodesInThisJvm(folder)) {
             Path app = gatewayRig.newProfile(OWNER, "app");
             try (TallyProcess first = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
                 String topic = gatewayRig.name("brief");
-                gatewayRig.client.createTopic(topic, 1, Retention.SHORTEST).join();
+                gatewayRig
+                        .client
+                        .createTopic(topic, 1, Retention.SHORTEST, Access.OPEN)
+                        .join();
                 var ban = new SetCreators(gatewayRig.exchange.roster().memberName(OWNER), AppSet.NOBODY);
                 gatewayRig
                         .client
@@ -230,7 +237,7 @@ class LostRunsTest {
     @Test
     void aProducerGoesOnUnharmedIfItsGatewayLivesThroughAShortRecovery() throws Exception {
         Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
-        try (var gatewayRig = new GatewayRig(folder);
+        try (var gatewayRig = GatewayRig.withNodesInThisJvm(folder);
                 var _ = gatewayRig
                         .startGateway(port, gatewayRig.newProfile(OWNER, "app"))
                         .awaitOutput("ready:")) {
@@ -285,7 +292,7 @@ class LostRunsTest {
 
     private void assertThatAJavaProducerGoesOnAfter(int batchesThatMayFail) throws Exception {
         Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
-        try (var gatewayRig = new GatewayRig(folder);
+        try (var gatewayRig = GatewayRig.withNodesInThisJvm(folder);
                 var producer = gatewayRig.producer("bootstrap.servers=127.0.0.1:" + port)) {
             Path app = gatewayRig.newProfile(OWNER, "app");
             String topic;
@@ -310,7 +317,7 @@ class LostRunsTest {
     @Test
     void norDoesItFailAgainWhenThatGatewayIsRestartedInTurn() throws Exception {
         Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
-        try (var gatewayRig = new GatewayRig(folder);
+        try (var gatewayRig = GatewayRig.withNodesInThisJvm(folder);
                 var producer = gatewayRig.producer("bootstrap.servers=127.0.0.1:" + port)) {
             Path app = gatewayRig.newProfile(OWNER, "app");
             String topic;
@@ -339,7 +346,7 @@ class LostRunsTest {
     @Test
     void butAFurtherRecoveryPutsItInDoubtAgain() throws Exception {
         Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
-        try (var gatewayRig = new GatewayRig(folder)) {
+        try (var gatewayRig = GatewayRig.withNodesInThisJvm(folder)) {
             Path app = gatewayRig.newProfile(OWNER, "app");
             String topic;
             try (var _ = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
@@ -372,7 +379,7 @@ class LostRunsTest {
     @Test
     void aFailureInOnePartitionDoesNotSpreadToOneInWhichTheProducerHasBeenBusySince() throws Exception {
         Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
-        try (var gatewayRig = new GatewayRig(folder);
+        try (var gatewayRig = GatewayRig.withNodesInThisJvm(folder);
                 var _ = gatewayRig
                         .startGateway(port, gatewayRig.newProfile(OWNER, "app"))
                         .awaitOutput("ready:");
@@ -399,7 +406,7 @@ class LostRunsTest {
     @Test
     void soDoesAProducerThatNeverRaisesItsEpoch() throws Exception {
         Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
-        try (var gatewayRig = new GatewayRig(folder)) {
+        try (var gatewayRig = GatewayRig.withNodesInThisJvm(folder)) {
             Path app = gatewayRig.newProfile(OWNER, "app");
             String topic;
             long producer;
@@ -425,7 +432,7 @@ class LostRunsTest {
     @Test
     void aProducerThatBeganAfterARecoveryGoesOnThroughARestartOfItsGateway() throws Exception {
         Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
-        try (var gatewayRig = new GatewayRig(folder)) {
+        try (var gatewayRig = GatewayRig.withNodesInThisJvm(folder)) {
             Path app = gatewayRig.newProfile(OWNER, "app");
             String topic;
             try (var _ = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
@@ -452,7 +459,7 @@ class LostRunsTest {
 
     private List<String> logAfterARetry(boolean survives) throws Exception {
         Founding.onLoopback(folder.resolve("exchange"), ALL.size(), 2);
-        try (var gatewayRig = new GatewayRig(folder)) {
+        try (var gatewayRig = GatewayRig.withNodesInThisJvm(folder)) {
             Path app = gatewayRig.newProfile(OWNER, "app");
             String topic;
             try (TallyProcess gateway = gatewayRig.startGateway(port, app).awaitOutput("ready:")) {
