@@ -1,13 +1,12 @@
 package org.tallystick.gateway.produce;
 
-import org.tallystick.gateway.wire.Futures;
-import java.util.function.BooleanSupplier;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.kafka.common.errors.NotEnoughReplicasException;
@@ -15,6 +14,7 @@ import org.apache.kafka.common.errors.RetriableException;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.gateway.wire.ClientSoftware;
+import org.tallystick.gateway.wire.Futures;
 import org.tallystick.gateway.wire.KafkaErrors;
 
 /**
@@ -73,7 +73,8 @@ final class WholeRequest {
                         "An earlier send holds these sequence numbers, and must be acknowledged first. If it has"
                                 + " been given up, restart the producer."));
             }
-            return mayGoElsewhere.thenCompose(may -> may ? CompletableFuture.failedFuture(new MovedRetries.AskedOnce()) : conflict);
+            return mayGoElsewhere.thenCompose(
+                    may -> may ? CompletableFuture.failedFuture(new MovedRetries.AskedOnce()) : conflict);
         }
     }
 

@@ -27,8 +27,8 @@ class GatewayLoginTest {
     private static int port;
 
     @BeforeAll
-    static void start() throws IOException, InterruptedException {
-        gatewayRig = new GatewayRig(folder);
+    static void start() throws IOException {
+        gatewayRig = GatewayRig.withNodesInThisJvm(folder);
         gatewayRig.addUser("ana");
         port = GatewayRig.freePort();
         gateway = gatewayRig.startGatewayWithPasswords(port);

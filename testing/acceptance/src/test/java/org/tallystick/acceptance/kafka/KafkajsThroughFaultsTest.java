@@ -2,7 +2,6 @@ package org.tallystick.acceptance.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -27,8 +26,8 @@ class KafkajsThroughFaultsTest {
     private static GatewayRig gatewayRig;
 
     @BeforeAll
-    static void start() throws IOException, InterruptedException {
-        gatewayRig = new GatewayRig(folder);
+    static void start() {
+        gatewayRig = GatewayRig.withNodesInThisJvm(folder);
     }
 
     @AfterAll
