@@ -198,6 +198,7 @@ public final class MovedRetries {
          * P8: call it if none of its batches can be logged, because others have their numbers. Its mark would only lead it back to those.
          * Returns false if the mark must stay, since it speaks of another try too.
          */
+        @SuppressWarnings("ReferenceEquality")
         boolean letGo() {
             if (!hasMark || sharesMark || store.mark(key) != storedMark) {
                 return false;
