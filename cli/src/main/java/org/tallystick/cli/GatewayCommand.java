@@ -18,6 +18,10 @@ import org.tallystick.gateway.Gateway;
 import org.tallystick.gateway.GatewayOptions;
 import org.tallystick.gateway.wire.LoginPolicy;
 import org.tallystick.gateway.wire.Users;
+import org.tallystick.ledger.roster.Address;
+import org.tallystick.node.http.HttpPort;
+import org.tallystick.node.http.HttpRoutes;
+import org.tallystick.node.http.Response;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -73,6 +77,16 @@ final class GatewayCommand implements Callable<Integer> {
                     "Recognise an idempotent producer's retries for this long, up to 1500. Keep it above any delivery.timeout.ms. Default: 900.")
     private Duration producerIdle = GatewayOptions.DEFAULT_PRODUCER_IDLE;
 
+    // Off by default. It lets Prometheus and a supervisor watch the gateway. It is off because a machine often runs
+    // several gateways, which would contend for a default port. Turn it on in production. The gain was not measured,
+    // and
+    // no journal entry covers this switch.
+    @Option(
+            names = "--http",
+            paramLabel = "HOST:PORT",
+            description = "Serve /metrics, /health and /ready there, with no login. Default: nowhere.")
+    private @Nullable String http;
+
     @Override
     public Integer call() throws IOException {
         if (port < 0 || port > 0xffff) {
@@ -91,11 +105,26 @@ final class GatewayCommand implements Callable<Integer> {
             throw new CommandException(
                     "Clients cannot connect to " + host + ". Give the name that they use with --advertise.");
         }
+        Address monitored = http == null ? null : Address.parse(http);
         var gateway = Gateway.unlessServedElsewhere(
                 new GatewayOptions(listen, advertised == null ? host : advertised, loginPolicy(), producerIdle));
         Runtime.getRuntime().addShutdownHook(new Thread(gateway::close));
+        if (monitored != null) {
+            new HttpPort(monitored, routesOf(gateway)).start();
+        }
         System.out.println("ready: bootstrap.servers=" + gateway.address());
         throw gateway.stopped().join();
+    }
+
+    private static HttpRoutes routesOf(Gateway gateway) {
+        return new HttpRoutes()
+                .get("/metrics", _ -> Response.of(200, "text/plain; version=0.0.4; charset=utf-8", gateway.metrics()))
+                .get("/health", _ -> verdictOf(gateway.whyUnhealthy()))
+                .get("/ready", _ -> verdictOf(gateway.whyNotReady()));
+    }
+
+    private static Response verdictOf(Optional<String> problem) {
+        return Response.text(problem.isEmpty() ? 200 : 503, problem.orElse("ok"));
     }
 
     private LoginPolicy loginPolicy() throws IOException {

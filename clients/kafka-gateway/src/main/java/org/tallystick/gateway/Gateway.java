@@ -3,7 +3,9 @@ package org.tallystick.gateway;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -40,10 +42,13 @@ public final class Gateway implements AutoCloseable {
     /** Long enough to take over while leaders change, or the gateway would call itself ready and then be refused. */
     private static final long START_WAIT_SECONDS = 30;
 
+    private static final long STUCK_SECONDS = 5;
+
     private final GatewayOptions options;
     private final KafkaListener listener;
     private final ClientRuntime runtime;
     private final ClusterMetadata cluster;
+    private final GatewayMeters meters;
     private final String socket;
     private final Map<AppId, RequestRouter.Shared> apps = new ConcurrentHashMap<>();
     private final CompletableFuture<ServedElsewhereException> stopped = new CompletableFuture<>();
@@ -56,6 +61,7 @@ public final class Gateway implements AutoCloseable {
     private Gateway(GatewayOptions options, boolean claimsFirst) throws IOException {
         this.options = options;
         this.listener = new KafkaListener(options.listen(), options.loginPolicy(), THREADS, new Sessions());
+        this.meters = new GatewayMeters(listener::freeMemoryBytes);
         this.runtime = new ClientRuntime(THREADS);
         this.cluster = new ClusterMetadata(options.advertisedHost(), listener.port());
         this.socket = options.listen().getHostString() + ":" + listener.port() + " on " + hostName();
@@ -97,6 +103,32 @@ public final class Gateway implements AutoCloseable {
         return stopped;
     }
 
+    /** In Prometheus's text format. */
+    public String metrics() {
+        return meters.scrape();
+    }
+
+    /** Empty unless a restart would help. It may wait for some seconds. */
+    public Optional<String> whyUnhealthy() {
+        return listener.whenAllThreadsRespond()
+                .thenApply(_ -> Optional.<String>empty())
+                .completeOnTimeout(
+                        Optional.of("A thread that serves clients is stuck."), STUCK_SECONDS, TimeUnit.SECONDS)
+                .join();
+    }
+
+    /** Empty while it can serve all its apps' groups and idempotent producers. An app that is revoked does not count. */
+    public Optional<String> whyNotReady() {
+        List<String> unserved = apps.values().stream()
+                .filter(shared ->
+                        !shared.claim().isValid() && !shared.app().revoked().isDone())
+                .map(shared -> shared.app().name())
+                .toList();
+        return unserved.isEmpty()
+                ? Optional.empty()
+                : Optional.of("No quorum confirms that this gateway serves " + String.join(", ", unserved) + ".");
+    }
+
     private final class Sessions implements RequestHandler.Source {
         @Override
         public CompletableFuture<Void> admit(ClientProfile profile) {
@@ -111,7 +143,10 @@ public final class Gateway implements AutoCloseable {
                 String clientHost,
                 ConnectionHandle connection,
                 Inflow inflow) {
-            return new RequestRouter(sharedBy(profile), cluster, memory, thread, clientHost, connection, inflow);
+            RequestRouter.Shared shared = sharedBy(profile);
+            return meters.measuring(
+                    shared.app().name(),
+                    new RequestRouter(shared, cluster, memory, thread, clientHost, connection, inflow));
         }
     }
 
@@ -149,8 +184,16 @@ public final class Gateway implements AutoCloseable {
                 claim,
                 new ProduceHandler(app, claim, thread, options.producerIdle()),
                 new GroupCoordinator(app, claim, thread));
+        String name = app.name();
+        meters.addApp(name, () -> holdsClaimOf(name));
         claim.lost().thenAccept(reason -> stopServing(id, shared, reason));
         return shared;
+    }
+
+    private boolean holdsClaimOf(String app) {
+        return apps.values().stream()
+                .anyMatch(shared ->
+                        shared.app().name().equals(app) && shared.claim().isValid());
     }
 
     /** With several users the others go on, and the app's next login asks again. */

@@ -100,8 +100,8 @@ public final class HttpPort implements AutoCloseable {
             if (!hasComplained) {
                 hasComplained = true;
                 LOG.warn(
-                        "Cannot serve metrics and health on {}: {}. The node runs without them, and keeps trying."
-                                + " Free the port, or set \"httpListen\" to another.",
+                        "Cannot serve metrics and health on {}: {}. All else runs on, and this is tried again."
+                                + " Free the port, or set \"httpListen\" to another. A gateway has --http for that.",
                         address,
                         e.getMessage());
             }

@@ -60,13 +60,14 @@ public record ClusterMetadata(String host, int port, int broker) {
                         request.data().topics().stream().distinct().toList(),
                         asked -> asked.name() == null ? find(app, asked.topicId()) : find(app, asked.name()));
         return topics.thenApply(found -> new MetadataResponseData()
-                .setClusterId(idOf(app))
-                .setControllerId(broker)
-                .setBrokers(new MetadataResponseBrokerCollection(List.of(new MetadataResponseBroker()
-                        .setNodeId(broker)
-                        .setHost(host)
-                        .setPort(port))))
-                .setTopics(new MetadataResponseTopicCollection(found)));
+                        .setClusterId(idOf(app))
+                        .setControllerId(broker)
+                        .setBrokers(new MetadataResponseBrokerCollection(List.of(new MetadataResponseBroker()
+                                .setNodeId(broker)
+                                .setHost(host)
+                                .setPort(port))))
+                        .setTopics(new MetadataResponseTopicCollection(found)))
+                .thenCompose(answer -> AuthorizedOperations.addTo(answer, request, app));
     }
 
     private CompletableFuture<MetadataResponseTopic> find(GatewayApp app, String name) {
@@ -125,6 +126,7 @@ public record ClusterMetadata(String host, int port, int broker) {
 
     public DescribeClusterResponseData describe(GatewayApp app) {
         return new DescribeClusterResponseData()
+                .setClusterAuthorizedOperations(AuthorizedOperations.ON_THE_CLUSTER)
                 .setClusterId(idOf(app))
                 .setControllerId(broker)
                 .setBrokers(new DescribeClusterBrokerCollection(List.of(new DescribeClusterBroker()

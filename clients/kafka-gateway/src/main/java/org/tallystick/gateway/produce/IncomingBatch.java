@@ -3,6 +3,7 @@ package org.tallystick.gateway.produce;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -11,6 +12,7 @@ import java.util.Objects;
 import java.util.function.LongConsumer;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.InvalidTimestampException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.record.internal.BaseRecords;
 import org.apache.kafka.common.record.internal.CompressionType;
@@ -48,6 +50,11 @@ record IncomingBatch(
 
     private static final int MAX_RECORDS = 100_000;
     private static final int MAX_HEADERS = 400_000;
+
+    /** Any present time in microseconds or nanoseconds is beyond it. */
+    private static final long MAX_TIMESTAMP_MILLIS =
+            Instant.parse("9999-12-31T23:59:59.999Z").toEpochMilli();
+
     private static final int BYTES_AROUND_A_RECORD = 256;
     private static final int BYTES_AROUND_A_HEADER = 96;
 
@@ -151,7 +158,15 @@ record IncomingBatch(
         onGrowth.accept(bytes - body.remaining());
         var contents = new ArrayList<Content>(count);
         for (int i = 0; i < count; i++) {
-            contents.add(contentOf(DefaultRecord.readFrom(body, 0, batch.baseTimestamp(), 0, null)));
+            DefaultRecord record = DefaultRecord.readFrom(body, 0, batch.baseTimestamp(), 0, null);
+            if (record.timestamp() > MAX_TIMESTAMP_MILLIS) {
+                return refused(
+                        batch,
+                        sender,
+                        new InvalidTimestampException("A timestamp is in milliseconds since 1970, and "
+                                + record.timestamp() + " is beyond the year 9999."));
+            }
+            contents.add(contentOf(record));
         }
         if (body.hasRemaining()) {
             throw new InvalidRecordException("A batch has more records than it says.");

@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.errors.InvalidRequiredAcksException;
 import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -132,6 +133,9 @@ public final class ProduceHandler {
                             .sum()
                     > MAX_PARTITIONS) {
                 throw new InvalidRequestException("a produce request names too many partitions");
+            }
+            if (Math.abs(request.acks()) > 1) {
+                return CompletableFuture.failedFuture(new InvalidRequiredAcksException("acks is 0, 1 or all."));
             }
             var call = new Call(
                     software,

@@ -13,6 +13,8 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -82,6 +84,17 @@ public final class KafkaListener implements AutoCloseable {
 
     public int port() {
         return ((InetSocketAddress) port.localAddress()).getPort();
+    }
+
+    public long freeMemoryBytes() {
+        return shares.freeBytes();
+    }
+
+    /** Completes once each of its threads has taken a task. */
+    public CompletableFuture<?> whenAllThreadsRespond() {
+        var each = new ArrayList<CompletableFuture<?>>();
+        threads.forEach(thread -> each.add(CompletableFuture.runAsync(() -> {}, thread)));
+        return CompletableFuture.allOf(each.toArray(CompletableFuture<?>[]::new));
     }
 
     /** One of its threads, for state that several connections share. */

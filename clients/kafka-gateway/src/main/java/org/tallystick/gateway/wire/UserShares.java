@@ -29,6 +29,10 @@ final class UserShares {
     private final Map<String, User> users = new HashMap<>();
     private int freeConnections = MAX_CONNECTIONS;
 
+    long freeBytes() {
+        return freeBytes.get();
+    }
+
     /** It always gets in. The oldest stranger from the address that has the most makes room. */
     synchronized void addStranger(Channel channel) {
         unauthenticatedSockets.add(SourceAddress.of((InetSocketAddress) channel.remoteAddress()), false, channel);

@@ -9,12 +9,18 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.acl.AclOperation;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.acceptance.cli.TallyProcess;
 import org.tallystick.gateway.wire.Users;
+import org.tallystick.ledger.log.Retention;
 
 /** A gateway with users follows its files while it runs, and takes a password in both of Kafka's ways. */
 @SuppressWarnings("NullAway.Init")
@@ -90,6 +96,20 @@ class GatewayLoginTest {
             assertThat(right.receive().remaining()).isZero();
             assertThat(right.askForBrokerId()).isZero();
             assertThatThrownBy(wrong::receive).isInstanceOf(EOFException.class);
+        }
+    }
+
+    @Test
+    void aClientThatAsksIsToldWhatItsAppMayDo() throws Exception {
+        String topic = gatewayRig.writeOnlyTopic(Retention.DEFAULT);
+        try (var admin = Admin.create(gatewayRig.settings(gatewayRig.loginAs("ana", port)))) {
+            var described =
+                    admin.describeTopics(List.of(topic), new DescribeTopicsOptions().includeAuthorizedOperations(true));
+
+            assertThat(described.allTopicNames().get().values())
+                    .flatMap(TopicDescription::authorizedOperations)
+                    .containsExactlyInAnyOrder(
+                            AclOperation.WRITE, AclOperation.DESCRIBE, AclOperation.DESCRIBE_CONFIGS);
         }
     }
 

@@ -56,6 +56,21 @@ class ProducersWithoutIdempotenceTest {
     }
 
     @Test
+    void acksOfTwoAndATimestampInNanosecondsAreRefusedAsKafkaRefusesThem() throws IOException {
+        try (var client = new RawKafkaClient(gatewayRig.port)) {
+            client.send(RawKafkaClient.encode(
+                    RawKafkaClient.batchOf(topic, batchOf("a")).setAcks((short) 2), (short) 9));
+            assertThat(client.receiveOutcome()).isEqualTo("INVALID_REQUIRED_ACKS");
+
+            var record = new SimpleRecord(System.currentTimeMillis() * 1_000_000, new byte[1]);
+            assertThat(client.produce(topic, MemoryRecords.withRecords(Compression.NONE, record)))
+                    .isEqualTo("INVALID_TIMESTAMP");
+
+            assertThat(client.produce(topic, batchOf("b"))).isEqualTo("0");
+        }
+    }
+
+    @Test
     void aRecordThatIsSentAgainAndAgainInAnOutageIsRefusedAndThenLoggedOnce() throws Exception {
         try (var producer = gatewayRig.producer("enable.idempotence=false", "request.timeout.ms=10000");
                 var client = new RawKafkaClient(gatewayRig.port);
