@@ -84,9 +84,9 @@ export class Reader {
     return value;
   }
 
-  u64(): bigint {
+  u64(bits = 62n): bigint {
     const value = this.view.getBigUint64(this.skip(8));
-    must(value < 1n << 62n, "a u64 is out of range");
+    must(value < 1n << bits, "a u64 is out of range");
     return value;
   }
 

@@ -15,20 +15,19 @@ public record PublisherIdsInUse(long rows, long budget, long fullestPercent) {
     static List<PublisherIdsInUse> in(List<Partition> partitions, int members) {
         long[] rows = new long[members];
         long[] fullest = new long[members];
-        long budgets = 0;
+        long[] budgets = new long[members];
         for (Partition partition : partitions) {
             Sequences sequences = partition.chain.sequences();
-            int budget = sequences.budgetAt(Long.MAX_VALUE);
-            budgets += budget;
             for (int member = 0; member < members; member++) {
+                int budget = sequences.budgetAt(member, Long.MAX_VALUE);
+                budgets[member] += budget;
                 int held = sequences.rowsHeldFor(member);
                 rows[member] += held;
                 fullest[member] = Math.max(fullest[member], 100L * held / budget);
             }
         }
-        long budget = budgets;
         return IntStream.range(0, members)
-                .mapToObj(member -> new PublisherIdsInUse(rows[member], budget, fullest[member]))
+                .mapToObj(member -> new PublisherIdsInUse(rows[member], budgets[member], fullest[member]))
                 .toList();
     }
 }

@@ -203,7 +203,7 @@ final class MemoryGroup {
         return slices(issuer, partition, app -> Stream.of(new PublisherId(app, 0, expiresAtMillis)), 0, new byte[1]);
     }
 
-    private List<Submission> slices(
+    List<Submission> slices(
             int issuer, int partition, Function<AppId, Stream<PublisherId>> ids, long sequence, byte[] record) {
         var issued = Credential.issue(
                 roster.exchange(), authorities.get(issuer), new AppId(issuer, "other-app", appKeys.publicKeys()));

@@ -122,7 +122,7 @@ class PublisherLimitsTest {
     @Test
     void appsThatFillTheirMembersBudgetInTheGovernanceLogLeaveItsCourierRoom() {
         var rows = new SequenceTable(List.of());
-        var budget = new RowBudget(rows, SequenceTable.NEXT, 4, true);
+        var budget = new RowBudget(rows, SequenceTable.NEXT, _ -> 4, true);
         PublicKeys keys = group.publisher(0).app().keys();
 
         assertThat(Stream.of("a", "a", "a", "b", "b", "c", Courier.NAME, Courier.NAME, Courier.NAME)

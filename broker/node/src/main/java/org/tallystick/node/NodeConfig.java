@@ -102,7 +102,7 @@ public record NodeConfig(
     }
 
     /**
-     * "any" is off by default. It lets a node start with a heap under 6.4 GB, and so on a machine under 12 GiB. It is
+     * "any" is off by default. It lets a node start with a heap under 6.8 GB, and so on a machine under 12 GiB. It is
      * off because two liars could fill a smaller heap under the founding limits (P9). Turn it on for small machines, if
      * a quorum lowers the limit "partitions" straight after the founding. Those sizes were calculated, and the gain was
      * not measured: see journal/bugs/bug-new-commands-1.md and journal/bugs/bug-new-disks-14.md.

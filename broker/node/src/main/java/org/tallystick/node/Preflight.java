@@ -19,7 +19,7 @@ public final class Preflight {
     private static final Logger LOG = LoggerFactory.getLogger(Preflight.class);
 
     /** What docs/guides/sizing.md works out for two liars in a full group. Partitions come while the node runs, so it cannot ask later. */
-    static final long MIN_HEAP_BYTES = 6_400_000_000L;
+    static final long MIN_HEAP_BYTES = 6_800_000_000L;
 
     private Preflight() {}
 

@@ -172,6 +172,7 @@ final class LogReader {
                         !publisher.isExpiredAt(proof.checkpoint().removal().removedUpToMillis()))
                 .flatMap(proof -> history.sequencesBefore(partition, height.orElseThrow())
                         .map(table -> new FinalSequenceProof(table.prove(publisher.rowKey()), proof)))
+                .filter(proof -> !proof.rows().showRenewalOf(publisher))
                 .orElse(null);
     }
 

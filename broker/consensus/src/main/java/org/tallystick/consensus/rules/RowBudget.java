@@ -2,6 +2,7 @@ package org.tallystick.consensus.rules;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntUnaryOperator;
 import org.tallystick.ledger.governance.Courier;
 import org.tallystick.ledger.governance.PublisherRules;
 import org.tallystick.ledger.log.PublisherId;
@@ -23,7 +24,7 @@ public final class RowBudget {
 
     private final SequenceTable rows;
     private final int column;
-    private final int budget;
+    private final IntUnaryOperator budgets;
     private final boolean isGovernance;
 
     // The rows in use, for those that have been asked about. A courier's budget is under the complement of its member's
@@ -31,11 +32,14 @@ public final class RowBudget {
     private final Map<Integer, Integer> byMember = new HashMap<>();
     private final Map<Credential, Integer> byCredential = new HashMap<>();
 
-    /** @param column is not 0 in the rows that count */
-    public RowBudget(SequenceTable rows, int column, int budget, boolean isGovernance) {
+    /**
+     * @param column is not 0 in the rows that count
+     * @param budgets by member
+     */
+    public RowBudget(SequenceTable rows, int column, IntUnaryOperator budgets, boolean isGovernance) {
         this.rows = rows;
         this.column = column;
-        this.budget = budget;
+        this.budgets = budgets;
         this.isGovernance = isGovernance;
     }
 
@@ -48,6 +52,7 @@ public final class RowBudget {
         int ofMember = byMember.computeIfAbsent(
                 share, _ -> share < 0 ? ofCouriers(member) : rows.countOfMember(member, column) - ofCouriers(member));
         int ofApp = byCredential.computeIfAbsent(credential, _ -> rows.countOfCredential(key, column));
+        int budget = budgets.applyAsInt(member);
         boolean hasRoom = ofMember < budget && ofApp < PublisherRules.budgetOfOneApp(budget);
         if (hasRoom) {
             byMember.put(share, ofMember + 1);

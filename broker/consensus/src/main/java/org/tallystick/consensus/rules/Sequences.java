@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.SequenceState;
@@ -29,8 +30,12 @@ public final class Sequences {
     // The table proper is the one at the tip, since that is what a checkpoint describes.
     private static final int SESSION_AT_TIP = SequenceTable.SESSION;
     private static final int NEXT_AT_TIP = SequenceTable.NEXT;
+    private static final int OWNER_AT_TIP = SequenceTable.ID_LOW;
     private static final int SESSION = SequenceTable.FIRST_EXTRA;
     private static final int NEXT = SESSION + 1;
+
+    /** Tells apart the renewable IDs that share a row, by their expiry. */
+    private static final int OWNER = NEXT + 1;
 
     private final Catalog catalog;
 
@@ -61,7 +66,8 @@ public final class Sequences {
 
     /** Call it only while nothing is backed. */
     public void reset(List<SequenceEntry> certified) {
-        rows = new SequenceTable(certified, 2);
+        rows = new SequenceTable(certified, 3);
+        rows.forEachRow(row -> rows.set(row, OWNER, rows.get(row, OWNER_AT_TIP)));
         rows.forEachRow(row -> set(row, SESSION, NEXT, rows.get(row, SESSION_AT_TIP), rows.get(row, NEXT_AT_TIP)));
         onRowsRemoved();
     }
@@ -91,16 +97,18 @@ public final class Sequences {
     }
 
     public SequenceState certified(PublisherId publisher) {
-        return stateOf(publisher, SESSION, NEXT);
+        return stateOf(publisher, OWNER, SESSION, NEXT);
     }
 
     public SequenceState atTip(PublisherId publisher) {
-        return stateOf(publisher, SESSION_AT_TIP, NEXT_AT_TIP);
+        return stateOf(publisher, OWNER_AT_TIP, SESSION_AT_TIP, NEXT_AT_TIP);
     }
 
-    private SequenceState stateOf(PublisherId publisher, int session, int next) {
-        int row = rows.find(publisher.rowKey());
-        return row == NONE ? SequenceState.NEW : new SequenceState(rows.get(row, session), rows.get(row, next));
+    private SequenceState stateOf(PublisherId publisher, int owner, int session, int next) {
+        int row = rows.findShared(publisher.rowKey());
+        return row == NONE || rows.get(row, owner) != publisher.rowKey().idLow()
+                ? SequenceState.NEW
+                : new SequenceState(rows.get(row, session), rows.get(row, next));
     }
 
     public int rowsHeldFor(int member) {
@@ -111,23 +119,45 @@ public final class Sequences {
         return rows;
     }
 
-    /** How many rows each member's apps may have, in a batch of that governance height. */
-    public int budgetAt(long governanceHeight) {
-        return catalog.publisherRules().budget(topic == null ? null : topic.latest(), governanceHeight);
+    /** How many rows the member's apps may have, in a batch of that governance height. */
+    public int budgetAt(int member, long governanceHeight) {
+        return catalog.publisherRules().budget(topic == null ? null : topic.latest(), member, governanceHeight);
     }
 
     /** By the certified log, and by the lower of the budgets at that governance height and at the latest. */
     public boolean isFullFor(SliceHeader slice, long governanceHeight) {
-        if (slice.firstSequence() != 0) {
+        if (!beginsRow(slice, NEXT)) {
             return false;
         }
-        int budget = Math.min(budgetAt(governanceHeight), budgetAt(Long.MAX_VALUE));
+        IntUnaryOperator budget =
+                member -> Math.min(budgetAt(member, governanceHeight), budgetAt(member, Long.MAX_VALUE));
         return !new RowBudget(rows, NEXT, budget, topic == null).admit(slice.publisher());
     }
 
-    /** True if the slice would begin a row that may have been here before, and was removed for a decision that is lost (P4). */
+    /** A renewal that takes over its predecessor's row needs no room. */
+    private boolean beginsRow(SliceHeader slice, int next) {
+        if (slice.firstSequence() != 0) {
+            return false;
+        }
+        int row = slice.publisher().isRenewable()
+                ? rows.findShared(slice.publisher().rowKey())
+                : NONE;
+        return row == NONE || rows.get(row, next) == 0;
+    }
+
+    /**
+     * The row stays until the renewal has expired, and so has the earlier ID by then. So an ID that has lost its row is refused for ever,
+     * and its numbers cannot start again (P4).
+     */
+    private boolean isRenewed(RowKey key) {
+        int row = key.isRenewable() ? rows.findShared(key) : NONE;
+        return row != NONE && rows.key(row).renews(key);
+    }
+
+    /** True if the slice would begin a row that may have been here before, and went to a renewal or for a decision that is lost (P4). */
     public boolean isBarred(SliceHeader slice) {
-        return slice.firstSequence() == 0 && removalAtTip.bars(slice.publisher().rowKey(), catalog);
+        RowKey key = slice.publisher().rowKey();
+        return slice.firstSequence() == 0 && (removalAtTip.bars(key, catalog) || isRenewed(key));
     }
 
     /** For trying out the slices of a batch that would follow the tip. */
@@ -135,6 +165,9 @@ public final class Sequences {
         private final long timeMillis;
         private final long governanceHeight;
         private @Nullable RowBudget budget;
+
+        /** By {@link RowKey#idHigh}, the expiry of the last renewable ID that has a first slice in the batch so far. */
+        private @Nullable Map<Long, Long> begun;
 
         private Trial(long timeMillis, long governanceHeight) {
             this.timeMillis = timeMillis;
@@ -146,10 +179,22 @@ public final class Sequences {
             // A chain's time never falls, so an ID that has expired here stays refused after its row has gone (P4).
             if (!slice.publisher().isValidAt(timeMillis) || isBarred(slice)) {
                 return false;
-            } else if (slice.firstSequence() != 0) {
-                return true;
-            } else if (budget == null) {
-                budget = new RowBudget(rows, NEXT_AT_TIP, budgetAt(governanceHeight), topic == null);
+            }
+            RowKey key = slice.publisher().rowKey();
+            Long ownersExpiry = begun == null || !key.isRenewable() ? null : begun.get(key.idHigh());
+            boolean hasRow = ownersExpiry == null
+                    ? !beginsRow(slice, NEXT_AT_TIP) || takeRoomFor(slice)
+                    : ownersExpiry <= key.expiresAtMillis();
+            if (hasRow && slice.firstSequence() == 0 && key.isRenewable()) {
+                begun = begun != null ? begun : new HashMap<>();
+                begun.put(key.idHigh(), key.expiresAtMillis());
+            }
+            return hasRow;
+        }
+
+        private boolean takeRoomFor(SliceHeader slice) {
+            if (budget == null) {
+                budget = new RowBudget(rows, NEXT_AT_TIP, member -> budgetAt(member, governanceHeight), topic == null);
             }
             return budget.admit(slice.publisher());
         }
@@ -177,13 +222,13 @@ public final class Sequences {
 
     /** Moves the tip past this batch. */
     public void back(Batch batch) {
-        move(batch, SESSION_AT_TIP, NEXT_AT_TIP);
+        move(batch, OWNER_AT_TIP, SESSION_AT_TIP, NEXT_AT_TIP);
         removalAtTip = removalAfter(batch, removalAtTip);
     }
 
     /** The batch is the oldest that is backed. */
     public void certify(Batch batch) {
-        if (move(batch, SESSION, NEXT)) {
+        if (move(batch, OWNER, SESSION, NEXT)) {
             onRowsRemoved();
         }
         removal = removalAfter(batch, removal);
@@ -195,15 +240,25 @@ public final class Sequences {
     }
 
     /** Returns true if the batch removes rows. */
-    private boolean move(Batch batch, int session, int next) {
+    private boolean move(Batch batch, int owner, int session, int next) {
+        boolean renewsFirstToExpire = false;
         List<Slice> slices = batch.slices();
         for (int i = 0; i < slices.size(); i++) {
             SliceHeader header = slices.get(i).header();
             RowKey key = header.publisher().rowKey();
-            set(rows.findOrAdd(key), session, next, header.session(), header.nextSequence());
+            int row = rows.findOrAdd(key);
+            long formerOwner = rows.get(row, OWNER_AT_TIP);
+            renewsFirstToExpire |= formerOwner < key.idLow() && formerOwner == firstExpiryMillis;
+            rows.set(row, owner, key.idLow());
+            set(row, session, next, header.session(), header.nextSequence());
             if (header.firstSequence() == 0) {
-                note(key);
+                note(rows.key(row));
             }
+        }
+        if (renewsFirstToExpire) {
+            firstExpiryMillis = Long.MAX_VALUE;
+            rows.forEachRow(row -> firstExpiryMillis =
+                    Math.min(firstExpiryMillis, rows.key(row).expiresAtMillis()));
         }
         Checkpoint checkpoint = batch.checkpoint();
         if (checkpoint == null || checkpoint.removal().rows().isEmpty()) {
@@ -216,6 +271,7 @@ public final class Sequences {
     /** Moves the tip back to the certified log. */
     public void giveUpBacked() {
         removalAtTip = removal;
+        rows.forEachRow(row -> rows.set(row, OWNER_AT_TIP, rows.get(row, OWNER)));
         rows.forEachRow(row -> set(row, SESSION_AT_TIP, NEXT_AT_TIP, rows.get(row, SESSION), rows.get(row, NEXT)));
         onRowsRemoved();
     }

@@ -25,6 +25,7 @@ import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.AddGroup;
 import org.tallystick.ledger.governance.ApprovedRecovery;
+import org.tallystick.ledger.governance.AssignRows;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Courier;
 import org.tallystick.ledger.governance.CreateTopic;
@@ -283,6 +284,12 @@ public final class AdminEngine {
                 Failure.GROUP_NOT_ADDED,
                 "Group " + charter.number() + " was not added, and nothing has changed: " + why
                         + ". Make and sign another charter."));
+    }
+
+    CompletableFuture<Void> assign(AssignRows command) {
+        var result = new CompletableFuture<Void>();
+        logCommand(command, result, (catalog, height) -> result.complete(null));
+        return result;
     }
 
     /** Logs a command, and then shows the catalog once it has reached the command's height. */

@@ -62,6 +62,7 @@ public final class ClientEngine {
     private final SliceSigner signer;
     private final ForkReporter forks;
     private final AdminEngine admin;
+    private final RowAssigner rows;
     private final LogQueries queries;
     private final Map<Integer, StatusQueries> statusByGroup = new TreeMap<>();
 
@@ -83,6 +84,7 @@ public final class ClientEngine {
         this.signer = new SliceSigner(identity, trusted);
         this.forks = new ForkReporter(scheduler, trusted, options.listener());
         this.admin = new AdminEngine(scheduler, trusted, app, routes, topics, () -> newPublisher(forCommands));
+        this.rows = new RowAssigner(scheduler, app, admin);
         this.queries = new LogQueries(scheduler, trusted, app, routes, topics);
     }
 
@@ -106,8 +108,8 @@ public final class ClientEngine {
         if (trusted.roster().groups().size() == 1) {
             signer.tagKeys(0);
         }
-        var publisher =
-                new PublisherEngine(scheduler, trusted, signer, routes, topics, options, onReleased, closers::remove);
+        var publisher = new PublisherEngine(
+                scheduler, trusted, signer, routes, topics, rows::mayGetRoomIn, options, onReleased, closers::remove);
         open(publisher, publisher::close);
         return publisher;
     }

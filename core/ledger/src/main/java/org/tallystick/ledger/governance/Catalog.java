@@ -54,6 +54,7 @@ public final class Catalog implements EndedRows.Decisions {
     private final Revocations revocations = new Revocations();
     private final RecoveryLog recoveries = new RecoveryLog();
     private final PublisherRules publisherRules = new PublisherRules();
+    private final RowStock rowStock = new RowStock(this);
     private final Decisions decisions = new Decisions(this);
     private final Set<String> changedAtHead = new LinkedHashSet<>();
     /** The chain hash at each height that {@link #revisedAtHeight} has had. */
@@ -123,6 +124,7 @@ public final class Catalog implements EndedRows.Decisions {
             case OpenMotion.TYPE -> parse(record, OpenMotion::read, decisions::open);
             case MotionVote.TYPE -> parse(record, MotionVote::read, decisions::vote);
             case ApprovedRecovery.TYPE -> parse(record, ApprovedRecovery::read, next -> recoveries.add(next, roster));
+            case AssignRows.TYPE -> parse(record, AssignRows::read, command -> rowStock.apply(command, app));
             default -> "it is no governance command";
         };
     }
@@ -280,6 +282,10 @@ public final class Catalog implements EndedRows.Decisions {
 
     public PublisherRules publisherRules() {
         return publisherRules;
+    }
+
+    public RowStock rowStock() {
+        return rowStock;
     }
 
     public Decisions decisions() {

@@ -33,7 +33,10 @@ public record DeleteTopic(String topic) implements Change {
                         null,
                         List.of(new Difference(
                                 subject(), "owned by " + found.owner() + ", with all its messages", null)),
-                        () -> catalog.change(topic, Topic::deleted)));
+                        () -> {
+                            catalog.change(topic, Topic::deleted);
+                            catalog.rowStock().onDeleted(topic);
+                        }));
     }
 
     static DeleteTopic read(ByteReader in) {

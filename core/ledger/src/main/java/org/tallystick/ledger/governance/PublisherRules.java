@@ -7,6 +7,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.RowKey;
 import org.tallystick.ledger.roster.Group;
 
@@ -34,6 +35,9 @@ public final class PublisherRules {
 
     /** By topic and then height. The usual budget is at height 0. */
     private final Map<String, NavigableMap<Long, Integer>> budgets = new HashMap<>();
+
+    /** By topic, seat and then height: the rows that a member has added to the budget from its {@link RowStock}. */
+    private final Map<String, Map<Integer, NavigableMap<Long, Integer>>> assigned = new HashMap<>();
 
     private int partitionsSoFar;
 
@@ -101,7 +105,7 @@ public final class PublisherRules {
     }
 
     /**
-     * How many rows each member's apps may have in each of the topic's partitions.
+     * How many rows each member's apps may have in each of the topic's partitions, besides those that it has assigned.
      *
      * @param topic null for the governance log
      */
@@ -112,6 +116,30 @@ public final class PublisherRules {
         return Objects.requireNonNull(budgets.get(topic.name()))
                 .floorEntry(height)
                 .getValue();
+    }
+
+    /** The same for one member, with the rows that it has assigned. */
+    public int budget(@Nullable Topic topic, int member, long height) {
+        int further = topic == null || isLowered(topic, height) ? 0 : assigned(topic, member, height);
+        return Math.min(Limits.MAX_ROWS_PER_MEMBER, budget(topic, height) + further);
+    }
+
+    /** True if a quorum has set the topic's budget below its usual one. */
+    boolean isLowered(Topic topic, long height) {
+        return budget(topic, height) < budget(topic, 0);
+    }
+
+    int assigned(Topic topic, int member, long height) {
+        NavigableMap<Long, Integer> byHeight =
+                assigned.getOrDefault(topic.name(), Map.of()).get(member);
+        Map.Entry<Long, Integer> last = byHeight == null ? null : byHeight.floorEntry(height);
+        return last == null ? 0 : last.getValue();
+    }
+
+    void assign(Topic topic, int member, int rows, long height) {
+        assigned.computeIfAbsent(topic.name(), any -> new HashMap<>())
+                .computeIfAbsent(member, any -> new TreeMap<>())
+                .put(height, rows);
     }
 
     void onCreated(Topic topic) {

@@ -36,6 +36,11 @@ public record MemberRows(List<Digest> hashes, List<SequenceEntry> entries) imple
         return entries.stream().filter(entry -> entry.isOf(publisher)).findFirst();
     }
 
+    /** True if the ID has no row because a renewal has taken that over. */
+    public boolean showRenewalOf(PublisherId publisher) {
+        return entries.stream().anyMatch(entry -> entry.key().renews(publisher.rowKey()));
+    }
+
     public static MemberRows read(ByteReader in) {
         return new MemberRows(
                 in.list(Group.MAX_SIZE, Digest::read), in.list(Limits.MAX_ROWS_PER_MEMBER, SequenceEntry::read));

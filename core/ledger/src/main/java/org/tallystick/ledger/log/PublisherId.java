@@ -19,6 +19,9 @@ import org.tallystick.ledger.roster.AppId;
  * it. The expiry is part of the ID, so it is signed with every slice, and another expiry makes another ID. A <b>named</b> ID has
  * none: the app chooses its instance, and uses it again after a restart.
  *
+ * <p>A <b>renewable</b> ID is an expiring one whose instance is {@link #INSTANCES} or more. Those that differ only in their expiry share one
+ * row in each partition. A later one takes it over with its first slice, and the earlier ones are refused from then on.
+ *
  * <p>Every slice carries one and is looked up by it several times, so reading the same bytes again usually gives the same
  * object, whose hash is known.
  */
@@ -26,7 +29,7 @@ public final class PublisherId implements Encodable, Comparable<PublisherId> {
     /** The expiry of a named ID. */
     public static final long NO_EXPIRY = 0;
 
-    /** Instances are below this. */
+    /** Instances are below this, but for those of renewable IDs. */
     public static final long INSTANCES = 1L << 62;
 
     /** Shared without locks: entries are immutable, and a lost one is only made again. */
@@ -49,11 +52,12 @@ public final class PublisherId implements Encodable, Comparable<PublisherId> {
 
     public PublisherId(AppId app, long instance, long expiresAtMillis) {
         MalformedException.require(
-                instance >= 0 && instance < INSTANCES && expiresAtMillis >= 0 && expiresAtMillis < 1L << 62,
+                instance >= 0 && expiresAtMillis >= 0 && expiresAtMillis < 1L << 62,
                 "a publisher's instance or expiry is out of range");
         this.app = app;
         this.instance = instance;
         this.expiresAtMillis = expiresAtMillis;
+        MalformedException.require(!(isNamed() && isRenewable()), "a named ID's instance is out of range");
         encoded = new ByteWriter(app.sizeBytes() + 2 * Long.BYTES)
                 .put(app)
                 .i64(instance)
@@ -61,12 +65,17 @@ public final class PublisherId implements Encodable, Comparable<PublisherId> {
                 .array();
         Digest hash = Sha256.hash(Sha256.Domain.TREE_LEAF, encoded, 0, encoded.length);
         fingerprint = hash.a();
-        rowKey = new RowKey(
-                RowKey.nameOf(app.member(), app.name()),
-                RowKey.signerOf(app.keys().signing()),
-                expiresAtMillis == NO_EXPIRY ? ~instance : expiresAtMillis,
-                hash.a(),
-                hash.b());
+        rowKey = ownRowKey(hash);
+    }
+
+    private RowKey ownRowKey(Digest hash) {
+        long name = RowKey.nameOf(app.member(), app.name());
+        long signer = RowKey.signerOf(app.keys().signing());
+        if (isRenewable()) {
+            Digest butForExpiry = Sha256.hash(Sha256.Domain.TREE_LEAF, encoded, 0, encoded.length - Long.BYTES);
+            return RowKey.ofRenewable(name, signer, butForExpiry, expiresAtMillis);
+        }
+        return new RowKey(name, signer, isNamed() ? ~instance : expiresAtMillis, hash.a(), hash.b());
     }
 
     public AppId app() {
@@ -84,6 +93,10 @@ public final class PublisherId implements Encodable, Comparable<PublisherId> {
 
     public boolean isNamed() {
         return expiresAtMillis == NO_EXPIRY;
+    }
+
+    public boolean isRenewable() {
+        return instance >= INSTANCES;
     }
 
     public boolean isExpiredAt(long timeMillis) {
@@ -130,7 +143,7 @@ public final class PublisherId implements Encodable, Comparable<PublisherId> {
                 return recent;
             }
         }
-        var read = new PublisherId(AppId.read(in), in.u64(), in.u64());
+        var read = new PublisherId(AppId.read(in), in.i64(), in.u64());
         RECENT[RECENT[slot] == null || RECENT[slot ^ 1] != null ? slot : slot ^ 1] = read;
         return read;
     }

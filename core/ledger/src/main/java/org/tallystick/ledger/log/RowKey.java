@@ -3,6 +3,7 @@ package org.tallystick.ledger.log;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.Sha256;
 import org.tallystick.ledger.crypto.VerifyingKey;
 
@@ -15,9 +16,10 @@ import org.tallystick.ledger.crypto.VerifyingKey;
  *
  * @param name the app's seat in the top byte, and then the start of the hash of its name
  * @param signer the start of the hash of its signing key
- * @param ending the ID's expiry, or for a named ID the complement of its instance, which is negative
- * @param idHigh the first 8 bytes of the hash of the whole ID
- * @param idLow the next 8
+ * @param ending the ID's expiry, or for a named ID the complement of its instance, which is negative. For a renewable ID it is
+ *     2^62 and 62 bits of the hash
+ * @param idHigh the first 8 bytes of the hash of the whole ID, or of a renewable one without its expiry
+ * @param idLow the next 8, or a renewable ID's expiry. So a renewal's key has the same place in the table as its predecessor's
  */
 public record RowKey(long name, long signer, long ending, long idHigh, long idLow) implements Encodable {
     static final int WORDS = 5;
@@ -31,6 +33,22 @@ public record RowKey(long name, long signer, long ending, long idHigh, long idLo
 
     public static long signerOf(VerifyingKey key) {
         return Sha256.hash(Sha256.Domain.TREE_LEAF, key).a();
+    }
+
+    /** @param hash of the ID without its expiry */
+    static RowKey ofRenewable(long name, long signer, Digest hash, long expiresAtMillis) {
+        return new RowKey(name, signer, PublisherId.INSTANCES | hash.b() >>> 2, hash.a(), expiresAtMillis);
+    }
+
+    public boolean isRenewable() {
+        return ending >= PublisherId.INSTANCES;
+    }
+
+    /** True if this ID is a later one that shares the other's row. */
+    public boolean renews(RowKey other) {
+        return isRenewable()
+                && idLow > other.idLow
+                && equals(new RowKey(other.name, other.signer, other.ending, other.idHigh, idLow));
     }
 
     public int member() {
@@ -48,7 +66,7 @@ public record RowKey(long name, long signer, long ending, long idHigh, long idLo
 
     /** {@link Long#MAX_VALUE} for a named ID. */
     public long expiresAtMillis() {
-        return isNamed() ? Long.MAX_VALUE : ending;
+        return isNamed() ? Long.MAX_VALUE : isRenewable() ? idLow : ending;
     }
 
     public static RowKey read(ByteReader in) {

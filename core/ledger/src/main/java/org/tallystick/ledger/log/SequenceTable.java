@@ -27,6 +27,9 @@ import org.tallystick.ledger.roster.Group;
 public final class SequenceTable implements Encodable {
     public static final int NONE = -1;
 
+    /** The key's last word. It is the only one that changes when a renewal takes a row over. */
+    public static final int ID_LOW = RowKey.WORDS - 1;
+
     // The columns, which follow the key.
     public static final int SESSION = RowKey.WORDS;
     public static final int NEXT = SESSION + 1;
@@ -94,7 +97,7 @@ public final class SequenceTable implements Encodable {
         return compare(one, other.name(), other.signer(), other.ending(), other.idHigh(), other.idLow());
     }
 
-    /** The order of the keys' bytes. */
+    /** The order of the keys' bytes. IDs that share a row are equal in it. */
     private static int compare(RowKey key, long name, long signer, long ending, long idHigh, long idLow) {
         if (key.name() != name) {
             return Long.compareUnsigned(key.name(), name);
@@ -105,7 +108,7 @@ public final class SequenceTable implements Encodable {
         }
         return key.idHigh() != idHigh
                 ? Long.compareUnsigned(key.idHigh(), idHigh)
-                : Long.compareUnsigned(key.idLow(), idLow);
+                : key.isRenewable() ? 0 : Long.compareUnsigned(key.idLow(), idLow);
     }
 
     private long[] rowsOf(int member) {
@@ -131,11 +134,19 @@ public final class SequenceTable implements Encodable {
         return ~low;
     }
 
+    /** {@link #NONE} also if another ID has the row that this one shares. */
     public int find(RowKey key) {
+        int row = findShared(key);
+        return row != NONE && get(row, ID_LOW) == key.idLow() ? row : NONE;
+    }
+
+    /** The row that the ID has, would take over, or has lost to a renewal. */
+    public int findShared(RowKey key) {
         int place = placeOf(key);
         return place < 0 ? NONE : key.member() << PLACE_BITS | place;
     }
 
+    /** A row that it finds keeps its {@link #ID_LOW}. */
     public int findOrAdd(RowKey key) {
         int member = key.member();
         int place = placeOf(key);
@@ -156,11 +167,11 @@ public final class SequenceTable implements Encodable {
         set(row, 1, key.signer());
         set(row, 2, key.ending());
         set(row, 3, key.idHigh());
-        set(row, 4, key.idLow());
+        set(row, ID_LOW, key.idLow());
     }
 
     public RowKey key(int row) {
-        return new RowKey(get(row, 0), get(row, 1), get(row, 2), get(row, 3), get(row, 4));
+        return new RowKey(get(row, 0), get(row, 1), get(row, 2), get(row, 3), get(row, ID_LOW));
     }
 
     public long get(int row, int column) {
@@ -190,7 +201,9 @@ public final class SequenceTable implements Encodable {
 
     /** Moves the slice's publisher past it, and returns the row. */
     public int add(SliceHeader slice) {
-        int row = findOrAdd(slice.publisher().rowKey());
+        RowKey key = slice.publisher().rowKey();
+        int row = findOrAdd(key);
+        set(row, ID_LOW, key.idLow());
         setState(row, slice.session(), slice.nextSequence());
         return row;
     }

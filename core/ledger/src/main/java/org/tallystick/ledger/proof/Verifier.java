@@ -212,6 +212,7 @@ public final class Verifier {
                 !publisher.isExpiredAt(checkpoint.removal().removedUpToMillis()),
                 "the publisher's row may have been removed before the checkpoint");
         check(proof.rows().areAllOf(publisher.app().member(), checkpoint.here()), "the rows are not the checkpoint's");
+        check(!proof.rows().showRenewalOf(publisher), "a renewal has taken over the publisher's row");
         verify(proof.checkpoint());
         return proof.rows().entryOf(publisher).map(SequenceEntry::nextSequence).orElse(0L);
     }

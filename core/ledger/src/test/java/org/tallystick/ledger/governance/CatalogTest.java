@@ -208,6 +208,67 @@ class CatalogTest {
                         .toList());
     }
 
+    @Test
+    void anAppAssignsRowsToItsOwnMemberFromThatHeightOn() {
+        Topic topic = apply(new CreateTopic("wide", 512)).get(0);
+        long before = catalog.head().height();
+
+        apply(
+                new AssignRows("wide", 64),
+                new AssignRows("wide", 64),
+                new AssignRows("wide", 1),
+                new AssignRows("none", 1));
+
+        assertThat(catalog.publisherRules().budget(topic, 0, before)).isEqualTo(64);
+        assertThat(catalog.publisherRules().budget(topic, 0, before + 1)).isEqualTo(128);
+        assertThat(catalog.publisherRules().budget(topic, 1, before + 1)).isEqualTo(64);
+        assertThat(catalog.rowStock().rowsLeft(0)).isEqualTo(RowStock.ROWS - 64 * 512);
+    }
+
+    @Test
+    void oneAppGetsAQuarterOfTheStockAndOnlyADeletionGivesRowsBack() {
+        Topic topic = apply(new CreateTopic("wide", 512)).get(0);
+        int quarter = RowStock.ROWS_OF_ONE_APP / 512;
+        apply(new AssignRows("wide", quarter + 1));
+        assertThat(catalog.rowStock().rowsLeft(0)).isEqualTo(RowStock.ROWS);
+
+        for (int app = 1; app <= 5; app++) {
+            Slice slice = sliceOf("app-" + app, new AssignRows("wide", app * quarter));
+            catalog.apply(Batch.after(catalog.head(), 0, 0, 0, 0, List.of(slice)));
+        }
+        assertThat(catalog.publisherRules().budget(topic, 0, Long.MAX_VALUE)).isEqualTo(64 + 4 * quarter);
+        assertThat(catalog.rowStock().rowsLeft(0)).isZero();
+
+        new DeleteTopic("wide").effectOn(catalog).carryOut();
+        apply(new AssignRows("wide", 4 * quarter + 1));
+        assertThat(catalog.rowStock().rowsLeft(0)).isEqualTo(RowStock.ROWS);
+    }
+
+    @Test
+    void noRowsAreAssignedWhereTheAppMayNotPublishOrAQuorumHasLoweredTheBudget() {
+        var closed = new Access(AppSet.of("member-1"), AppSet.EVERYONE);
+        Topic lowered = apply(
+                        new CreateTopic("lowered", 1),
+                        new CreateTopic("closed", 1, Retention.DEFAULT, false, 1, closed))
+                .get(0);
+        apply(new AssignRows("lowered", 1));
+        new SetPublisherBudget("lowered", 6).effectOn(catalog).carryOut();
+
+        apply(new AssignRows("lowered", 2), new AssignRows("closed", 2));
+
+        assertThat(catalog.rowStock().rowsLeft(0)).isEqualTo(RowStock.ROWS - 1);
+        assertThat(catalog.publisherRules().budget(lowered, 0, Long.MAX_VALUE)).isEqualTo(6);
+    }
+
+    @Test
+    void theSameBytesAssignedNothingAtLevelOne() {
+        catalog.apply(
+                batchOf(new CreateTopic("old", 1), new AssignRows("old", 1)).atLevel(1));
+
+        assertThat(catalog.topic("old")).isPresent();
+        assertThat(catalog.rowStock().rowsLeft(0)).isEqualTo(RowStock.ROWS);
+    }
+
     private List<Topic> apply(Encodable... commands) {
         catalog.apply(batchOf(commands));
         return statePlacements();
@@ -218,10 +279,14 @@ class CatalogTest {
     }
 
     private Slice sliceOf(Encodable... commands) {
+        return sliceOf("admin", commands);
+    }
+
+    private Slice sliceOf(String app, Encodable... commands) {
         var keys = PrivateKeys.generate(random);
         var records = Records.of(Stream.of(commands).map(Encodable::encode).toList());
         var header = new SliceHeader(
-                new PublisherId(new AppId(0, "admin", keys.publicKeys()), 0),
+                new PublisherId(new AppId(0, app, keys.publicKeys()), 0),
                 Catalog.GOVERNANCE_PARTITION,
                 1,
                 0,

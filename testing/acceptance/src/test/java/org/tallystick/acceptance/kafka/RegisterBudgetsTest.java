@@ -17,14 +17,17 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.client.Governance;
 import org.tallystick.client.Register;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientOptions;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.OutgoingMessage;
 import org.tallystick.client.model.PublisherOptions;
+import org.tallystick.ledger.governance.Decision;
 import org.tallystick.ledger.governance.PublisherRules;
 import org.tallystick.ledger.governance.RetirePublishers;
+import org.tallystick.ledger.governance.SetPublisherBudget;
 
 /** Each register holds a named publisher ID. The exchange here has so many partitions that new ones get the least budget. */
 @SuppressWarnings("NullAway.Init")
@@ -105,7 +108,20 @@ class RegisterBudgetsTest {
     @Test
     void aBatchBeyondTheBudgetHasAnUnknownOutcomeAndIsLoggedOnceWhenThereIsRoom() throws Exception {
         String full = gatewayRig.topic(1);
-        int budget = PublisherRules.LEAST_USUAL_BUDGET / 2;
+        int budget = PublisherRules.LEAST_USUAL_BUDGET / 2 - 1;
+        // The gateway would otherwise assign further rows.
+        Governance governance = gatewayRig.client.governance();
+        Decision lowering = governance
+                .propose(gatewayRig.exchange.authority(0), "less", new SetPublisherBudget(full, 2 * budget))
+                .join();
+        for (int member = 1; lowering.state() == Decision.State.OPEN; member++) {
+            lowering = governance
+                    .vote(
+                            gatewayRig.exchange.authority(member),
+                            lowering.motion().digest(),
+                            true)
+                    .join();
+        }
         for (int instance = 0; instance < budget; instance++) {
             try (var publisher = gatewayRig.client.newPublisher(PublisherOptions.DEFAULT.withInstance(instance))) {
                 publisher.send(OutgoingMessage.of(full, new byte[0])).join();

@@ -77,8 +77,9 @@ public final class ReceiptVerifier {
         byte[] appKey = in.hash();
         in.hash(); // its agreement key
         byte[] appId = in.since(sliceStart);
-        in.u64(); // its instance
+        boolean isRenewable = in.u63() >>> 62 != 0;
         boolean idExpires = in.u64() != 0;
+        require(idExpires || !isRenewable, "a named ID's instance is out of range");
         byte[] publisherId = in.since(sliceStart);
         int partition = in.u32();
         in.u64(); // the session

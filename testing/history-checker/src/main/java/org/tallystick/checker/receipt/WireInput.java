@@ -48,6 +48,10 @@ final class WireInput {
         return (int) number(4, 31);
     }
 
+    long u63() throws InvalidReceiptException {
+        return number(8, 63);
+    }
+
     long u64() throws InvalidReceiptException {
         return number(8, 62);
     }

@@ -21,6 +21,9 @@ public final class SequenceModel {
                 SliceHeader header = slice.header();
                 var entry = new SequenceEntry(
                         header.publisher(), header.session(), header.firstSequence() + header.count());
+                if (header.firstSequence() == 0) {
+                    rows.values().removeIf(earlier -> entry.key().renews(earlier.key()));
+                }
                 rows.put(entry.key().encode(), entry);
             }
             Checkpoint checkpoint = batch.checkpoint();

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.metadata.TopicDirectory;
 import org.tallystick.client.engine.route.Routes;
@@ -36,6 +37,7 @@ public final class PublisherEngine {
     private final TrustedRoster trusted;
     private final Routes routes;
     private final TopicDirectory topics;
+    private final IntPredicate mayGetRoomIn;
     private final PublisherIds ids;
     private final Compression compression;
     private final SliceSigner signer;
@@ -59,6 +61,7 @@ public final class PublisherEngine {
             SliceSigner signer,
             Routes routes,
             TopicDirectory topics,
+            IntPredicate mayGetRoomIn,
             PublisherOptions options,
             IntConsumer onReleased,
             Consumer<PublisherEngine> onClosed) {
@@ -66,6 +69,7 @@ public final class PublisherEngine {
         this.trusted = trusted;
         this.routes = routes;
         this.topics = topics;
+        this.mayGetRoomIn = mayGetRoomIn;
         this.ids = new PublisherIds(scheduler, routes.clocks, signer.app(), options.ids());
         this.compression = options.compression();
         this.signer = signer;
@@ -209,7 +213,15 @@ public final class PublisherEngine {
         Sender sender = sendersByGroup.get(group);
         if (sender == null) {
             sender = new Sender(
-                    scheduler, trusted, routes.main(group), topics.denials, ids, signer, results, this::stop);
+                    scheduler,
+                    trusted,
+                    routes.main(group),
+                    topics.denials,
+                    mayGetRoomIn,
+                    ids,
+                    signer,
+                    results,
+                    this::stop);
             sendersByGroup.put(group, sender);
         }
         return sender;

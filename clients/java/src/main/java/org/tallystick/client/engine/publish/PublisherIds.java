@@ -65,10 +65,11 @@ final class PublisherIds implements Sequencer.Ids {
      */
     PublisherId current() {
         long nowMillis = scheduler.wallMillis();
-        if (current == null
-                || (areRenewed() && current.isExpiredAt(nowMillis + lifeMillis / 2))
-                || isFarAheadOf(current, nowMillis)) {
+        if (current == null || isFarAheadOf(current, nowMillis)) {
             current = newIdAt(nowMillis);
+        } else if (areRenewed() && current.isExpiredAt(nowMillis + lifeMillis / 2)) {
+            // With the same instance and a later expiry, it takes over the last one's rows.
+            current = new PublisherId(app, current.instance(), nowMillis + lifeMillis);
         }
         return current;
     }
@@ -105,7 +106,8 @@ final class PublisherIds implements Sequencer.Ids {
     }
 
     private PublisherId newIdAt(long timeMillis) {
-        return new PublisherId(app, scheduler.random().nextLong(PublisherId.INSTANCES), timeMillis + lifeMillis);
+        long renewable = PublisherId.INSTANCES + scheduler.random().nextLong(PublisherId.INSTANCES);
+        return new PublisherId(app, renewable, timeMillis + lifeMillis);
     }
 
     @Override

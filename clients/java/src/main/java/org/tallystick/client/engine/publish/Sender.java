@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,7 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
     private final TrustedRoster trusted;
     private final Route route;
     private final DenialChecker denials;
+    private final IntPredicate mayGetRoomIn;
     private final SendResults results;
     private final Consumer<ClientException> onFatal;
     private final PublisherIds ids;
@@ -106,6 +108,7 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
             TrustedRoster trusted,
             Route route,
             DenialChecker denials,
+            IntPredicate mayGetRoomIn,
             PublisherIds ids,
             SliceSigner signer,
             SendResults results,
@@ -114,6 +117,7 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
         this.trusted = trusted;
         this.route = route;
         this.denials = denials;
+        this.mayGetRoomIn = mayGetRoomIn;
         this.ids = ids;
         this.signer = signer;
 
@@ -596,6 +600,13 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
         if (!picker.isEmpty()) {
             pump.request();
         }
+    }
+
+    @Override
+    public boolean mayGetRoomIn(int partition) {
+        results.blame(
+                "the members say that this app or its member has used up its budget of publisher IDs in the partition");
+        return mayGetRoomIn.test(partition);
     }
 
     @Override

@@ -97,6 +97,10 @@ public final class InFlightSlice<M extends OutgoingRecord> {
         return refusers != null && (refusers[reason.ordinal()] & 1 << member) != 0;
     }
 
+    void forgetRefusals() {
+        refusers = null;
+    }
+
     /** Returns how many members have given this reason. */
     int countRefusal(int member, Refusal reason) {
         if (refusers == null) {

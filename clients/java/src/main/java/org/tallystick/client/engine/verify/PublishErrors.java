@@ -76,7 +76,9 @@ final class PublishErrors {
         return ClientException.refusedWithoutProof(
                 Failure.OVER_QUOTA,
                 "The members say that this app or its member has used up its budget of publisher IDs in the partition"
-                        + (partition == Catalog.GOVERNANCE_PARTITION ? ", or its share of the governance log" : "")
+                        + (partition == Catalog.GOVERNANCE_PARTITION
+                                ? ", or its share of the governance log"
+                                : ", and the app can assign no more to it")
                         + ". A member that has kept the message may still log it, once, so sending it as a new message could publish it twice."
                         + " An expiring ID comes back within 2 minutes of its expiry, which by default is "
                         + PublisherOptions.DEFAULT_ID_LIFE.toMinutes()

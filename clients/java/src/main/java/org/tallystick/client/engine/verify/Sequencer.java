@@ -98,6 +98,9 @@ public final class Sequencer<M extends OutgoingRecord> {
 
         void onRenumbered(int times);
 
+        /** The members say that a topic's partition has no room for the ID. Returns true if the slice should wait for some. */
+        boolean mayGetRoomIn(int partition);
+
         /** Another process has the ID, so the publisher must stop. */
         void onFenced(ClientException error);
 
@@ -651,6 +654,12 @@ public final class Sequencer<M extends OutgoingRecord> {
         if (reason == Refusal.NOT_AUTHENTIC) {
             listener.onNotAuthentic(PublishErrors.notAuthentic());
             return true;
+        }
+        if (reason == Refusal.OVER_QUOTA
+                && partition != Catalog.GOVERNANCE_PARTITION
+                && listener.mayGetRoomIn(partition)) {
+            slice.forgetRefusals();
+            return false;
         }
         // It is signed, and a liar could keep it until the log would take it. This process's next slice, of a later
         // session, bars it.

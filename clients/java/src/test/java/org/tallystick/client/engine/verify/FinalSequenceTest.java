@@ -16,6 +16,7 @@ import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.RowRemoval;
 import org.tallystick.ledger.log.SequenceEntry;
 import org.tallystick.ledger.log.SequenceTable;
+import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.FinalSequenceProof;
 import org.tallystick.ledger.proof.InvalidProofException;
@@ -54,6 +55,20 @@ class FinalSequenceTest {
                         new FinalSequenceProof(new MemberRows(rows.hashes(), List.of()), proof.checkpoint()),
                         publisher))
                 .hasMessageContaining("not the checkpoint's");
+    }
+
+    @Test
+    void oneInWhichARenewalHasTheRowDoesNotShowTheIdAsAbsent() {
+        PublisherEngine engine = exchange.app().engine.newPublisher(PublisherOptions.DEFAULT);
+        PublisherId earlier = exchange.await(engine.send(text("first"))).publisher();
+        exchange.runFor(8 * 60_000);
+        SliceHeader renewal =
+                exchange.await(engine.send(text("renewed"))).proof().header();
+        var table = new SequenceTable(rows.entries());
+        table.add(renewal);
+        var proof = new FinalSequenceProof(table.prove(earlier.rowKey()), checkpointAt(earlier.expiresAtMillis(), 0));
+
+        assertThatThrownBy(() -> verifier.verify(proof, earlier)).hasMessageContaining("has taken over");
     }
 
     @Test

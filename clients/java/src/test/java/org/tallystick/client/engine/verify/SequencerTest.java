@@ -207,6 +207,11 @@ class SequencerTest implements Sequencer.Results<OutgoingRecord>, Sequencer.List
     public void onSettled(InFlightSlice<OutgoingRecord> slice, boolean isNumberLogged) {}
 
     @Override
+    public boolean mayGetRoomIn(int partition) {
+        return false;
+    }
+
+    @Override
     public void onRenumbered(int times) {}
 
     @Override

@@ -1,0 +1,95 @@
+package org.tallystick.client.engine;
+
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.tallystick.client.engine.time.Scheduler;
+import org.tallystick.client.model.ClientException;
+import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.QueryResult;
+import org.tallystick.ledger.governance.AssignRows;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.roster.AppId;
+
+/** Doubles the budget of the app's member in a topic, out of the member's stock, when the members say that a publisher has no room there. */
+final class RowAssigner {
+    /** Nodes have a new budget within this time. A refusal says nothing about that budget until then. */
+    private static final long SETTLING_MICROS = 1000 * Scheduler.MILLIS;
+
+    /** Many processes may be refused at once. Each waits for a random part of this, so that few of them log the command. */
+    private static final long SPREAD_MICROS = 2000 * Scheduler.MILLIS;
+
+    /** For so long it lets refusals stand, once it has found that no rows are to be had. */
+    private static final long GIVING_UP_MICROS = 30_000 * Scheduler.MILLIS;
+
+    private record Budget(int rows, long tooSmallAtMicros) {}
+
+    private final Scheduler scheduler;
+    private final AppId app;
+    private final AdminEngine admin;
+
+    private final Set<Integer> refusedPartitions = new LinkedHashSet<>(0);
+    private final Map<Integer, Long> givenUpAtByPartition = new HashMap<>(0);
+    private final Map<String, Budget> budgetsByTopic = new HashMap<>(0);
+    private boolean isBusy;
+
+    RowAssigner(Scheduler scheduler, AppId app, AdminEngine admin) {
+        this.scheduler = scheduler;
+        this.app = app;
+        this.admin = admin;
+    }
+
+    /**
+     * Call it each time that more than f members have refused a slice for its budget, so that liars cannot use up the stock (P9).
+     * Returns false if it is of no use to send the slice again.
+     */
+    boolean mayGetRoomIn(int partition) {
+        Long givenUpAt = givenUpAtByPartition.get(partition);
+        if (givenUpAt != null && scheduler.now() - givenUpAt < GIVING_UP_MICROS) {
+            return false;
+        }
+        refusedPartitions.add(partition);
+        if (!isBusy) {
+            isBusy = true;
+            admin.read(this::assignWhereDue)
+                    .thenCompose(QueryResult::value)
+                    .whenComplete((none, error) -> isBusy = false);
+        }
+        return true;
+    }
+
+    private CompletableFuture<Void> assignWhereDue(Catalog catalog) {
+        var commands = new HashMap<String, CompletableFuture<Void>>();
+        for (int partition : refusedPartitions) {
+            Topic topic = catalog.topicOf(partition).orElse(null);
+            Optional<AssignRows> command =
+                    topic == null ? Optional.empty() : catalog.rowStock().doubling(topic, app);
+            if (topic == null || command.isEmpty()) {
+                givenUpAtByPartition.put(partition, scheduler.now());
+            } else if (isTooSmall(topic, catalog.publisherRules().budget(topic, app.member(), Long.MAX_VALUE))) {
+                commands.computeIfAbsent(topic.name(), any -> admin.assign(command.get()))
+                        .whenComplete((none, error) -> {
+                            if (error instanceof ClientException refusal && refusal.isDueTo(Failure.OVER_QUOTA)) {
+                                givenUpAtByPartition.put(partition, scheduler.now());
+                            }
+                        });
+            }
+        }
+        refusedPartitions.clear();
+        return CompletableFuture.allOf(commands.values().toArray(CompletableFuture<?>[]::new));
+    }
+
+    private boolean isTooSmall(Topic topic, int rows) {
+        Budget known = budgetsByTopic.get(topic.name());
+        if (known == null || known.rows != rows) {
+            known = new Budget(
+                    rows, scheduler.now() + SETTLING_MICROS + scheduler.random().nextLong(SPREAD_MICROS));
+            budgetsByTopic.put(topic.name(), known);
+        }
+        return scheduler.now() >= known.tooSmallAtMicros;
+    }
+}
