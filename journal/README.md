@@ -22,7 +22,8 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [checkpoints-and-trimming](checkpoints-and-trimming.md) | A checkpoint is a batch of its own, and a function of the chain. | Amended by [deciding-together](deciding-together.md), [publisher-ids-that-end](publisher-ids-that-end.md) and [proving-who-and-where](proving-who-and-where.md) |
 | [tags-in-place-of-signatures](tags-in-place-of-signatures.md) | Nodes check a MAC, and a publisher's signature only for cause. | Holds |
 | [publisher-identity](publisher-identity.md) | A publisher ID holds both of an app's keys, and a session fences its earlier self. | Amended by [publisher-ids-that-end](publisher-ids-that-end.md) and [proving-who-and-where](proving-who-and-where.md) |
-| [publisher-ids-that-end](publisher-ids-that-end.md) | Publisher IDs expire, so that a partition can forget them. | Amended by [attacking-the-shares](attacking-the-shares.md) |
+| [publisher-ids-that-end](publisher-ids-that-end.md) | Publisher IDs expire, so that a partition can forget them. | Amended by [attacking-the-shares](attacking-the-shares.md) and [rows-without-a-vote](rows-without-a-vote.md) |
+| [rows-without-a-vote](rows-without-a-vote.md) | A renewal takes over its predecessor's row, and each member assigns a fixed stock of further rows. | Holds |
 | [proving-who-and-where](proving-who-and-where.md) | A receipt proves its topic and the member that published it. | Holds |
 | [what-counts-as-evidence](what-counts-as-evidence.md) | Evidence is two votes that no honest node signs together. | Holds |
 | [format-levels](format-levels.md) | Every batch states the level whose rules judge it. | Holds |

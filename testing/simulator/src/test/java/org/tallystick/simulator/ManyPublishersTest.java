@@ -33,6 +33,10 @@ class ManyPublishersTest extends SevenMemberStory {
     @Test
     void twoHundredProcessesOfOneAppOutliveTheirFirstIds() {
         SimulatedMembers.App service = exchange.newApp(EAST_BANK, "service");
+        exchange.context()
+                .checker()
+                .apps()
+                .expectManyProcessesOf(service.credential().app());
         List<TestPublisher> processes = Stream.generate(
                         () -> new TestPublisher(exchange, service, PublisherOptions.DEFAULT))
                 .limit(200)

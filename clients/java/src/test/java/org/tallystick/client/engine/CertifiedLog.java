@@ -3,7 +3,7 @@ package org.tallystick.client.engine;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -310,7 +310,7 @@ public final class CertifiedLog {
     }
 
     private Map<PublisherId, SequenceEntry> entriesAt(int partition, long height) {
-        var entries = new HashMap<PublisherId, SequenceEntry>();
+        var entries = new LinkedHashMap<PublisherId, SequenceEntry>();
         of(partition).stream()
                 .limit(height)
                 .flatMap(range -> range.first().slices().stream())

@@ -35,7 +35,7 @@ public final class AppAudit {
     private record Sent(long number, long atMicros) {}
 
     /** By app, so that the order is checked across the IDs that its publisher goes through. */
-    private record Lane(AppId app, int partition) {}
+    private record Lane(AppId app, long process, int partition) {}
 
     /** One offset of the log. */
     private record Logged(byte[] record, PublisherId publisher, long sequence, Batch batch) {
@@ -50,6 +50,7 @@ public final class AppAudit {
     private final long[] lastVoteMicros;
     private final Map<String, Sent> sent = new HashMap<>();
     private final Set<AppId> honestApps = new HashSet<>();
+    private final Set<AppId> appsWithManyProcesses = new HashSet<>();
     private final Set<String> logged = new HashSet<>();
     private final Set<String> disowned = new HashSet<>();
     private final Map<Lane, Long> lastNumber = new HashMap<>();
@@ -72,6 +73,11 @@ public final class AppAudit {
         sent.putIfAbsent(text, new Sent(sent.size(), world.nowMicros()));
     }
 
+    /** The app's publishers run side by side. Each keeps its instance through its renewals, and has an order of its own. */
+    public void expectManyProcessesOf(AppId app) {
+        appsWithManyProcesses.add(app);
+    }
+
     public boolean isAllHonestWork(Batch batch) {
         return batch.slices().stream()
                 .allMatch(
@@ -90,7 +96,8 @@ public final class AppAudit {
             for (byte[] record : slice.records().toList()) {
                 log.add(new Logged(record, publisher, sequence++, batch));
                 if (honestApps.contains(publisher.app()) && batch.partition() != Catalog.GOVERNANCE_PARTITION) {
-                    checkLogged(new Lane(publisher.app(), batch.partition()), textOf(record));
+                    long process = appsWithManyProcesses.contains(publisher.app()) ? publisher.instance() : 0;
+                    checkLogged(new Lane(publisher.app(), process, batch.partition()), textOf(record));
                 }
             }
         }

@@ -26,11 +26,11 @@ import org.tallystick.ledger.proof.Verifier;
 class FinalSequenceTest {
     private final ScriptedExchange exchange = new ScriptedExchange();
     private final Verifier verifier = new Verifier(exchange.log.roster, new SignatureCache(64));
+    private final PublisherEngine engine = exchange.app().engine.newPublisher(PublisherOptions.DEFAULT);
     private final PublisherId publisher;
     private final MemberRows rows;
 
     FinalSequenceTest() {
-        PublisherEngine engine = exchange.app().engine.newPublisher(PublisherOptions.DEFAULT);
         var receipt = engine.send(text("logged"));
         exchange.runUntil(receipt::isDone);
         publisher = receipt.join().publisher();
@@ -59,16 +59,14 @@ class FinalSequenceTest {
 
     @Test
     void oneInWhichARenewalHasTheRowDoesNotShowTheIdAsAbsent() {
-        PublisherEngine engine = exchange.app().engine.newPublisher(PublisherOptions.DEFAULT);
-        PublisherId earlier = exchange.await(engine.send(text("first"))).publisher();
         exchange.runFor(8 * 60_000);
         SliceHeader renewal =
                 exchange.await(engine.send(text("renewed"))).proof().header();
         var table = new SequenceTable(rows.entries());
         table.add(renewal);
-        var proof = new FinalSequenceProof(table.prove(earlier.rowKey()), checkpointAt(earlier.expiresAtMillis(), 0));
+        var proof = new FinalSequenceProof(table.prove(publisher.rowKey()), checkpointAt(publisher.expiresAtMillis(), 0));
 
-        assertThatThrownBy(() -> verifier.verify(proof, earlier)).hasMessageContaining("has taken over");
+        assertThatThrownBy(() -> verifier.verify(proof, publisher)).hasMessageContaining("has taken over");
     }
 
     @Test
