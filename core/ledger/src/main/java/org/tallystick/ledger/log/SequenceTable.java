@@ -53,7 +53,7 @@ public final class SequenceTable implements Encodable {
         this(entries, 0);
     }
 
-    /** Of several entries with one key, the last counts. */
+    /** Of several entries for one row, the last counts. */
     public SequenceTable(Collection<SequenceEntry> entries, int extraColumns) {
         width = FIRST_EXTRA + extraColumns;
         // Each array is made once, as adding rows one by one would copy it each time.
@@ -74,7 +74,7 @@ public final class SequenceTable implements Encodable {
         int row = (member << PLACE_BITS) - 1;
         RowKey last = null;
         for (SequenceEntry entry : sorted) {
-            row += entry.key().equals(last) ? 0 : 1;
+            row += last != null && compare(entry.key(), last) == 0 ? 0 : 1;
             last = entry.key();
             setKey(row, last);
             setState(row, entry.session(), entry.nextSequence());

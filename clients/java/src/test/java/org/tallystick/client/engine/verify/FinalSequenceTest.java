@@ -64,7 +64,8 @@ class FinalSequenceTest {
                 exchange.await(engine.send(text("renewed"))).proof().header();
         var table = new SequenceTable(rows.entries());
         table.add(renewal);
-        var proof = new FinalSequenceProof(table.prove(publisher.rowKey()), checkpointAt(publisher.expiresAtMillis(), 0));
+        var proof =
+                new FinalSequenceProof(table.prove(publisher.rowKey()), checkpointAt(publisher.expiresAtMillis(), 0));
 
         assertThatThrownBy(() -> verifier.verify(proof, publisher)).hasMessageContaining("has taken over");
     }
