@@ -305,7 +305,7 @@ public final class Replica {
             case Envelope envelope -> core.onEnvelope(envelope);
             case Heartbeat heartbeat -> {
                 heartbeats.receive(peer, heartbeat);
-                core.onHeartbeat(sender, heartbeat);
+                core.onHeartbeat(sender, heartbeat, inspected.recoverySigners());
                 lag.onHeights(peer, heartbeat.heights());
                 catchUp.onHeartbeat(sender, heartbeat);
             }
@@ -548,6 +548,11 @@ public final class Replica {
     /** The number of its last recovery, or 0. */
     public int enactedRecovery() {
         return core.recovery().enacted().number();
+    }
+
+    /** How many authority keys in use have signed its last recovery, or 0 if it can prove none. */
+    public int recoverySigners() {
+        return core.recoverySigners();
     }
 
     /** The number of its last recovery if the governance log does not list that, or 0. */

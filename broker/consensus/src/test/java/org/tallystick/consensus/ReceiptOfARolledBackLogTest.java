@@ -7,7 +7,7 @@ import static org.tallystick.consensus.LeakedKeys.PARTITION;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.tallystick.consensus.message.RecoveryBases;
+import org.tallystick.ledger.proof.RecoveryBases;
 import org.tallystick.consensus.recovery.NodeReport;
 import org.tallystick.consensus.recovery.RecoveryPlanner;
 import org.tallystick.ledger.governance.RecoveryPlan;

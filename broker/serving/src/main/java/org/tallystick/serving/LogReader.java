@@ -95,14 +95,14 @@ final class LogReader {
                 .orElseGet(() -> trimCovering(partition, height).batch());
     }
 
-    ToClient.LatestCheckpoint latestCheckpoint(ToNode.CheckpointQuery query, @Nullable KeptHead kept) {
+    ToClient.LatestCheckpoint latestCheckpoint(ToNode.CheckpointQuery query, int recovery) {
         int partition = query.partition();
         CertifiedCheckpoint latest = history.checkpoint(partition).orElse(null);
         long size = latest == null ? 0 : latest.checkpoint().here().height();
         InclusionProof path = query.provenHeight() > 0 && query.provenHeight() <= size
                 ? history.proveHistory(partition, query.provenHeight(), size).orElse(null)
                 : null;
-        return new ToClient.LatestCheckpoint(query.id(), partition, latest, path, kept);
+        return new ToClient.LatestCheckpoint(query.id(), partition, latest, path, recovery);
     }
 
     /** The publisher's latest slice as {@code Logged}, or {@code SliceTrimmed} if all its slices are trimmed. */

@@ -92,7 +92,7 @@ final class QueryHandler {
                         query.id(),
                         partition,
                         log.headerAtOrAbove(partition, reach.height()),
-                        shard.recovery.keptOf(partition),
+                        shard.recovery.enacted().number(),
                         reach.possiblyStale()));
     }
 
@@ -100,7 +100,15 @@ final class QueryHandler {
         answerFromLog(
                 query.id(),
                 query.partition(),
-                (log, _) -> log.latestCheckpoint(query, shard.recovery.keptOf(query.partition())));
+                (log, _) -> log.latestCheckpoint(query, shard.recovery.enacted().number()));
+    }
+
+    void answer(ToNode.RecoveryQuery query) {
+        if (session.isRevoked()) {
+            fail(query.id(), 0, QueryError.FORBIDDEN);
+        } else {
+            session.send(new ToClient.RecoveryProof(query.id(), shard.recovery.signed()));
+        }
     }
 
     void answer(ToNode.Fetch fetch) {

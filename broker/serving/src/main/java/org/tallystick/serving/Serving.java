@@ -1,5 +1,6 @@
 package org.tallystick.serving;
 
+import org.tallystick.consensus.durable.JournalRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +13,7 @@ import org.tallystick.consensus.durable.History;
 import org.tallystick.consensus.durable.RecoveredPartition;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.inspect.Inspector;
-import org.tallystick.consensus.message.RecoveryBases;
+import org.tallystick.ledger.proof.RecoveryBases;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Revocations;
 import org.tallystick.ledger.governance.Topic;
@@ -91,7 +92,7 @@ public final class Serving {
                     threads.size())));
         }
         mailboxes.forEach(
-                mailbox -> mailbox.shard.recovery = recovered.recovery().enacted());
+                mailbox -> mailbox.shard.recovery = recovered.recovery());
     }
 
     /** The shard that runs on the thread with this index. */
@@ -154,7 +155,7 @@ public final class Serving {
     }
 
     /** See {@link Effects#recoveryLearned}. */
-    public void recoveryLearned(RecoveryBases recovery) {
+    public void recoveryLearned(JournalRecord.RecoveryStatus recovery) {
         mailboxes.forEach(mailbox -> mailbox.shard.recovery = recovery);
         notice(Shard::onRecovery);
     }

@@ -1,5 +1,6 @@
 package org.tallystick.serving;
 
+import org.tallystick.consensus.durable.JournalRecord;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -7,7 +8,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.tallystick.consensus.durable.History;
 import org.tallystick.consensus.inspect.Inspector;
-import org.tallystick.consensus.message.RecoveryBases;
+import org.tallystick.ledger.proof.RecoveryBases;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.roster.AppId;
@@ -44,7 +45,7 @@ public final class Shard {
     long nowMicros;
 
     /** The replica's thread sets it, and the threads that read the disk use it. */
-    volatile RecoveryBases recovery = RecoveryBases.NONE;
+    volatile JournalRecord.RecoveryStatus recovery = JournalRecord.RecoveryStatus.NONE;
 
     Standing standing = Standing.CATCHING_UP;
     /** Counts the changes of standing, so that a read can tell whether one came while it ran. */
@@ -94,7 +95,7 @@ public final class Shard {
             // Before the standing, or the client would settle here first.
             session.send(new ToClient.Leaving());
         }
-        session.send(new ToClient.StandingIs(standing, recovery.number()));
+        session.send(new ToClient.StandingIs(standing, recovery.enacted().number()));
         settle();
         return session;
     }
@@ -141,7 +142,7 @@ public final class Shard {
     void onStanding(Standing changed) {
         standing = changed;
         standingChanges++;
-        var reply = new Reply(new ToClient.StandingIs(changed, recovery.number()));
+        var reply = new Reply(new ToClient.StandingIs(changed, recovery.enacted().number()));
         for (Session session : sessions) {
             session.send(reply);
             if (changed != Standing.CURRENT) {
@@ -151,7 +152,7 @@ public final class Shard {
     }
 
     void onRecovery() {
-        var reply = new Reply(new ToClient.StandingIs(standing, recovery.number()));
+        var reply = new Reply(new ToClient.StandingIs(standing, recovery.enacted().number()));
         sessions.forEach(session -> session.send(reply));
     }
 

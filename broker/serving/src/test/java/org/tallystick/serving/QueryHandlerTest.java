@@ -1,11 +1,15 @@
 package org.tallystick.serving;
 
+import org.tallystick.ledger.governance.ApprovedRecovery;
+import org.tallystick.ledger.governance.RecoveryPlan;
+import org.tallystick.ledger.proof.SignedRecovery;
+import org.tallystick.consensus.durable.JournalRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
-import org.tallystick.consensus.message.RecoveryBases;
+import org.tallystick.ledger.proof.RecoveryBases;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.evidence.Evidence;
 import org.tallystick.ledger.proof.KeptHead;
@@ -68,18 +72,14 @@ class QueryHandlerTest {
     }
 
     @Test
-    void headsAndCheckpointsComeWithWhatTheLastRecoveryKept() {
-        var hash = new Digest(1, 2, 3, 4);
-        node.serving.recoveryLearned(new RecoveryBases(3, List.of(new RecoveryBases.Base(1, 0, 7, hash))));
+    void headsAndCheckpointsNameTheLastRecovery() {
+        node.serving.recoveryLearned(new JournalRecord.RecoveryStatus(0, 0, new RecoveryBases(3, List.of())));
         client.ask(new ToNode.HeadProofQuery(1, 1));
         client.ask(new ToNode.CheckpointQuery(2, 1, 0));
         node.run();
 
-        var kept = new KeptHead(3, List.of(new Leaf(1, 0, 7, hash)));
         assertThat(client.received())
-                .contains(
-                        new ToClient.HeadProof(1, 1, null, kept),
-                        new ToClient.LatestCheckpoint(2, 1, null, null, kept));
+                .contains(new ToClient.HeadProof(1, 1, null, 3), new ToClient.LatestCheckpoint(2, 1, null, null, 3));
     }
 
     @Test
@@ -87,17 +87,18 @@ class QueryHandlerTest {
         var hash = new Digest(1, 2, 3, 4);
         long view = LeaderSchedule.firstViewOf(1, 4);
         var first = new RecoveryBases(1, List.of(new RecoveryBases.Base(1, 0, 2, hash)));
-        node.serving.recoveryLearned(
-                new RecoveryBases(3, List.of(new RecoveryBases.Base(1, view, 7, hash)), List.of(first)));
+        var bases = new RecoveryBases(3, List.of(new RecoveryBases.Base(1, view, 7, hash)), List.of(first));
+        var plan = new RecoveryPlan(0, 3, List.of(), bases.digest(), 0, List.of());
+        var signed = new SignedRecovery(new ApprovedRecovery(plan, List.of()), bases);
+        node.serving.recoveryLearned(JournalRecord.RecoveryStatus.NONE.withEnacted(signed));
         node.syncAndRun();
         FakeClient later = node.connect(node.bank);
-        later.ask(new ToNode.HeadProofQuery(1, 1));
+        later.ask(new ToNode.RecoveryQuery(1));
         node.run();
 
         var news = new ToClient.StandingIs(Standing.CURRENT, 3);
-        var kept = new KeptHead(3, List.of(new Leaf(1, view, 7, hash), new Leaf(1, 0, 2, hash)));
         assertThat(client.received()).contains(news);
-        assertThat(later.received()).containsExactly(news, new ToClient.HeadProof(1, 1, null, kept));
+        assertThat(later.received()).containsExactly(news, new ToClient.RecoveryProof(1, signed));
     }
 
     @Test

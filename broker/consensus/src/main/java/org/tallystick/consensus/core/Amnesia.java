@@ -80,7 +80,8 @@ public final class Amnesia {
         return new Heartbeat.Survey(
                 itsBoot,
                 isEarlier ? last : latestOfEarlierBoot.get(member),
-                eligibility.recovery().enacted());
+                eligibility.recovery().enacted(),
+ eligibility.recovery().approved());
     }
 
     /** Returns true if it supersedes all of its signer's so far. */

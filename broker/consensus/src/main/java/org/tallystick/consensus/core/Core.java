@@ -79,7 +79,7 @@ public final class Core {
         ordering = new Ordering(shared, clock, effects, partitions, rounds, rules, vetoes, certification);
         viewChanges = new ViewChanges(seat, clock, vetoes, peers, listener);
         amnesia = new Amnesia(boot, recovered, partitions, epochs, shared, effects);
-        recoveries = new Recoveries(partitions, shared, effects);
+        recoveries = new Recoveries(partitions, epochs, shared, effects);
         follower = seat.ordersGovernance()
                 ? null
                 : new GovernanceFollower(partitions, epochs, shared, peers, recoveries, effects);
@@ -143,10 +143,10 @@ public final class Core {
     }
 
     /** A survey counts only if it names this start's nonce, and so was made after all that the node may have forgotten (P7). */
-    public void onHeartbeat(int member, Heartbeat heartbeat) {
+    public void onHeartbeat(int member, Heartbeat heartbeat, int recoverySigners) {
         Heartbeat.Survey survey = heartbeat.survey();
         if (survey != null && survey.askerBoot() == boot) {
-            if (recoveries.onSurvey(member, survey.recovery()) && follower != null) {
+            if (recoveries.onSurvey(member, survey, recoverySigners) && follower != null) {
                 follower.onRecoveryLearned();
             }
             amnesia.onSurvey(member, survey);
@@ -260,6 +260,7 @@ public final class Core {
     /** @param isFarBehind then most leaves lack their parents, and will come again with them from a peer's history */
     public void onHeartbeatDue(boolean isFarBehind) {
         rounds.expire(clock.now(), isFarBehind);
+        recoveries.takeLoggedSignatures();
         if (follower != null) {
             follower.confirmNoneLacking();
         }
@@ -368,6 +369,10 @@ public final class Core {
 
     public JournalRecord.RecoveryStatus recovery() {
         return shared.eligibility().recovery();
+    }
+
+    public int recoverySigners() {
+        return recoveries.signersInUse();
     }
 
     public Partitions partitions() {

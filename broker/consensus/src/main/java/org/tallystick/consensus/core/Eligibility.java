@@ -1,7 +1,8 @@
 package org.tallystick.consensus.core;
 
+import org.tallystick.ledger.proof.SignedRecovery;
 import org.tallystick.consensus.durable.JournalRecord;
-import org.tallystick.consensus.message.RecoveryBases;
+import org.tallystick.ledger.proof.RecoveryBases;
 import org.tallystick.ledger.roster.Seat;
 
 /** What decides whether the replica may speak, as far as that is the same in all its partitions. */
@@ -49,11 +50,10 @@ final class Eligibility {
     }
 
     void onGovernanceLostIn(long number) {
-        recovery = new JournalRecord.RecoveryStatus(
-                recovery.reportedFor(), recovery.reportCounter(), recovery.enacted(), number);
+        recovery = recovery.withGovernanceLostIn(number);
     }
 
-    void onEnacted(RecoveryBases later) {
+    void onEnacted(SignedRecovery later) {
         recovery = recovery.withEnacted(later);
     }
 }

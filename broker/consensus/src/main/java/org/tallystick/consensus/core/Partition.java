@@ -15,7 +15,7 @@ import org.tallystick.consensus.durable.RecoveredPartition;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.message.LockChain;
 import org.tallystick.consensus.message.NewView;
-import org.tallystick.consensus.message.RecoveryBases;
+import org.tallystick.ledger.proof.RecoveryBases;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.rules.Chain;
 import org.tallystick.consensus.rules.Holdings;

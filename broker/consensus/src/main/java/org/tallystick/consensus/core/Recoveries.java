@@ -1,10 +1,14 @@
 package org.tallystick.consensus.core;
 
+import org.tallystick.ledger.governance.ApprovedRecovery;
+import org.tallystick.ledger.proof.SignedRecovery;
+import org.tallystick.consensus.message.Heartbeat;
+import java.util.List;
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
 import org.tallystick.consensus.env.Effects;
-import org.tallystick.consensus.message.RecoveryBases;
+import org.tallystick.ledger.proof.RecoveryBases;
 
 /**
  * A running replica's part in a recovery beyond f. The operator enacts one on the stopped node. From then on the replica is in
@@ -12,41 +16,92 @@ import org.tallystick.consensus.message.RecoveryBases;
  */
 final class Recoveries {
     private final Partitions partitions;
+    private final Epochs epochs;
     private final Partition.Shared shared;
     private final Effects effects;
-    /** By member, a later recovery that it says it has enacted. */
-    private final Map<Integer, RecoveryBases> claimed = new TreeMap<>();
 
-    Recoveries(Partitions partitions, Partition.Shared shared, Effects effects) {
+    /** By member, the number of the last recovery that it has stated. A bare word can only keep that member from being counted. */
+    private final int[] stated;
+
+    // How many keys in use have signed the enacted recovery, and the epoch in which they were counted.
+    private int signersInUse;
+    private int countedInEpoch = -1;
+
+    private int loggedPlansSeen;
+
+    Recoveries(Partitions partitions, Epochs epochs, Partition.Shared shared, Effects effects) {
         this.partitions = partitions;
+        this.epochs = epochs;
         this.shared = shared;
         this.effects = effects;
+        stated = new int[shared.seat().size()];
     }
 
-    /** A node that missed a recovery, or has lost its disk since, takes it from f + 1 peers, one of which is honest. Returns true if it does so now. */
-    boolean onSurvey(int member, RecoveryBases theirs) {
-        if (theirs.number() <= shared.eligibility().recovery().enacted().number()) {
+    /**
+     * A node that missed a recovery, or has lost its disk since, takes it from any peer that shows the authorities' signatures. No number
+     * of peers would do without those: seats can lie in turn, and a retired key can speak to a node that has not heard of the change (P2).
+     * Returns true if it follows a further recovery now.
+     *
+     * @param signers what {@link SignedRecovery#signersInUse} says of the survey's recovery
+     */
+    boolean onSurvey(int member, Heartbeat.Survey survey, int signers) {
+        stated[member] = Math.max(stated[member], survey.recovery().number());
+        SignedRecovery theirs = survey.signedRecovery();
+        if (theirs == null || signers == 0) {
             return false;
         }
-        claimed.put(member, theirs);
-        boolean isBelieved =
-                Collections.frequency(claimed.values(), theirs) > shared.seat().maxFaulty();
-        if (isBelieved) {
-            claimed.values().removeIf(other -> other.number() <= theirs.number());
-            follow(theirs);
+        boolean isLater = theirs.bases().number() > enacted().number();
+        if (isLater) {
+            store(theirs);
+            follow(theirs.bases());
+        } else {
+            keepIfBetterSigned(theirs, signers);
         }
-        return isBelieved;
+        return isLater;
+    }
+
+    /** A disk of format level 1 has its recovery's bases without the signatures, which the governance log may hold. */
+    void takeLoggedSignatures() {
+        List<ApprovedRecovery> logged = partitions.catalog().recoveries().all();
+        for (; loggedPlansSeen < logged.size(); loggedPlansSeen++) {
+            var signed = new SignedRecovery(logged.get(loggedPlansSeen), enacted());
+            keepIfBetterSigned(signed, signed.signersInUse(epochs.roster(), shared.seat().groupId()));
+        }
+    }
+
+    /** An authority that changes its key signs again, and one node then spreads that to all. */
+    private void keepIfBetterSigned(SignedRecovery other, int signers) {
+        if (signers > signersInUse() && other.bases().equals(enacted())) {
+            store(other);
+        }
+    }
+
+    int signersInUse() {
+        if (countedInEpoch != epochs.roster().epoch()) {
+            SignedRecovery own = shared.eligibility().recovery().signed();
+            signersInUse = own == null ? 0 : own.signersInUse(epochs.roster(), shared.seat().groupId());
+            countedInEpoch = epochs.roster().epoch();
+        }
+        return signersInUse;
     }
 
     /** True if the member has stated, since this start, a recovery that this replica does not know. */
     boolean isAhead(int member) {
-        return claimed.containsKey(member);
+        return stated[member] > enacted().number();
+    }
+
+    private RecoveryBases enacted() {
+        return shared.eligibility().recovery().enacted();
+    }
+
+    private void store(SignedRecovery recovery) {
+        shared.eligibility().onEnacted(recovery);
+        shared.groupCommit().record(shared.eligibility().recovery());
+        countedInEpoch = -1;
+        effects.recoveryLearned(shared.eligibility().recovery());
     }
 
     private void follow(RecoveryBases recovery) {
-        shared.eligibility().onEnacted(recovery);
-        shared.groupCommit().record(shared.eligibility().recovery());
-        effects.recoveryLearned(recovery);
         effects.note("This node has learned of recovery " + recovery.number() + " from its peers.");
         for (Partition partition : partitions.all()) {
             if (partition.holdsLostBatches()) {

@@ -1,9 +1,13 @@
 package org.tallystick.consensus.durable;
 
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.proof.SignedRecovery;
+import org.tallystick.ledger.governance.ApprovedRecovery;
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import org.tallystick.consensus.message.RecoveryBases;
+import org.tallystick.ledger.proof.RecoveryBases;
 import org.tallystick.consensus.message.Signed;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.codec.ByteReader;
@@ -115,13 +119,18 @@ public sealed interface JournalRecord {
      * @param reportedFor the number of the last recovery for which it signed a report, or 0
      * @param reportCounter the counter in that report
      * @param governanceLostIn in a following group, the recovery of group 0 that is known to have lost part of this node's governance log, or 0
+     * @param approved the signatures of {@code enacted}. Null if there is none, or if it was stored at format level 1, which kept none
      */
-    record RecoveryStatus(int reportedFor, long reportCounter, RecoveryBases enacted, long governanceLostIn)
+    record RecoveryStatus(int reportedFor, long reportCounter, RecoveryBases enacted, long governanceLostIn, @Nullable ApprovedRecovery approved)
             implements JournalRecord, Encodable {
         public static final RecoveryStatus NONE = new RecoveryStatus(0, 0, RecoveryBases.NONE);
 
+        // The first two bytes. At format level 1 they were the upper half of a recovery's number, and so 0.
+        private static final int UNSIGNED = 0;
+        private static final int SIGNED = 0x8002;
+
         public RecoveryStatus(int reportedFor, long reportCounter, RecoveryBases enacted) {
-            this(reportedFor, reportCounter, enacted, 0);
+            this(reportedFor, reportCounter, enacted, 0, null);
         }
 
         /** True from a report until that recovery, or a later one, is enacted. */
@@ -129,17 +138,35 @@ public sealed interface JournalRecord {
             return reportedFor > enacted.number();
         }
 
-        public RecoveryStatus withEnacted(RecoveryBases later) {
-            return new RecoveryStatus(reportedFor, reportCounter, later, governanceLostIn);
+        public @Nullable SignedRecovery signed() {
+            return approved == null ? null : new SignedRecovery(approved, enacted);
+        }
+
+        public RecoveryStatus withEnacted(SignedRecovery later) {
+            return new RecoveryStatus(reportedFor, reportCounter, later.bases(), governanceLostIn, later.approved());
+        }
+
+        public RecoveryStatus withReport(int number, long counter) {
+            return new RecoveryStatus(number, counter, enacted, governanceLostIn, approved);
+        }
+
+        public RecoveryStatus withGovernanceLostIn(long number) {
+            return new RecoveryStatus(reportedFor, reportCounter, enacted, number, approved);
         }
 
         public static RecoveryStatus read(ByteReader in) {
-            return new RecoveryStatus(in.u32(), in.u64(), RecoveryBases.read(in), in.u64());
+            int layout = in.u16();
+            MalformedException.require(layout == UNSIGNED || layout == SIGNED, "unknown layout of a recovery's status");
+            return new RecoveryStatus(in.u16(), in.u64(), RecoveryBases.read(in), in.u64(), layout == SIGNED ? ApprovedRecovery.read(in) : null);
         }
 
         @Override
         public void write(ByteWriter out) {
-            out.u32(reportedFor).i64(reportCounter).put(enacted).i64(governanceLostIn);
+            out.u16(approved == null ? UNSIGNED : SIGNED).u16(reportedFor);
+            out.i64(reportCounter).put(enacted).i64(governanceLostIn);
+            if (approved != null) {
+                out.put(approved);
+            }
         }
     }
 }

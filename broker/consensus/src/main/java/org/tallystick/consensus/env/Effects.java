@@ -1,5 +1,6 @@
 package org.tallystick.consensus.env;
 
+import org.tallystick.consensus.durable.JournalRecord;
 import java.util.List;
 import java.util.function.Supplier;
 import org.tallystick.consensus.durable.EnvelopeSigner;
@@ -8,7 +9,7 @@ import org.tallystick.consensus.durable.History;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.ParentQuestion;
 import org.tallystick.consensus.message.PeerMessage;
-import org.tallystick.consensus.message.RecoveryBases;
+import org.tallystick.ledger.proof.RecoveryBases;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.SliceHeader;
@@ -56,7 +57,7 @@ public interface Effects {
     void refused(SliceHeader slice, Refusal reason);
 
     /** The replica has taken a later recovery from its peers than the one on its disk. */
-    default void recoveryLearned(RecoveryBases recovery) {}
+    default void recoveryLearned(JournalRecord.RecoveryStatus recovery) {}
 
     /** The standing starts as {@link Standing#CATCHING_UP}. */
     void standingChanged(Standing standing);

@@ -20,6 +20,7 @@ public final class InspectedMessage {
     BitSet admitted = new BitSet(0);
     List<AuthenticSlice> slices = List.of();
     boolean isProofOfMalice;
+    int recoverySigners;
 
     @Nullable
     ProvenOffence proven;
@@ -55,6 +56,11 @@ public final class InspectedMessage {
     /** For each new view: the same, but without the proof of a base from before that view's recovery. */
     public int recentKeysThrough(int index) {
         return recentKeysThrough.get(index);
+    }
+
+    /** For a survey: how many authority keys in use have signed its recovery, or 0 if it proves none. */
+    public int recoverySigners() {
+        return recoverySigners;
     }
 
     /** For a proposal: the entries whose slices all come from their publishers. */

@@ -1,5 +1,6 @@
 package org.tallystick.consensus.inspect;
 
+import org.tallystick.ledger.proof.SignedRecovery;
 import static org.tallystick.ledger.proof.InvalidProofException.check;
 
 import java.util.ArrayList;
@@ -152,7 +153,7 @@ public final class Inspector {
             case Envelope envelope -> verifyEnvelope(verifier, sender, envelope);
             case Relay relay -> sliceAuthenticator.inspect(relay, tagsSuffice, result);
             case BadSignature badSignature -> result.isProofOfMalice = sliceAuthenticator.provesMalice(badSignature);
-            case Heartbeat heartbeat -> verifySurvey(verifier, heartbeat.survey());
+            case Heartbeat heartbeat -> verifySurvey(verifier, heartbeat.survey(), result);
             case NewViews views -> {
                 result.keysThrough = new ArrayList<>(views.views().size());
                 result.recentKeysThrough = new ArrayList<>(views.views().size());
@@ -241,7 +242,9 @@ public final class Inspector {
         }
     }
 
-    private void verifySurvey(Verifier verifier, Heartbeat.@Nullable Survey survey) throws InvalidProofException {
+    private void verifySurvey(Verifier verifier, Heartbeat.@Nullable Survey survey, InspectedMessage result) throws InvalidProofException {
+        SignedRecovery recovery = survey == null ? null : survey.signedRecovery();
+        result.recoverySigners = recovery == null ? 0 : recovery.signersInUse(verifier.roster(), seat.groupId());
         Signed<Statement.Progress> lastSeen = survey == null ? null : survey.lastSeen();
         if (lastSeen != null) {
             check(lastSeen.signer() == seat.member(), "a survey shows another member's counter");

@@ -1,5 +1,8 @@
 package org.tallystick.consensus.message;
 
+import org.tallystick.ledger.governance.ApprovedRecovery;
+import org.tallystick.ledger.proof.SignedRecovery;
+import org.tallystick.ledger.proof.RecoveryBases;
 import static org.tallystick.ledger.codec.MalformedException.requireAtMost;
 import static org.tallystick.ledger.codec.MalformedException.requireU64;
 
@@ -37,22 +40,26 @@ public record Heartbeat(
      * @param askerBoot shows that it was made after the asker started
      * @param lastSeen the highest counter that the asker signed before that start
      * @param recovery the last that the sender has enacted
+     * @param approved the authorities' signatures of that recovery, if the sender has them
      */
-    public record Survey(long askerBoot, @Nullable Signed<Statement.Progress> lastSeen, RecoveryBases recovery)
+    public record Survey(long askerBoot, @Nullable Signed<Statement.Progress> lastSeen, RecoveryBases recovery, @Nullable ApprovedRecovery approved)
             implements Encodable {
         /** From a node that knows of no recovery. */
         public Survey(long askerBoot, @Nullable Signed<Statement.Progress> lastSeen) {
-            this(askerBoot, lastSeen, RecoveryBases.NONE);
+            this(askerBoot, lastSeen, RecoveryBases.NONE, null); }
+
+        public @Nullable SignedRecovery signedRecovery() {
+            return approved == null ? null : new SignedRecovery(approved, recovery);
         }
 
         static Survey read(ByteReader in) {
             return new Survey(
-                    in.i64(), in.optional(rest -> Signed.read(rest, Statement.Progress.class)), RecoveryBases.read(in));
+                    in.i64(), in.optional(rest -> Signed.read(rest, Statement.Progress.class)), RecoveryBases.read(in), in.optional(ApprovedRecovery::read));
         }
 
         @Override
         public void write(ByteWriter out) {
-            out.i64(askerBoot).optional(lastSeen).put(recovery);
+            out.i64(askerBoot).optional(lastSeen).put(recovery).optional(approved);
         }
     }
 

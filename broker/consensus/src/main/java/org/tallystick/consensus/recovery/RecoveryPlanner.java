@@ -19,7 +19,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.message.LockChain;
-import org.tallystick.consensus.message.RecoveryBases;
+import org.tallystick.ledger.proof.RecoveryBases;
 import org.tallystick.consensus.rules.Chain;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.SignaturePurpose;

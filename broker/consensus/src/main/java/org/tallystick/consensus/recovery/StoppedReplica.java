@@ -1,5 +1,6 @@
 package org.tallystick.consensus.recovery;
 
+import org.tallystick.ledger.proof.SignedRecovery;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -16,7 +17,7 @@ import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.RecoveredPartition;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.message.LockChain;
-import org.tallystick.consensus.message.RecoveryBases;
+import org.tallystick.ledger.proof.RecoveryBases;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.SigningKey;
@@ -99,7 +100,7 @@ public final class StoppedReplica {
                 .toList();
         PlacementProof lastPlaced = seat.ordersGovernance() ? lastPlaced() : null;
         journal.appendAndSync(List.of(
-                new JournalRecord.RecoveryStatus(number, reportCounter, status.enacted(), status.governanceLostIn())));
+                status.withReport(number, reportCounter)));
         return new NodeReport(
                         seat.groupId(),
                         seat.member(),
@@ -227,7 +228,7 @@ public final class StoppedReplica {
             heads.put(stored.partition(), headOf(stored));
             requireKept(stored, bases);
         }
-        var records = new ArrayList<JournalRecord>(List.of(status.withEnacted(bases)));
+        var records = new ArrayList<JournalRecord>(List.of(status.withEnacted(new SignedRecovery(recovery, bases))));
         // Only the very disk that made the report is excused, and only once. Any other may have voted in the new views.
         if (status.isHalted()
                 && plan.number() == status.reportedFor()
@@ -251,6 +252,9 @@ public final class StoppedReplica {
             return "this is recovery " + plan.number() + ", and the node has gone on to recovery " + latest;
         } else if (plan.number() == status.enacted().number() && !bases.equals(status.enacted())) {
             return "the node has enacted another recovery with that number";
+        } else if (bases.equals(status.enacted()) && new SignedRecovery(recovery, bases).isProvenIn(seat.roster(), seat.groupId())) {
+            // It only brings the node newer signatures for the recovery that it is in.
+            return null;
         }
         String unapproved = recovery.objectionIn(seat.roster());
         return unapproved == null

@@ -87,7 +87,7 @@ class ForgottenAskTest {
         Node() {
             var survey = new Heartbeat.Survey(bare.env.boot(), null);
             var beat = new Heartbeat(1, 1, true, false, survey, new Heartbeat.Opinion(0, false, 0, 0, 0), List.of());
-            IntStream.range(1, 5).forEach(member -> core.onHeartbeat(member, beat));
+            IntStream.range(1, 5).forEach(member -> core.onHeartbeat(member, beat, 0));
         }
 
         /** Returns the view that its signed ask names. */

@@ -1,5 +1,6 @@
 package org.tallystick.node.assembly;
 
+import org.tallystick.consensus.durable.JournalRecord;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -27,7 +28,7 @@ import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.ParentQuestion;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Proposal;
-import org.tallystick.consensus.message.RecoveryBases;
+import org.tallystick.ledger.proof.RecoveryBases;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.evidence.ProvenOffence;
@@ -289,7 +290,7 @@ public final class NodeAssembly {
         }
 
         @Override
-        public void recoveryLearned(RecoveryBases recovery) {
+        public void recoveryLearned(JournalRecord.RecoveryStatus recovery) {
             serving.recoveryLearned(recovery);
         }
 

@@ -29,7 +29,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.tallystick.config.ConfigException;
-import org.tallystick.consensus.message.RecoveryBases;
+import org.tallystick.ledger.proof.RecoveryBases;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.recovery.NodeReport;
 import org.tallystick.consensus.recovery.RecoveryPlanner;
@@ -273,20 +273,41 @@ public final class RecoveryFolder {
                 .orElse(List.of());
     }
 
-    /** @throws ConfigException unless a quorum of the present authorities has signed one plan */
+    private List<ApprovedRecovery.Approval> approvalsByRetiredKeys(RecoveryPlan plan) throws IOException {
+        var found = new TreeMap<Integer, ApprovedRecovery.Approval>();
+        for (int member : membersWith(Kind.APPROVAL)) {
+            var _ = read(member, Kind.APPROVAL, SignedPlan::read, signed -> {
+                ApprovedRecovery.Approval approval = signed.approval();
+                if (approval.member() == member && approval.wasEverValidFor(plan, roster) && !approval.isValidFor(plan, roster)) {
+                    found.put(member, approval);
+                }
+            });
+        }
+        return List.copyOf(found.values());
+    }
+
+    /**
+     * If retired keys make up its quorum, only a node that is in this recovery already will take it.
+     *
+     * @throws ConfigException unless a quorum has signed one plan, and more than f of them with their present keys
+     */
     Approved approved() throws IOException {
         var problems = new StringBuilder();
         List<SignedPlan> most =
                 mostApproved(problem -> problems.append(' ').append(problem).append('.'));
         int quorum = roster.group(0).quorum();
-        if (most.size() < quorum) {
+        var approvals = new ArrayList<>(most.stream().map(SignedPlan::approval).toList());
+        if (most.size() < quorum && most.size() > roster.group(0).maxFaulty()) {
+            approvals.addAll(approvalsByRetiredKeys(most.getFirst().plan()));
+        }
+        if (approvals.size() < quorum) {
             throw new ConfigException(
                     "Nothing was done. A recovery takes the approval of " + quorum + " members, and " + path
                             + " holds " + most.size()
                             + " for one plan that this roster's authority keys have signed. Collect the"
                             + " files that `tally recover sign` writes." + problems);
         }
-        var approvals = most.stream().map(SignedPlan::approval).toList();
+        
         return new Approved(
                 new ApprovedRecovery(most.getFirst().plan(), approvals),
                 most.getFirst().bases());

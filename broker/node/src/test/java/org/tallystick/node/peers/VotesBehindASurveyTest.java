@@ -22,7 +22,7 @@ import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.Lane;
 import org.tallystick.consensus.message.PeerMessage;
-import org.tallystick.consensus.message.RecoveryBases;
+import org.tallystick.ledger.proof.RecoveryBases;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.Limits;

@@ -1,5 +1,9 @@
 package org.tallystick.client.audit;
 
+import java.util.ArrayList;
+import java.util.HashMap;
+import org.tallystick.ledger.proof.SignedRecovery;
+import org.tallystick.ledger.proof.RecoveryBases;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -20,7 +24,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.client.engine.verify.RecoveryWitnesses;
+
 import org.tallystick.ledger.audit.AuditReport;
 import org.tallystick.ledger.audit.AuditedLog;
 import org.tallystick.ledger.audit.ChainAudit;
@@ -56,8 +60,10 @@ public final class Auditor {
     private final Set<Node> late = ConcurrentHashMap.newKeySet();
     private final Map<Node, String> silent = new ConcurrentHashMap<>();
 
-    /** What enough members say that the last recovery kept. A lost batch keeps its certificate. */
-    private final Map<AuditedLog, KeptHead> keptByLog = new ConcurrentHashMap<>();
+    /** The latest that any member has proved. A lost batch keeps its certificate. */
+    private final Map<Integer, RecoveryBases> recoveryByGroup = new ConcurrentHashMap<>();
+
+    private final Set<Node> askedToProve = ConcurrentHashMap.newKeySet();
 
     /** By log and member, the height of a head that the recovery is said to have given up. */
     private final Map<AuditedLog, Map<Integer, Long>> lostHeights = new ConcurrentHashMap<>();
@@ -86,11 +92,7 @@ public final class Auditor {
     /** Checks that every member holds the same logs, as far as any of them could prove when the audit began. */
     public void compare(List<AuditedLog> logs, AuditReport report) throws InterruptedException {
         var ends = new ConcurrentHashMap<AuditedLog, Long>();
-        // A fork takes more than f liars, who could make up a recovery that leaves nothing to be read.
-        forEach(
-                logs,
-                log -> ends.put(
-                        log, provenHeight(log, roster().group(log.group()).quorum() - 1, report)));
+forEach(logs, log -> ends.put(log, provenHeight(log, report)));
         ends.values().forEach(report::expect);
         forEach(logs, log -> new CopyComparison(this, log, report).run(Objects.requireNonNull(ends.get(log))));
         silent.forEach((node, why) -> report.onProblem(nameOf(node.member()) + " in group " + node.group()
@@ -114,7 +116,7 @@ public final class Auditor {
             AuditReport report)
             throws IOException, InterruptedException {
         return new Exporter(this, log, placement, fromOffset, endOffset, report)
-                .writeTo(out, provenHeight(log, roster().group(log.group()).maxFaulty(), report));
+                .writeTo(out, provenHeight(log, report));
     }
 
     private interface Task {
@@ -143,14 +145,12 @@ public final class Auditor {
     /**
      * The highest that any member proves, and that no recovery has given up. Only a quorum's answers show that nothing acknowledged
      * lies above it, and that there has been no further recovery.
-     *
-     * @param maxLiars what a recovery kept is believed only from more members than this
      */
-    private long provenHeight(AuditedLog log, int maxLiars, AuditReport report) {
+    private long provenHeight(AuditedLog log,  AuditReport report) {
         var group = roster().group(log.group());
-        var witnesses = new RecoveryWitnesses(maxLiars);
+        var named = new ArrayList<Integer>();
         var heads = new TreeMap<Integer, CertifiedHeader>();
-        int answers = 0;
+        
         String refusal = "no answer";
         for (int member : membersFor(log)) {
             try {
@@ -159,8 +159,8 @@ public final class Auditor {
                     if (head.proof() != null) {
                         heads.put(member, verified(log, head.proof()));
                     }
-                    witnesses.hear(head.kept(), !head.possiblyStale());
-                    answers += head.possiblyStale() ? 0 : 1;
+                    learnRecovery(log, member, head.recovery());
+ if (!head.possiblyStale()) { named.add(head.recovery()); }
                 } else if (answer instanceof ToClient.Failed failed) {
                     refusal = failed.problem().toString();
                 }
@@ -168,19 +168,33 @@ public final class Auditor {
                 onFlaw(log, member, flaw, report);
             }
         }
-        if (witnesses.agreed() != null) {
-            keptByLog.put(log, witnesses.agreed());
-        }
+        int answers = named.size();
+ int proven = recoveryOf(log).number();
         long height = highestKept(log, heads, report);
         if (answers < group.quorum()) {
             report.onUnconfirmed("In " + log.name() + ", only " + answers + " members say how far it has come (others: "
                     + refusal + "), so it may go on beyond height " + height + ".");
-        } else if (answers - witnesses.dissenters() < group.quorum()) {
+        } else if (named.stream().filter(number -> number <= proven).count() < group.quorum()) {
             report.onUnconfirmed(
                     "In " + log.name() + ", the members do not agree on the last recovery, so batches that it"
                             + " gave up may pass for the log. Try again once they have all enacted it.");
         }
         return height;
+    }
+
+    /** Without the authorities' signatures, the members behind a fork could make up a recovery that leaves nothing to be read. */
+    private synchronized void learnRecovery(AuditedLog log, int member, int named) throws MemberCopy.Flaw {
+        var node = new Node(log.group(), member);
+        if (named > recoveryOf(log).number() && askedToProve.add(node)) {
+            SignedRecovery proof = await(log, member, ToNode.RecoveryQuery::new) instanceof ToClient.RecoveryProof shown ? shown.proof() : null;
+            if (proof != null && proof.supersedes(recoveryOf(log), roster(), log.group())) {
+                recoveryByGroup.put(log.group(), proof.bases());
+            }
+        }
+    }
+
+    private RecoveryBases recoveryOf(AuditedLog log) {
+        return recoveryByGroup.getOrDefault(log.group(), RecoveryBases.NONE);
     }
 
     private long highestKept(AuditedLog log, Map<Integer, CertifiedHeader> heads, AuditReport report) {
@@ -217,7 +231,7 @@ public final class Auditor {
     }
 
     void requireNotLost(AuditedLog log, QuorumProof certificate) throws MemberCopy.Flaw {
-        KeptHead kept = keptByLog.get(log);
+        KeptHead kept = recoveryOf(log).keptOf(log.partition());
         if (kept != null && kept.surelyGivesUp(certificate)) {
             throw new MemberCopy.Flaw("shows batches that recovery " + kept.recovery() + " gave up", false);
         }
@@ -225,7 +239,7 @@ public final class Auditor {
 
     /** Also true for some certificates that an honest member may hold. A later one then covers the same batches. */
     boolean mayBeLost(AuditedLog log, QuorumProof certificate) {
-        KeptHead kept = keptByLog.get(log);
+        KeptHead kept = recoveryOf(log).keptOf(log.partition());
         return kept != null && kept.givesUp(certificate);
     }
 

@@ -1,5 +1,8 @@
 package org.tallystick.client.engine;
 
+import org.tallystick.client.offline.RecoverySigning;
+import org.tallystick.ledger.proof.SignedRecovery;
+import org.tallystick.ledger.proof.RecoveryBases;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.util.ArrayList;
@@ -74,8 +77,7 @@ public final class CertifiedLog {
 
     private final Map<Integer, CertifiedCheckpoint> checkpoints = new TreeMap<>();
 
-    /** The bases of each, by partition. */
-    private final List<Map<Integer, Leaf>> recoveries = new ArrayList<>();
+    private final List<SignedRecovery> recoveries = new ArrayList<>();
 
     private long view;
 
@@ -135,7 +137,9 @@ public final class CertifiedLog {
         var bases = new TreeMap<Integer, Leaf>();
         ranges.forEach((id, log) ->
                 log.forEach(range -> bases.put(id, range.certificate().leaf())));
-        recoveries.add(bases);
+        var earlier = new ArrayList<RecoveryBases>();
+ recoveries.forEach(last -> earlier.add(0, new RecoveryBases(last.bases().number(), last.bases().bases())));
+ recoveries.add(sign(new RecoveryBases(recovery() + 1, bases.values().stream().map(RecoveryBases.Base::of).toList(), earlier), 5));
         view = LeaderSchedule.firstViewOf(recovery(), MEMBERS);
         onRecovery.run();
     }
@@ -148,17 +152,13 @@ public final class CertifiedLog {
         return recoveries.size();
     }
 
-    @Nullable
-    KeptHead keptOf(int partition) {
-        var line = new ArrayList<Leaf>();
-        for (int number = recovery(); number > 0; ) {
-            Leaf base = recoveries
-                    .get(number - 1)
-                    .getOrDefault(partition, new Leaf(partition, 0, 0, Accumulator.EMPTY_ROOT));
-            line.add(base);
-            number = (int) LeaderSchedule.recoveryOf(base.view());
-        }
-        return line.isEmpty() ? null : new KeptHead(recovery(), line);
+    /** Null for number 0. */
+    public @Nullable SignedRecovery signedRecovery(int number) {
+        return number == 0 ? null : recoveries.get(number - 1);
+    }
+
+    public SignedRecovery sign(RecoveryBases bases, int signers) {
+        return RecoverySigning.sign(roster, 0, bases, authorities.subList(0, signers));
     }
 
     /** One range for each batch. */

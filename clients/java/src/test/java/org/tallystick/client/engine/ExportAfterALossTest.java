@@ -1,5 +1,6 @@
 package org.tallystick.client.engine;
 
+import org.tallystick.ledger.proof.RecoveryBases;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallystick.client.engine.ScriptedExchange.FIRST;
 import static org.tallystick.client.engine.ScriptedExchange.FIRST_ID;
@@ -103,12 +104,10 @@ class ExportAfterALossTest {
     void anAuditStillComparesTheBranchThatIsSaidToBeLost() throws InterruptedException {
         lose(1);
         exchange.write(FIRST_ID, "new");
-        var madeUp = new KeptHead(
-                2, List.of(exchange.log.of(FIRST_ID).get(0).certificate().leaf()));
+var madeUp = new RecoveryBases(2, List.of(RecoveryBases.Base.of(exchange.log.of(FIRST_ID).get(0).certificate().leaf())));
         for (ScriptedNode liar : exchange.nodes.subList(1, 4)) {
             liar.says = message -> message instanceof ToClient.HeadProof real && real.partition() == FIRST_ID
-                    ? new ToClient.HeadProof(real.id(), FIRST_ID, real.proof(), madeUp)
-                    : message;
+                    ? new ToClient.HeadProof(real.id(), FIRST_ID, real.proof(), 2) : message instanceof ToClient.RecoveryProof real ? new ToClient.RecoveryProof(real.id(), exchange.log.sign(madeUp, 3)) : message;
         }
 
         auditor.compare(List.of(LOG), report);

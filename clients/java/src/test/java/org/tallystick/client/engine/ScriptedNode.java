@@ -192,8 +192,10 @@ public final class ScriptedNode {
                 CertifiedHeader proof = height == 0
                         ? null
                         : CertifiedHeader.of(log.of(query.partition()).get(height - 1), 0);
-                say(new ToClient.HeadProof(query.id(), query.partition(), proof, log.keptOf(query.partition())));
-            } else if (request instanceof ToNode.Locate query) {
+                say(new ToClient.HeadProof(query.id(), query.partition(), proof, log.recovery()));
+            } else if (request instanceof ToNode.RecoveryQuery query) {
+ say(new ToClient.RecoveryProof(query.id(), log.signedRecovery(log.recovery())));
+ } else if (request instanceof ToNode.Locate query) {
                 locate(query.id(), query.partition(), head -> head.nextOffset() <= query.offset());
             } else if (request instanceof ToNode.LocateTime query) {
                 locate(query.id(), query.partition(), head -> head.timeMillis() < query.timeMillis());
@@ -231,7 +233,7 @@ public final class ScriptedNode {
                     query.partition(),
                     proof,
                     isProvable ? log.proveHistory(query.partition(), query.provenHeight(), size) : null,
-                    log.keptOf(query.partition())));
+                    log.recovery()));
         }
 
         private void answerFetch(ToNode.Fetch fetch) {

@@ -1,5 +1,6 @@
 package org.tallystick.ledger.governance;
 
+import org.tallystick.ledger.crypto.VerifyingKey;
 import static org.tallystick.ledger.codec.MalformedException.require;
 
 import java.util.List;
@@ -30,12 +31,18 @@ public record ApprovedRecovery(RecoveryPlan plan, List<Approval> approvals) impl
 
         /** A signer's own node must have reported, so that a quorum of approvals means that a quorum has stopped voting. */
         public boolean isValidFor(RecoveryPlan plan, Roster roster) {
+            return member < roster.members().size() && isBy(roster.members().get(member).authority(), plan, roster);
+        }
+
+        /** The same, under any authority key that its seat has had. */
+        public boolean wasEverValidFor(RecoveryPlan plan, Roster roster) {
             return member < roster.members().size()
-                    && plan.reporter(member).isPresent()
-                    && roster.members()
-                            .get(member)
-                            .authority()
-                            .verifies(SignaturePurpose.RECOVERY.message(roster.exchange(), plan), signature);
+                    && roster.seatHistory().authoritiesOf(member).stream().anyMatch(key -> isBy(key, plan, roster));
+        }
+
+        private boolean isBy(VerifyingKey authority, RecoveryPlan plan, Roster roster) {
+            return plan.reporter(member).isPresent()
+                    && authority.verifies(SignaturePurpose.RECOVERY.message(roster.exchange(), plan), signature);
         }
 
         public static Approval read(ByteReader in) {

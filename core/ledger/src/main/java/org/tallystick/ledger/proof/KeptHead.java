@@ -12,15 +12,14 @@ import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.roster.LeaderSchedule;
 
 /**
- * What the recoveries kept of one partition. It is a member's word and proves nothing, so a client believes it only from f + 1
- * members.
+ * What the recoveries kept of one partition. It follows from the bases of a {@link SignedRecovery}.
  *
  * @param recovery the last recovery's number
  * @param line that recovery's base, then the base of the recovery in whose views this one lies, and so on. What an earlier
  *     recovery gave up can lie below the last base
  * @param doubted for each base, how many of the batches just below it may have certified rivals
  */
-public record KeptHead(int recovery, List<Leaf> line, List<Integer> doubted) implements Encodable {
+public record KeptHead(int recovery, List<Leaf> line, List<Integer> doubted)  {
     public KeptHead(int recovery, List<Leaf> line) {
         this(recovery, line, Collections.nCopies(line.size(), 0));
     }
@@ -89,19 +88,4 @@ public record KeptHead(int recovery, List<Leaf> line, List<Integer> doubted) imp
         return earliest;
     }
 
-    public static KeptHead read(ByteReader in) {
-        int recovery = in.u32();
-        List<Leaf> line = in.list(LeaderSchedule.MAX_RECOVERY, Leaf::read);
-        var doubted = new ArrayList<Integer>();
-        while (doubted.size() < line.size()) {
-            doubted.add(in.u16());
-        }
-        return new KeptHead(recovery, line, List.copyOf(doubted));
-    }
-
-    @Override
-    public void write(ByteWriter out) {
-        out.u32(recovery).list(line);
-        doubted.forEach(out::u16);
-    }
 }

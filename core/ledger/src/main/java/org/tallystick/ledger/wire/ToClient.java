@@ -1,5 +1,6 @@
 package org.tallystick.ledger.wire;
 
+import org.tallystick.ledger.proof.SignedRecovery;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
@@ -165,26 +166,25 @@ public sealed interface ToClient extends Encodable {
 
     /**
      * @param proof the header of the partition's newest batch, or null if the node holds no batch of it
-     * @param kept null if the node knows of no recovery
+     * @param recovery the number of the last one that the node knows of, or 0
      */
     record HeadProof(
             long id,
             int partition,
             @Nullable CertifiedHeader proof,
-            @Nullable KeptHead kept,
+            int recovery,
             boolean possiblyStale) implements Answer {
-        public HeadProof(long id, int partition, @Nullable CertifiedHeader proof, @Nullable KeptHead kept) {
-            this(id, partition, proof, kept, false);
+        public HeadProof(long id, int partition, @Nullable CertifiedHeader proof, int recovery) {
+            this(id, partition, proof, recovery, false);
         }
 
         /** From a node that knows of no recovery. */
-        public HeadProof(long id, int partition, @Nullable CertifiedHeader proof) {
-            this(id, partition, proof, null);
+        public HeadProof(long id, int partition, @Nullable CertifiedHeader proof) { this(id, partition, proof, 0);
         }
 
         @Override
         public void write(ByteWriter out) {
-            out.u8(9).i64(id).u32(partition).optional(proof).optional(kept).bool(possiblyStale);
+            out.u8(9).i64(id).u32(partition).optional(proof).u32(recovery).bool(possiblyStale);
         }
     }
 
@@ -230,24 +230,24 @@ public sealed interface ToClient extends Encodable {
      * @param proof null if the partition has no checkpoint yet
      * @param path from the chain hash at the height asked about to the checkpoint's history root; null if none was asked
      *     for, or that height is trimmed or above the checkpoint
-     * @param kept null if the node knows of no recovery
+     * @param recovery the number of the last one that the node knows of, or 0
      */
     record LatestCheckpoint(
             long id,
             int partition,
             @Nullable CertifiedCheckpoint proof,
             @Nullable InclusionProof path,
-            @Nullable KeptHead kept)
+            int recovery)
             implements Answer {
         /** From a node that knows of no recovery. */
         public LatestCheckpoint(
                 long id, int partition, @Nullable CertifiedCheckpoint proof, @Nullable InclusionProof path) {
-            this(id, partition, proof, path, null);
+            this(id, partition, proof, path, 0);
         }
 
         @Override
         public void write(ByteWriter out) {
-            out.u8(14).i64(id).u32(partition).optional(proof).optional(path).optional(kept);
+            out.u8(14).i64(id).u32(partition).optional(proof).optional(path).u32(recovery);
         }
     }
 
@@ -304,6 +304,14 @@ public sealed interface ToClient extends Encodable {
         }
     }
 
+    /** @param proof null if the node knows of no recovery, or lacks the signatures of its last one */
+    record RecoveryProof(long id, @Nullable SignedRecovery proof) implements Answer {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(30).i64(id).optional(proof);
+        }
+    }
+
     static ToClient read(ByteReader in) {
         return switch (in.u8()) {
             case 1 -> new StandingIs(in.oneOf(Standing.values()), in.u32());
@@ -318,7 +326,7 @@ public sealed interface ToClient extends Encodable {
             case 8 -> new Heads(in.i64(), in.list(ToNode.MAX_ITEMS, PartitionHeight::read));
             case 9 ->
                 new HeadProof(
-                        in.i64(), in.u32(), in.optional(CertifiedHeader::read), in.optional(KeptHead::read), in.bool());
+                        in.i64(), in.u32(), in.optional(CertifiedHeader::read), in.u32(), in.bool());
             case 10 -> new Failed(in.i64(), in.u32(), in.oneOf(QueryError.values()));
             case 11 -> new Pong(in.i64());
             case 12 -> new Status(in.i64(), NodeStatus.read(in));
@@ -329,14 +337,15 @@ public sealed interface ToClient extends Encodable {
                         in.u32(),
                         in.optional(CertifiedCheckpoint::read),
                         in.optional(InclusionProof::read),
-                        in.optional(KeptHead::read));
+                        in.u32());
             case 15 -> new Fetched(in.i64(), in.u32(), in.optional(CertifiedRange::read));
             case 16 -> new SliceTrimmed(SequenceProof.read(in));
             case 17 -> new Leaving();
             case 19 -> new FinalSequence(in.i64(), in.u32(), in.optional(FinalSequenceProof::read), in.bool());
             case 20 -> new EvidenceAccepted(in.i64());
             case 21 -> new ClockReading(in.i64(), in.u64());
-            default -> throw new MalformedException("unknown kind of answer");
+            case 30 -> new RecoveryProof(in.i64(), in.optional(SignedRecovery::read));
+ default -> throw new MalformedException("unknown kind of answer");
         };
     }
 }

@@ -164,6 +164,14 @@ public sealed interface ToNode extends Encodable {
         }
     }
 
+    /** Asks for the group's last recovery. Answered by {@link ToClient.RecoveryProof}, whatever the node's standing. */
+    record RecoveryQuery(long id) implements ToNode {
+        @Override
+        public void write(ByteWriter out) {
+            out.u8(30).i64(id);
+        }
+    }
+
     static ToNode read(ByteReader in) {
         return switch (in.u8()) {
             case 1 -> new Publish(in.list(MAX_ITEMS, Submission::read));
@@ -182,7 +190,8 @@ public sealed interface ToNode extends Encodable {
             case 14 -> new FinalSequenceQuery(in.i64(), PublisherId.read(in), in.u32());
             case 20 -> new Accuse(in.i64(), Evidence.read(in));
             case 21 -> new ClockQuery(in.i64());
-            default -> throw new MalformedException("unknown kind of client request");
+            case 30 -> new RecoveryQuery(in.i64());
+ default -> throw new MalformedException("unknown kind of client request");
         };
     }
 }

@@ -197,29 +197,20 @@ public final class GovernanceReader implements RouteUser {
                 && reader != null
                 && reader.recovery() > log.knownRecovery()) {
             hasAskedWhatWasKept = true;
-            isAskingWhatWasKept = true;
-            int stated = reader.recovery();
-            var head = log.laterHead();
-            QuorumQuery.runUntil(
-                    route,
-                    head::question,
-                    (member, answer) -> {
-                        boolean isAnswer = head.accept(answer);
-                        log.learnKept(head);
-                        return isAnswer;
-                    },
-                    answers -> log.knownRecovery() >= stated,
-                    answers -> {
-                        isAskingWhatWasKept = false;
-                        advance.request();
-                    });
+            log.learnKept();
+            if (route.owesRecoveryProof(reader)) {
+                isAskingWhatWasKept = true;
+                route.fetchRecoveryProof(reader, () -> {
+                    isAskingWhatWasKept = false;
+                    log.learnKept();
+                    advance.request();
+                });
+            }
         }
         return isAskingWhatWasKept;
     }
 
-    /** @param asked answers of group 0 */
-    void learnKept(ProvenHead asked) {
-        log.learnKept(asked);
+    void learnKept() { log.learnKept();
         if (isWaiting()) {
             advance.request();
         }
@@ -361,7 +352,7 @@ public final class GovernanceReader implements RouteUser {
                 return;
             }
             boolean isQuorum = answers >= route.members.quorum();
-            log.learnKept(newest);
+            log.learnKept();
             expect(newest.head().height());
             if (doubtsClaim && claimId == subscriptionId && (isQuorum || isStalled())) {
                 claimedHeight = Math.min(claimedHeight, provenHeight);

@@ -26,22 +26,22 @@ final class LostDecisionsCheck {
     }
 
     private final Scheduler scheduler;
-    private final TrustedRoster trusted;
+    
     private final Route route;
-    private final Consumer<ProvenHead> onKept;
+    private final Runnable onKept;
     private final KnownRecovery known;
     private final Scheduler.DeferredTask ask;
     private final List<Outcome> waiting = new ArrayList<>();
     private boolean isAsking;
     private long failedAtMicros = Long.MIN_VALUE / 2;
 
-    /** @param onKept gets the answers once f + 1 of them agree on what a recovery kept */
-    LostDecisionsCheck(Scheduler scheduler, TrustedRoster trusted, Route route, Consumer<ProvenHead> onKept) {
+    /** @param onKept runs after the answers, if any member has proved a recovery */
+    LostDecisionsCheck(Scheduler scheduler, TrustedRoster trusted, Route route, Runnable onKept) {
         this.scheduler = scheduler;
-        this.trusted = trusted;
+        
         this.route = route;
         this.onKept = onKept;
-        this.known = new KnownRecovery(trusted.members);
+        this.known = new KnownRecovery(trusted, route.group);
         this.ask = scheduler.deferred(this::ask);
     }
 
@@ -55,7 +55,7 @@ final class LostDecisionsCheck {
         }
     }
 
-    /** The last recovery that f + 1 members have named in its answers, or 0. */
+    /** The last recovery that was proven when the members last answered, or 0. */
     int recovery() {
         return known.number();
     }
@@ -98,30 +98,8 @@ final class LostDecisionsCheck {
                     answers -> known.isSettledBy(stated),
                     answers -> {
                         known.conclude(stated);
-                        askWhatWasKept();
-                    });
-        }
-
-        private void askWhatWasKept() {
-            int log = Catalog.GOVERNANCE_PARTITION;
-            if (!known.lacksKept(log)) {
-                finish(known.isSureOf(log));
-                return;
-            }
-            var head = new ProvenHead(trusted, log);
-            QuorumQuery.runUntil(
-                    route,
-                    head::question,
-                    (member, answer) -> head.accept(answer),
-                    answers -> head.knowsWhatWasKeptBy(known.number()),
-                    answers -> {
-                        known.learnKept(log, head);
-                        if (head.knowsWhatWasKept()) {
-                            onKept.accept(head);
-                        }
-                        finish(known.isSureOf(log));
-                    });
-        }
+if (known.number() > 0) { onKept.run(); }
+ finish(known.isSure()); }); }
 
         private void finish(boolean isSure) {
             if (!isOver) {

@@ -1,5 +1,6 @@
 package org.tallystick.client.engine.publish;
 
+import org.tallystick.ledger.proof.KeptHead;
 import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
 
@@ -127,13 +128,17 @@ final class ProofScreen {
         }
     }
 
-    private boolean isVouchedFor(List<Held> copies) {
-        long senders = copies.stream()
+    private boolean isVouchedFor(List<Held> copies) { long senders = copies.stream().filter(one -> !isSurelyLost(one))
                 .filter(one -> one.sendersRecovery >= known.number())
                 .mapToInt(one -> one.from.member)
                 .distinct()
                 .count();
         return senders > route.members.maxFaulty() && copies.stream().anyMatch(one -> one.isDated);
+    }
+
+    private boolean isSurelyLost(Held one) {
+        KeptHead kept = known.keptOf(one.batch.header().partition());
+        return kept != null && kept.surelyGivesUp(one.batch.certificate());
     }
 
     private boolean isOld(Held one) {

@@ -133,41 +133,8 @@ public final class QuorumQuery {
                     int recovery = mostNamed.getAsInt();
                     int answers = naming.applyAsInt(recovery);
                     ProvenLastSlice latest = shownByRecovery.get(recovery);
-                    Consumer<Boolean> conclude = isSettled -> whenDone.accept(
-                            new LastSlice(isSettled ? latest : null, recovery, answers, heard.cardinality()));
-                    if (latest == null || answers < route.members.quorum()) {
-                        conclude.accept(false);
-                    } else {
-                        setAsideWhatIsLost(route, latest, recovery, conclude);
-                    }
-                });
-    }
-
-    /** It asks further only if that recovery may have lost the slice. The caller is told whether that has been settled. */
-    private static void setAsideWhatIsLost(
-            Route route, ProvenLastSlice latest, int recovery, Consumer<Boolean> whenDone) {
-        if (!latest.isFromBefore(recovery)) {
-            whenDone.accept(true);
-            return;
-        }
-        ProvenHead head = latest.head();
-        var forbidding = new HashSet<Integer>();
-        runUntil(
-                route,
-                head::question,
-                (member, answer) ->
-                        (answer instanceof ToClient.Failed failed && failed.problem() == QueryError.FORBIDDEN)
-                                ? forbidding.add(member)
-                                : head.accept(answer),
-                answers -> head.knowsWhatWasKeptBy(recovery) || forbidding.size() > route.members.maxFaulty(),
-                answers -> {
-                    latest.setAsideWhatIsLost(head);
-                    long shown = latest.nextSequence();
-                    boolean isForbidden = forbidding.size() > route.members.maxFaulty();
-                    if (isForbidden || !head.knowsWhatWasKeptBy(recovery)) {
-                        latest.setAsideWhatFewShow(recovery);
-                    }
-                    whenDone.accept(isForbidden || latest.nextSequence() == shown);
+                    ProvenLastSlice kept = latest != null && answers >= route.members.quorum() && latest.setAsideWhatIsLost(recovery) ? latest : null;
+                    whenDone.accept(new LastSlice(kept, recovery, answers, heard.cardinality()));
                 });
     }
 
@@ -186,7 +153,7 @@ public final class QuorumQuery {
         query.outstanding = route.members.all().size();
         long retryUntilMicros = route.scheduler.now() + MAX_PATIENCE_MICROS;
         for (int member : route.members.all()) {
-            query.askMember(route, member, question, retryUntilMicros, (link, answer) -> {
+            query.askMember(route, member, question, retryUntilMicros, false, (link, answer) -> {
                 try { // P7: a member that is catching up may describe itself, but not the log.
                     boolean counts = !query.isDone
                             && (link.standing() != Standing.CATCHING_UP || answer instanceof ToClient.Status);
@@ -212,25 +179,33 @@ public final class QuorumQuery {
         return !isMarked || (route.members.isHomeOnly() && answer instanceof ToClient.Latest);
     }
 
-    /** The client knows that the partition exists. So a member that does not has only yet to apply a new topic, and is asked again. */
+    /**
+     * The client knows that the partition exists. So a member that does not has only yet to apply a new topic, and is asked again. So is
+     * one that names an unknown recovery, once it has had its chance to prove that.
+     */
     private void askMember(
-            Route route, int member, LongFunction<ToNode> question, long retryUntilMicros, Route.MemberAnswer then) {
+            Route route, int member, LongFunction<ToNode> question, long retryUntilMicros, boolean wasAskedForProof, Route.MemberAnswer then) {
         route.ask(member, question, () -> !isDone, (link, answer) -> {
+            boolean owesProof = answer != null && !wasAskedForProof && route.owesRecoveryProof(link);
             boolean isEarly =
-                    answer instanceof ToClient.Failed failed && failed.problem() == QueryError.UNKNOWN_PARTITION;
-            if (!isEarly || isDone || route.scheduler.now() >= retryUntilMicros) {
+                    answer instanceof ToClient.Failed failed && failed.problem() == QueryError.UNKNOWN_PARTITION
+                    && route.scheduler.now() < retryUntilMicros;
+            if (isDone || !(owesProof || isEarly)) {
                 then.accept(link, answer);
                 return;
             }
-            route.scheduler
-                    .alarm(() -> {
-                        if (route.isOffline()) {
-                            finish();
-                        } else if (!isDone) {
-                            askMember(route, member, question, retryUntilMicros, then);
-                        }
-                    })
-                    .setIn(QUIET_MICROS);
+            Runnable askAgain = () -> {
+                if (route.isOffline()) {
+                    finish();
+                } else if (!isDone) {
+                    askMember(route, member, question, retryUntilMicros, wasAskedForProof || owesProof, then);
+                }
+            };
+            if (owesProof) {
+                route.fetchRecoveryProof(link, askAgain);
+            } else {
+                route.scheduler.alarm(askAgain).setIn(QUIET_MICROS);
+            }
         });
     }
 

@@ -78,7 +78,7 @@ public final class Route {
         this.trusted = routes.trusted;
         this.members = trusted.members;
         this.group = group;
-        this.knownRecovery = new KnownRecovery(members);
+        this.knownRecovery = new KnownRecovery(trusted, group);
         this.ranking = ranking;
         this.delay = new HedgeDelay(scheduler);
         this.standbys = new Standbys(scheduler, this);
@@ -247,6 +247,16 @@ public final class Route {
                 then.accept(link, answer);
             }
         });
+    }
+
+    /** True if the member names a recovery that the client has no proof of, and has yet to show its own. */
+    public boolean owesRecoveryProof(Link link) {
+        return routes.recoveries.owesProof(group, link);
+    }
+
+    /** Calls back once any member has proved that recovery, or this one has failed to. */
+    public void fetchRecoveryProof(Link link, Runnable then) {
+        routes.recoveries.fetch(group, link, then);
     }
 
     public @Nullable Link existingLink(int member) {

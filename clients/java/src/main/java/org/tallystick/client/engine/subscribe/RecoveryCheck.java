@@ -36,14 +36,14 @@ final class RecoveryCheck {
     private final Scheduler.DeferredTask ask;
     private final Scheduler.Alarm look;
     private final List<Assignment> waiting = new ArrayList<>();
-    private final Set<Assignment> askedAbout = new HashSet<>(2);
+    
     private boolean isAsking;
 
     /** The latest recovery that a member has named since the last look, on its bare word. */
     private int namedRecovery;
 
     RecoveryCheck(Scheduler scheduler, TrustedRoster trusted, Fetcher fetcher, SubscriberEngine subscriber) {
-        this.known = new KnownRecovery(trusted.members);
+        this.known = new KnownRecovery(trusted, fetcher.route.group);
         this.scheduler = scheduler;
         this.trusted = trusted;
         this.fetcher = fetcher;
@@ -64,7 +64,7 @@ final class RecoveryCheck {
         if (isAsking || !waiting.isEmpty()) {
             start(assignment);
         } else {
-            learnKept(assignment);
+            proceed(assignment);
         }
     }
 
@@ -127,38 +127,12 @@ final class RecoveryCheck {
                 answers -> {
                     isAsking = false;
                     known.conclude(stated);
-                    List.copyOf(fetcher.assignments().values()).forEach(this::learnKept);
-                    starting.forEach(this::learnKept);
+                    List.copyOf(fetcher.assignments().values()).forEach(this::proceed);
+                    starting.forEach(this::proceed);
                     if (!waiting.isEmpty()) {
                         ask.request();
                     }
                 });
-    }
-
-    private void learnKept(Assignment assignment) {
-        int partition = assignment.cursor.partition;
-        if (!known.lacksKept(partition)) {
-            proceed(assignment);
-        } else if (assignment.isActive() && askedAbout.add(assignment)) {
-            var head = new ProvenHead(trusted, partition);
-            QuorumQuery.runUntil(
-                    route,
-                    head::question,
-                    (member, answer) -> {
-                        boolean isAnswer = head.accept(answer);
-                        known.learnKept(partition, head);
-                        return isAnswer;
-                    },
-                    answers -> !known.lacksKept(partition),
-                    answers -> {
-                        askedAbout.remove(assignment);
-                        if (known.lacksKept(partition)) {
-                            // A liar may go on serving a partition that no other member knows.
-                            subscriber.stopIfTopicIsLost(assignment);
-                        }
-                        proceed(assignment);
-                    });
-        }
     }
 
     private void proceed(Assignment assignment) {
@@ -206,7 +180,7 @@ final class RecoveryCheck {
             lookLater();
             route.readableLinks().forEach(this::onHeardFrom);
             if (namedRecovery > known.number()
-                    || !fetcher.assignments().keySet().stream().allMatch(known::isSureOf)) {
+                    || !known.isSure()) {
                 ask.request();
             }
             namedRecovery = 0;
@@ -222,9 +196,9 @@ final class RecoveryCheck {
         assignment.isStartChecked = true;
         var end = new ProvenHead(trusted, assignment.cursor.partition);
         QuorumQuery.run(route, end, answers -> {
-            // Until f + 1 of them agree on what was kept, a liar's lost head may pass for the end.
+            
             assignment.isStartChecked =
-                    !trusted.members.isHomeOnly() && answers >= trusted.members.quorum() && end.knowsWhatWasKept();
+                    !trusted.members.isHomeOnly() && answers >= trusted.members.quorum() ;
             try {
                 if (assignment.isStartChecked && fetcher.holds(assignment)) {
                     assignment.cursor.checkPositionIsWithin(end);

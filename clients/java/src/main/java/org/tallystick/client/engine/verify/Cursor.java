@@ -321,7 +321,7 @@ public final class Cursor {
     }
 
     private Message.Source marked(Message.Source source) {
-        return known.isSureOf(partition) ? source : new Message.Source(source.member(), true);
+        return known.isSure() ? source : new Message.Source(source.member(), true);
     }
 
     private void verifyFirst(CertifiedRange range) throws InvalidProofException {
@@ -341,7 +341,7 @@ public final class Cursor {
      */
     private ClientException contradicted(Position position, long byView) throws InvalidProofException {
         long recovery = LeaderSchedule.recoveryOf(position.view());
-        if (LeaderSchedule.recoveryOf(byView) < recovery && !known.isSureOf(partition)) {
+        if (LeaderSchedule.recoveryOf(byView) < recovery && !known.isSure()) {
             throw InvalidProofException.outdated(
                     "it serves batches that recovery " + recovery + " seems to have given up");
         }

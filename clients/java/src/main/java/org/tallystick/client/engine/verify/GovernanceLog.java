@@ -14,7 +14,7 @@ public final class GovernanceLog {
     private final Catalog catalog;
     /** The certificate of the last range, with its anchor only if it rests on that. Any other may be made up. */
     private @Nullable QuorumProof certified;
-    /** What f + 1 members of group 0 have said that its last recovery kept. */
+    /** What group 0's last recovery kept. */
     private @Nullable KeptHead kept;
 
     public GovernanceLog(TrustedRoster trusted) {
@@ -50,12 +50,9 @@ public final class GovernanceLog {
         return empty;
     }
 
-    /** @param asked the answers of group 0 */
-    public void learnKept(ProvenHead asked) {
-        KeptHead agreed = asked.kept();
-        if (agreed != null && agreed.recovery() > knownRecovery()) {
-            kept = agreed;
-        }
+    /** Takes the latest recovery of group 0 that has been proven. */
+    public void learnKept() {
+        kept = trusted.keptOf(Catalog.GOVERNANCE_PARTITION);
     }
 
     /** The last recovery of which it knows what was kept, or 0. */

@@ -11,7 +11,7 @@ public interface Inquiry {
     /** Checks an answer and takes what it proves. Returns false if it is not an answer to the question. */
     boolean accept(ToClient answer) throws InvalidProofException;
 
-    /** How many of the answers that are not possibly stale name a recovery on which f + 1 members have yet to agree. */
+    /** How many of the answers that are not possibly stale name a recovery that no member has proved. */
     default int dissenters() {
         return 0;
     }

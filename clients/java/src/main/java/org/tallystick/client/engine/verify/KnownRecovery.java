@@ -1,5 +1,6 @@
 package org.tallystick.client.engine.verify;
 
+import org.tallystick.ledger.proof.RecoveryBases;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -7,17 +8,22 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.proof.KeptHead;
 
 /**
- * What one subscriber knows of a group's last recovery. No proof shows that there has been none, so that takes a quorum's word:
- * a quorum enacts a recovery, and shares an honest member with any other.
+ * What one subscriber knows of a group's last recovery. The authorities' signatures show that there has been one. No proof shows that
+ * there has been none since, so that takes a quorum's word: a quorum enacts a recovery, and shares an honest member with any other.
  */
 public final class KnownRecovery {
-    private final MemberSet members;
-    private final Map<Integer, KeptHead> keptByPartition = new HashMap<>(2);
+    private final TrustedRoster trusted;
+    private final int group;
+
+    /** The latest that was proven when the members last answered. */
+    private RecoveryBases bases = RecoveryBases.NONE;
+
     private int number;
     private boolean isConfirmed;
 
-    public KnownRecovery(MemberSet members) {
-        this.members = members;
+    public KnownRecovery(TrustedRoster trusted, int group) {
+        this.trusted = trusted;
+        this.group = group;
     }
 
     /** 0 if it knows of none. */
@@ -26,58 +32,38 @@ public final class KnownRecovery {
     }
 
     /**
-     * True if a quorum knows of no later recovery than f + 1 members have reached, one of which is honest.
+     * True if a quorum knows of no later recovery than is proven.
      *
      * @param stated the last recovery of each member that has answered one question
      */
     public boolean isSettledBy(List<Integer> stated) {
-        int believed = believedFrom(stated);
-        return stated.stream().filter(theirs -> theirs <= believed).count() >= members.quorum();
+        int proven = Math.max(number, trusted.recoveryOf(group).number());
+        return stated.stream().filter(theirs -> theirs <= proven).count() >= trusted.members.quorum();
     }
 
     /** Takes all the answers to one question. */
     public void conclude(List<Integer> stated) {
-        number = believedFrom(stated);
+        bases = trusted.recoveryOf(group);
+        number = Math.max(number, bases.number());
         isConfirmed = isSettledBy(stated);
     }
 
-    private int believedFrom(List<Integer> stated) {
-        int index = stated.size() - 1 - members.maxFaulty();
-        return index < 0
-                ? number
-                : Math.max(number, stated.stream().sorted().toList().get(index));
-    }
-
-    /** A verified certificate of a recovery's views proves that recovery, whatever members say. */
+    /** A verified certificate of a recovery's views proves that recovery, though not what it kept. */
     void onProven(long recovery) {
         number = Math.max(number, Math.toIntExact(recovery));
     }
 
-    /** Takes what f + 1 members have said so far was kept of the partition. */
-    public void learnKept(int partition, ProvenHead asked) {
-        KeptHead agreed = asked.kept();
-        if (agreed != null) {
-            keptByPartition.merge(partition, agreed, (one, other) -> other.recovery() > one.recovery() ? other : one);
-        }
-    }
-
-    /** True if it knows of a recovery, but not what that kept of the partition. */
-    public boolean lacksKept(int partition) {
-        KeptHead kept = keptOf(partition);
-        return number > (kept == null ? 0 : kept.recovery());
-    }
-
-    /** False if a batch of the partition may be a lost one, for all that it knows. */
-    public boolean isSureOf(int partition) {
-        return isConfirmed && !lacksKept(partition);
+    /** False if a batch may be a lost one, for all that it knows. */
+    public boolean isSure() {
+        return isConfirmed && bases.number() == number;
     }
 
     boolean isLast(long recovery) {
         return isConfirmed && number == recovery;
     }
 
-    @Nullable
-    KeptHead keptOf(int partition) {
-        return number == 0 ? null : keptByPartition.get(partition);
+    /** Null if it does not know what any recovery kept. */
+    public @Nullable KeptHead keptOf(int partition) {
+        return bases.keptOf(partition);
     }
 }

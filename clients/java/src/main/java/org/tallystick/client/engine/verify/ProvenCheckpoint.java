@@ -24,7 +24,10 @@ public final class ProvenCheckpoint implements Inquiry {
     private final TrustedRoster trusted;
     private final int partition;
     private final @Nullable Position saved;
-    private final RecoveryWitnesses witnesses;
+    
+/** The last recovery that each counted answer names. */
+private final List<Integer> named = new ArrayList<>();
+
     private final List<CertifiedCheckpoint> proofs = new ArrayList<>();
     private final List<ExtensionProof> extensions = new ArrayList<>();
     private int contradictions;
@@ -33,12 +36,13 @@ public final class ProvenCheckpoint implements Inquiry {
         this.trusted = trusted;
         this.partition = partition;
         this.saved = saved;
-        this.witnesses = new RecoveryWitnesses(trusted.members.maxFaulty());
+        
     }
 
     @Override
     public int dissenters() {
-        return witnesses.dissenters();
+        int proven = trusted.recoveryFor(partition).number();
+ return (int) named.stream().filter(number -> number > proven).count();
     }
 
     @Override
@@ -67,7 +71,7 @@ public final class ProvenCheckpoint implements Inquiry {
     private Position after(TopicPartition name, ChainHead covered) {
         CertifiedCheckpoint newest = newest();
         long view = newest == null ? 0 : newest.batch().view();
-        KeptHead kept = witnesses.agreed();
+        KeptHead kept = trusted.keptOf(partition);
         return Position.after(name, covered, kept == null ? view : kept.earliestViewOf(view, covered.height()));
     }
 
@@ -79,7 +83,7 @@ public final class ProvenCheckpoint implements Inquiry {
 
     private @Nullable CertifiedCheckpoint newest() {
         return proofs.stream()
-                .filter(proof -> !witnesses.disown(proof.batch()))
+                .filter(proof -> !trusted.mayBeLost(proof.batch().certificate()))
                 .reduce((one, other) -> other.batch().isLaterThan(one.batch().recovery(), heightOf(one)) ? other : one)
                 .orElse(null);
     }
@@ -94,7 +98,7 @@ public final class ProvenCheckpoint implements Inquiry {
         if (!(answer instanceof ToClient.LatestCheckpoint reply)) {
             return false;
         }
-        witnesses.hear(reply.kept(), true);
+        named.add(reply.recovery());
         CertifiedCheckpoint proof = reply.proof();
         if (proof == null) {
             return true;
@@ -129,7 +133,7 @@ public final class ProvenCheckpoint implements Inquiry {
 
     /** Also if its topic is gone, and the name is now another's. */
     private boolean isLost(Position position) {
-        KeptHead kept = witnesses.agreed();
+        KeptHead kept = trusted.keptOf(partition);
         ChainHead batch = position.batch();
         return batch.partition() != partition
                 || (kept != null
@@ -143,7 +147,7 @@ public final class ProvenCheckpoint implements Inquiry {
         String where = "offset " + position.nextOffset() + " of " + position.topicPartition();
         CertifiedCheckpoint newest = newest();
         ExtensionProof extension = extensions.stream()
-                .filter(found -> !witnesses.disown(found.checkpoint().batch()))
+                .filter(found -> !trusted.mayBeLost(found.checkpoint().batch().certificate()))
                 .max(Comparator.comparingLong(found -> heightOf(found.checkpoint())))
                 .orElse(null);
         if (extension != null) {

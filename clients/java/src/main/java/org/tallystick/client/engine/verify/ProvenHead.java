@@ -16,7 +16,10 @@ import org.tallystick.ledger.wire.ToNode;
 public final class ProvenHead implements Inquiry {
     private final TrustedRoster trusted;
     private final ChainHead known;
-    private final RecoveryWitnesses witnesses;
+    
+/** The last recovery that each counted answer names. */
+private final List<Integer> named = new ArrayList<>();
+
     private final List<CertifiedHeader> proofs = new ArrayList<>();
 
     public ProvenHead(TrustedRoster trusted, int partition) {
@@ -27,7 +30,7 @@ public final class ProvenHead implements Inquiry {
     ProvenHead(TrustedRoster trusted, ChainHead known) {
         this.trusted = trusted;
         this.known = known;
-        this.witnesses = new RecoveryWitnesses(trusted.members.maxFaulty());
+        
     }
 
     public ChainHead head() {
@@ -46,30 +49,14 @@ public final class ProvenHead implements Inquiry {
         return newest == null ? 0 : newest.recovery();
     }
 
-    public boolean knowsWhatWasKept() {
-        return kept() != null;
-    }
-
-    /** True once f + 1 members agree on what this recovery, or a later one, kept. */
-    public boolean knowsWhatWasKeptBy(int recovery) {
-        KeptHead kept = kept();
-        return kept != null && kept.recovery() >= recovery;
-    }
-
-    @Nullable
-    KeptHead kept() {
-        return witnesses.agreed();
-    }
-
-    /** True if f + 1 members agree that a recovery gave it up. Its offsets may since hold other messages. */
+    /** True if a recovery gave it up. Its offsets may since hold other messages. */
     public boolean disowns(VerifiedRange range) {
-        KeptHead kept = kept();
-        return kept != null && kept.givesUp(range.certificate());
+        return trusted.mayBeLost(range.certificate());
     }
 
     private @Nullable CertifiedHeader newest() {
         return proofs.stream()
-                .filter(proof -> !witnesses.disown(proof))
+                .filter(proof -> !trusted.mayBeLost(proof.certificate()))
                 .reduce((one, other) ->
                         other.isLaterThan(one.recovery(), one.header().height()) ? other : one)
                 .orElse(null);
@@ -77,7 +64,8 @@ public final class ProvenHead implements Inquiry {
 
     @Override
     public int dissenters() {
-        return witnesses.dissenters();
+        int proven = trusted.recoveryFor(known.partition()).number();
+ return (int) named.stream().filter(number -> number > proven).count();
     }
 
     @Override
@@ -93,7 +81,7 @@ public final class ProvenHead implements Inquiry {
         CertifiedHeader proof = reply.proof();
         // After a recovery a lower head is kept too, because later answers may show that the higher one is lost.
         if (proof != null
-                && (reply.kept() == null
+                && (reply.recovery() == 0
                         ? proof.isLaterThan(recovery(), head().height())
                         : proof.isLaterThan(0, known.height()))) {
             InvalidProofException.check(
@@ -101,7 +89,7 @@ public final class ProvenHead implements Inquiry {
             trusted.verifier().verify(proof);
             proofs.add(proof);
         }
-        witnesses.hear(reply.kept(), !reply.possiblyStale());
+        if (!reply.possiblyStale()) { named.add(reply.recovery()); }
         return true;
     }
 }

@@ -58,30 +58,13 @@ public final class ProvenLastSlice implements Inquiry {
         return asker.equals(publisher) && askersPartition == partition;
     }
 
-    /** True if that recovery may have given the last slice up. */
-    public boolean isFromBefore(int recovery) {
-        return last().filter(last -> last.batch.recovery() < recovery).isPresent();
-    }
-
-    /** Asks what the last recovery kept. */
-    public ProvenHead head() {
-        return new ProvenHead(trusted, partition);
-    }
-
-    /** A lost slice keeps its proof, and its offset may since hold anybody's message. */
-    public void setAsideWhatIsLost(ProvenHead asked) {
-        KeptHead kept = asked.kept();
-        shown.removeIf(one -> kept != null && kept.givesUp(one.batch.certificate()));
-    }
-
-    /** For an app that is not told what was kept. Every honest member shows a kept slice or a later one, and only liars show a lost one. */
-    public void setAsideWhatFewShow(int recovery) {
-        List<Shown> all = List.copyOf(shown);
-        shown.removeIf(one -> one.batch.recovery() < recovery
-                && all.stream()
-                                .filter(other -> other.nextSequence >= one.nextSequence)
-                                .count()
-                        <= trusted.members.maxFaulty());
+    /**
+     * A lost slice keeps its proof, and its offset may since hold anybody's message. Returns false if the recovery that the members
+     * name may have lost the last slice, and none has proved what it kept.
+     */
+    public boolean setAsideWhatIsLost(int named) {
+        shown.removeIf(one -> trusted.mayBeLost(one.batch.certificate()));
+        return trusted.recoveryFor(partition).number() >= named || shown.isEmpty() || recovery() >= named;
     }
 
     @Override
@@ -101,7 +84,7 @@ public final class ProvenLastSlice implements Inquiry {
                     header.nextSequence(), header.session(), slice.firstOffset() + header.count() - 1, slice.batch()));
         }
         SequenceProof trimmed = answer instanceof ToClient.Latest latest ? latest.expired() : null;
-        // One entry for each member, or a liar would count twice.
+        
         if (trimmed != null && slice == null) {
             InvalidProofException.check(
                     trimmed.trim().partition() == partition && trimmed.entry().isOf(publisher), foreign);

@@ -1,5 +1,12 @@
 package org.tallystick.client.engine.verify;
 
+import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.proof.KeptHead;
+import org.tallystick.ledger.roster.GroupTree;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.proof.SignedRecovery;
+import org.tallystick.ledger.proof.RecoveryBases;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -27,6 +34,7 @@ public final class TrustedRoster {
     private final UnaryOperator<Roster> latest;
     private final Consumer<Roster> onGroupsAdded;
     private final NavigableMap<Integer, Topic> topicsByFirstPartition = new TreeMap<>();
+    private final Map<Integer, RecoveryBases> recoveryByGroup = new HashMap<>(0);
     private Roster roster;
     private Verifier verifier;
 
@@ -92,13 +100,46 @@ public final class TrustedRoster {
      * group could certify messages for it (P10).
      */
     private boolean mayHost(int group, int partition) {
+        return hostOf(partition) == group;
+    }
+
+    /** -1 if it has not been told of the partition's topic. */
+    private int hostOf(int partition) {
         Map.Entry<Integer, Topic> nearest = topicsByFirstPartition.floorEntry(partition);
         if (nearest == null) {
-            return false;
+            return -1;
         }
         Topic topic = nearest.getValue();
         int index = partition - topic.firstPartition();
-        return index < topic.partitionCount() && topic.groupOf(index) == group;
+        return index < topic.partitionCount() ? topic.groupOf(index) : -1;
+    }
+
+    /** Follows a later recovery of the group if the authorities have signed it. No number of members' words would do (P2, P6). */
+    public void learnRecovery(int group, SignedRecovery shown) {
+        if (shown.supersedes(recoveryOf(group), roster, group)) {
+            recoveryByGroup.put(group, shown.bases());
+        }
+    }
+
+    /** The latest of the group that any member has proved. There may have been another since. */
+    public RecoveryBases recoveryOf(int group) {
+        return recoveryByGroup.getOrDefault(group, RecoveryBases.NONE);
+    }
+
+    /** The same, of the group that orders this partition. */
+    RecoveryBases recoveryFor(int partition) {
+        return recoveryOf(partition == Catalog.GOVERNANCE_PARTITION ? GroupTree.ROOT : hostOf(partition));
+    }
+
+    /** True if that recovery may have given up the certified batch. A lost batch keeps its certificate. */
+    public boolean mayBeLost(QuorumProof certificate) {
+        KeptHead kept = keptOf(certificate.leaf().partition());
+        return kept != null && kept.givesUp(certificate);
+    }
+
+    /** Null if it knows of no recovery there. */
+    public @Nullable KeptHead keptOf(int partition) {
+        return recoveryFor(partition).keptOf(partition);
     }
 
     /** Checks that a range is part of its partition's log, wherever it starts. */

@@ -1,5 +1,7 @@
 package org.tallystick.client.engine.subscribe;
 
+import org.tallystick.ledger.wire.Standing;
+import org.tallystick.ledger.proof.RecoveryBases;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallystick.client.engine.ScriptedExchange.FIRST;
 import static org.tallystick.client.engine.ScriptedExchange.FIRST_ID;
@@ -188,17 +190,41 @@ class ReadingAfterALossTest {
         assertThat(app.texts()).containsExactly("next");
     }
 
+    /** The third has a retired node key, and reaches a client that has not heard of the change. */
+    @Test
+    void threeThatInventARecoveryDoNotMakeARunningSubscriberGiveUpWhatItHasRead() {
+        App reader = exchange.app();
+        reader.subscriber().seek(FIRST, Start.beginning());
+        exchange.runFor(1_000);
+        inventARecoveryAt(3);
+        exchange.runFor(20_000);
+        exchange.write(FIRST_ID, "next");
+        exchange.runFor(5_000);
+
+        assertThat(reader.errors).isEmpty();
+        assertThat(reader.texts()).hasSize(2).endsWith("next");
+    }
+
+    private void inventARecoveryAt(int liars) {
+        var invented = exchange.log.sign(new RecoveryBases(1, List.of()), liars);
+        for (ScriptedNode liar : exchange.nodes.subList(0, liars)) {
+            liar.says = message -> {
+                if (message instanceof ToClient.StandingIs real) {
+                    return new ToClient.StandingIs(real.standing(), 1);
+                } else if (message instanceof ToClient.RecoveryProof real) {
+                    return new ToClient.RecoveryProof(real.id(), invented);
+                }
+                return message instanceof ToClient.HeadProof head && head.partition() == FIRST_ID
+                    ? new ToClient.HeadProof(head.id(), FIRST_ID, null, 1)
+                    : message;
+            };
+            liar.becomes(Standing.CURRENT);
+        }
+    }
+
     @Test
     void twoLiarsCannotHideBatchesByInventingARecovery() {
-        var invented = new KeptHead(
-                1,
-                List.of(new Leaf(
-                        FIRST_ID, 0, 0, exchange.log.headAt(FIRST_ID, 0).hash())));
-        for (ScriptedNode liar : exchange.nodes.subList(0, 2)) {
-            liar.says = message -> message instanceof ToClient.HeadProof head && head.partition() == FIRST_ID
-                    ? new ToClient.HeadProof(head.id(), FIRST_ID, null, invented)
-                    : message;
-        }
+        inventARecoveryAt(2);
 
         assertThat(exchange.await(app.engine.queries().span(FIRST)).end().nextOffset())
                 .isEqualTo(1);

@@ -27,8 +27,6 @@ class UndoneRecoveryTest {
     private final App reader = exchange.app();
     private final List<SubscriberEngine> subscribers = new ArrayList<>();
     private final Position saved = readTwoMessages();
-    private final KeptHead keptByTheFirst = new KeptHead(
-            1, List.of(exchange.log.of(FIRST_ID).get(0).certificate().leaf()));
 
     private Position readTwoMessages() {
         exchange.write(FIRST_ID, "kept");
@@ -66,8 +64,8 @@ class UndoneRecoveryTest {
                         return new ToClient.StandingIs(real.standing(), 1);
                     }
                     if (message instanceof ToClient.HeadProof head && head.partition() == FIRST_ID) {
-                        return new ToClient.HeadProof(head.id(), FIRST_ID, null, keptByTheFirst);
-                    }
+                        return new ToClient.HeadProof(head.id(), FIRST_ID, null, 1); }
+ if (message instanceof ToClient.RecoveryProof real) { return new ToClient.RecoveryProof(real.id(), exchange.log.signedRecovery(1)); }
                     return message instanceof ToClient.Deliver deliver
                                     && deliver.range().partition() == FIRST_ID
                             ? new ToClient.Deliver(rival)
@@ -95,7 +93,7 @@ class UndoneRecoveryTest {
         return app;
     }
 
-    /** Three members are enough to be believed about what the first recovery kept. */
+    /** The stale members prove what the first recovery kept. */
     @ParameterizedTest
     @ValueSource(ints = {1, 3})
     void aSavedPositionGoesOnIfAQuorumSoonNamesTheSecond(int staleMembers) {
@@ -208,9 +206,7 @@ class UndoneRecoveryTest {
     @Test
     void soDoesThatOfAProofOfExtension() {
         App app = resumeAmongStaleMembers(3, true);
-        exchange.nodes.forEach(node -> node.says = message -> message instanceof ToClient.LatestCheckpoint latest
-                ? new ToClient.LatestCheckpoint(latest.id(), FIRST_ID, null, null, keptByTheFirst)
-                : message);
+        exchange.nodes.forEach(node -> { var stale = node.says; node.says = message -> message instanceof ToClient.LatestCheckpoint latest ? new ToClient.LatestCheckpoint(latest.id(), FIRST_ID, null, null, 1) : stale.apply(message); });
 
         assertDiverged(List.of(exchange.failureOf(app.engine.proveExtension(saved))), true);
     }

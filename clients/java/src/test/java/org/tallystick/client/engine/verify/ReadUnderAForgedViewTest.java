@@ -1,5 +1,6 @@
 package org.tallystick.client.engine.verify;
 
+import org.tallystick.ledger.proof.RecoveryBases;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -48,14 +49,14 @@ class ReadUnderAForgedViewTest {
     private final MemberSet members = MemberSet.of(log.newApp("desk"), ClientOptions.DEFAULT);
     private final TrustedRoster trusted =
             new TrustedRoster(withThreeKeysRetired(), members, new ProofCache(64), same -> same, grown -> {});
-    private final KnownRecovery known = new KnownRecovery(members);
+    private final KnownRecovery known = new KnownRecovery(trusted, 0);
     private final Cursor cursor =
             new Cursor(trusted, new TopicPartition("topic", 0), PARTITION, Start.beginning(), known);
 
     @Test
     void aBatchFromAfterTheRecoveryIsNotTakenForALostOne() throws InvalidProofException {
         readInView0(THIEVES, IN_USE);
-        hear(new KeptHead(1, List.of(new Leaf(PARTITION, 0, 0, OTHER))));
+        hear(new RecoveryBases(1, List.of(new RecoveryBases.Base(PARTITION, 0, 0, OTHER))));
 
         assertThatCode(cursor::checkNothingReadIsLost).doesNotThrowAnyException();
     }
@@ -63,7 +64,7 @@ class ReadUnderAForgedViewTest {
     @Test
     void norForAnAncestorOfWhatAFurtherRecoveryHasBroughtBack() throws InvalidProofException {
         readInView0(THIEVES, IN_USE);
-        hear(new KeptHead(2, List.of(new Leaf(PARTITION, 0, 2, OTHER))));
+        hear(new RecoveryBases(2, List.of(new RecoveryBases.Base(PARTITION, 0, 2, OTHER))));
 
         assertThatThrownBy(cursor::checkNothingReadIsLost).isInstanceOf(ClientException.class);
     }
@@ -71,7 +72,7 @@ class ReadUnderAForgedViewTest {
     @Test
     void aMadeUpAnchorDoesNotHideTheLossOfABatchWhoseCertificateStandsAlone() throws InvalidProofException {
         readInView0(IN_USE, THIEVES);
-        hear(new KeptHead(1, List.of(new Leaf(PARTITION, 0, 0, OTHER))));
+        hear(new RecoveryBases(1, List.of(new RecoveryBases.Base(PARTITION, 0, 0, OTHER))));
 
         assertThatThrownBy(cursor::checkNothingReadIsLost).isInstanceOf(ClientException.class);
     }
@@ -123,7 +124,7 @@ class ReadUnderAForgedViewTest {
         log.checkpoint(PARTITION, 0, 1, RowRemoval.NONE);
         Batch trim = log.checkpoint(PARTITION, 1, 2, RowRemoval.NONE).first();
         cursor.onTrimmed(CertifiedCheckpoint.of(anchoredInView0(trim, THIEVES, IN_USE), 0), 0);
-        hear(new KeptHead(1, List.of(new Leaf(PARTITION, 0, 0, OTHER))));
+        hear(new RecoveryBases(1, List.of(new RecoveryBases.Base(PARTITION, 0, 0, OTHER))));
 
         assertThatCode(cursor::checkNothingReadIsLost).doesNotThrowAnyException();
     }
@@ -150,13 +151,9 @@ class ReadUnderAForgedViewTest {
                 log.certify(last, 0, firstSigner, 5).certificate().with(anchor));
     }
 
-    private void hear(KeptHead kept) throws InvalidProofException {
-        var asked = new ProvenHead(trusted, PARTITION);
-        for (int member = 0; member < 3; member++) {
-            asked.accept(new ToClient.HeadProof(1, PARTITION, null, kept));
-        }
-        known.conclude(Collections.nCopies(5, kept.recovery()));
-        known.learnKept(PARTITION, asked);
+    private void hear(RecoveryBases kept) {
+        trusted.learnRecovery(0, log.sign(kept, 5));
+        known.conclude(Collections.nCopies(5, kept.number()));
     }
 
     private Roster withThreeKeysRetired() {

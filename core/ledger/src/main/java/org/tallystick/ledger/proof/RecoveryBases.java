@@ -1,4 +1,4 @@
-package org.tallystick.consensus.message;
+package org.tallystick.ledger.proof;
 
 import static org.tallystick.ledger.codec.MalformedException.require;
 
@@ -14,13 +14,10 @@ import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.Sha256;
 import org.tallystick.ledger.governance.Catalog;
-import org.tallystick.ledger.proof.KeptHead;
-import org.tallystick.ledger.proof.Leaf;
-import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.roster.LeaderSchedule;
 
 /**
- * All that a replica needs of its group's last recovery: the number, and the lock that each partition started from.
+ * All that a replica or a client needs of a group's last recovery: the number, and the lock that each partition started from.
  * A partition that is not listed started empty, or was created later.
  *
  * @param number 0 if the group has had no recovery
@@ -118,7 +115,7 @@ public record RecoveryBases(
                 : earlier.stream().filter(other -> other.number == wanted).findFirst();
     }
 
-    /** What clients are told. Null if the group has had no recovery. */
+    /** Null if the group has had no recovery. */
     public @Nullable KeptHead keptOf(int partition) {
         List<Base> line = basesAfter(partition, 0);
         return number == 0
@@ -165,7 +162,7 @@ public record RecoveryBases(
         var line = new ArrayList<>(List.of(of(partition)));
         for (RecoveryBases other : earlier) {
             if (other.number > since
-                    && other.number == LeaderSchedule.recoveryOf(line.getLast().view())) {
+                    && other.number == LeaderSchedule.recoveryOf(line.get(line.size() - 1).view())) {
                 line.add(other.of(partition));
             }
         }

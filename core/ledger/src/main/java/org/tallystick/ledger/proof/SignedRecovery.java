@@ -1,0 +1,54 @@
+package org.tallystick.ledger.proof;
+
+import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.governance.RecoveryPlan;
+import org.tallystick.ledger.governance.ApprovedRecovery;
+
+/** A recovery's bases with the authorities' signatures. Nothing less makes a node or a client follow a recovery. */
+public record SignedRecovery(ApprovedRecovery approved, RecoveryBases bases) implements Encodable {
+    /**
+     * How many of its signatures are by authority keys that are still in use, or 0 if it proves no recovery of that group.
+     *
+     * <p>A quorum must have signed. Retired keys may all have leaked, so more than f of the keys must be in use, as in a certificate.
+     * One of those is honest, and signs only a plan that it has worked out from the reports of a quorum that has halted.
+     */
+    public int signersInUse(Roster roster, int group) {
+        RecoveryPlan plan = approved.plan();
+        if (plan.group() != group
+                || plan.number() != bases.number()
+                || approved.approvals().size() < roster.group(group).quorum()) {
+            return 0;
+        }
+        int inUse = 0;
+        for (ApprovedRecovery.Approval approval : approved.approvals()) {
+            if (approval.isValidFor(plan, roster)) {
+                inUse++;
+            } else if (!approval.wasEverValidFor(plan, roster)) {
+                return 0;
+            }
+        }
+        return inUse > roster.group(group).maxFaulty() && bases.digest().equals(plan.bases()) ? inUse : 0;
+    }
+
+    /** False does not show a lie. Its sender's roster may be older than this one, or its signers may have to sign again. */
+    public boolean isProvenIn(Roster roster, int group) {
+        return signersInUse(roster, group) > 0;
+    }
+
+    /** True if it proves a later recovery than the one that is known. */
+    public boolean supersedes(RecoveryBases known, Roster roster, int group) {
+        return bases.number() > known.number() && isProvenIn(roster, group);
+    }
+
+    public static SignedRecovery read(ByteReader in) {
+        return new SignedRecovery(ApprovedRecovery.read(in), RecoveryBases.read(in));
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+        out.put(approved).put(bases);
+    }
+}
