@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.MemberStatus;
+import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.NodeStatus;
 
@@ -49,6 +50,25 @@ record RosterProgress(Roster roster, List<MemberStatus> nodes) {
                     + ", and two at once are not safe. `tally roster status --wait 60` waits for it. If it cannot complete"
                     + " without this change, pass --overlap.");
         }
+        IntStream.range(0, roster.groups().size())
+                .filter(this::hasNoSignatureToSpare)
+                .findFirst()
+                .ifPresent(group -> {
+                    throw new CommandException(
+                            "Nothing was done, because too few authority keys that are still in use have signed the last recovery of group "
+                                    + group
+                                    + ". After another change, new clients and rebuilt nodes might not follow it. See \"Signing again\" in docs/guides/recovery.md. If this change cannot wait, pass --overlap.");
+                });
+    }
+
+    private boolean hasNoSignatureToSpare(int group) {
+        Group seats = roster.group(group);
+        int spare = seats.quorum() - (seats.maxFaulty() + 1);
+        return nodes.stream()
+                        .filter(node -> node.group() == group
+                                && counter(node, "recovery.missing-signatures") >= Math.max(1, spare))
+                        .count()
+                > seats.maxFaulty();
     }
 
     void print() {

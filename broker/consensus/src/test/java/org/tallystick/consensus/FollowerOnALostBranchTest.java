@@ -15,7 +15,6 @@ import org.tallystick.consensus.MemoryExchange.Node;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.HistoryReply;
-import org.tallystick.ledger.proof.RecoveryBases;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.governance.Catalog;
@@ -23,6 +22,7 @@ import org.tallystick.ledger.governance.Change;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Motion;
 import org.tallystick.ledger.governance.OpenMotion;
+import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.governance.Revoke;
 import org.tallystick.ledger.governance.SetRetention;
 import org.tallystick.ledger.log.Retention;
@@ -202,7 +202,7 @@ class FollowerOnALostBranchTest {
         for (int member : ALL) {
             long counter = Statement.Progress.counterAt(0, exchange.wallMillis() + 1);
             var journal = new ArrayList<>(backups.get(member));
-            journal.add(new JournalRecord.RecoveryStatus(bases.number(), counter, bases));
+            journal.add(exchange.enacted(0, counter, bases));
             journal.add(new JournalRecord.Counter(counter));
             journal.add(new JournalRecord.Amnesia(false));
             exchange.start(0, member, journal);

@@ -15,10 +15,10 @@ import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.Proposal;
-import org.tallystick.ledger.proof.RecoveryBases;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Retention;
@@ -90,7 +90,7 @@ class ForgottenPlacementTest {
                         victim().log(OLD_PARTITION).getLast().certificate().leaf())));
         for (int reporter : ALL.subList(WITNESS + 1, MEMBERS)) {
             var journal = new ArrayList<>(backups.get(reporter));
-            journal.add(new JournalRecord.RecoveryStatus(bases.number(), counter, bases));
+            journal.add(exchange.enacted(GROUP, counter, bases));
             journal.add(new JournalRecord.Counter(counter));
             exchange.start(GROUP, reporter, journal);
         }

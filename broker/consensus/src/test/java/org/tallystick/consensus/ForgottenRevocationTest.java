@@ -12,12 +12,12 @@ import org.tallystick.consensus.MemoryExchange.Node;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.Heartbeat;
-import org.tallystick.ledger.proof.RecoveryBases;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Motion;
 import org.tallystick.ledger.governance.OpenMotion;
+import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.governance.Revoke;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.Submission;
@@ -90,7 +90,7 @@ class ForgottenRevocationTest {
     private void enact(int member, List<JournalRecord> stored, RecoveryBases bases) {
         long counter = Statement.Progress.counterAt(0, exchange.wallMillis() + 1);
         var journal = new ArrayList<>(stored);
-        journal.add(new JournalRecord.RecoveryStatus(bases.number(), counter, bases));
+        journal.add(exchange.enacted(0, counter, bases));
         journal.add(new JournalRecord.Counter(counter));
         exchange.start(0, member, journal);
     }

@@ -13,8 +13,8 @@ import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.Lane;
 import org.tallystick.consensus.message.PeerMessage;
-import org.tallystick.ledger.proof.RecoveryBases;
 import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.wire.Standing;
 
 /**

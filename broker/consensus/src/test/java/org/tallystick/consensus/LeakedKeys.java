@@ -15,7 +15,6 @@ import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.HistoryReply;
-import org.tallystick.ledger.proof.RecoveryBases;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.recovery.NodeReport;
 import org.tallystick.consensus.recovery.RecoveryImport;
@@ -27,6 +26,7 @@ import org.tallystick.ledger.crypto.InclusionProof;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.ApprovedRecovery;
 import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Checkpoint;
@@ -184,9 +184,7 @@ final class LeakedKeys {
             exchange.start(
                     GROUP,
                     member,
-                    List.of(
-                            new JournalRecord.RecoveryStatus(bases.number(), counter, bases),
-                            new JournalRecord.Counter(counter)));
+                    List.of(exchange.enacted(GROUP, counter, bases), new JournalRecord.Counter(counter)));
         }
         exchange.runFor(2 * SECOND);
     }

@@ -10,12 +10,12 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallystick.consensus.durable.JournalRecord;
-import org.tallystick.ledger.proof.RecoveryBases;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.recovery.NodeReport;
 import org.tallystick.consensus.recovery.RecoveryPlanner;
 import org.tallystick.consensus.recovery.SuppliedRange;
 import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
 
@@ -32,11 +32,7 @@ class LostChangeOnAnotherBranchTest {
         long counter = Statement.Progress.counterAt(0, exchange.wallMillis() + 1);
         for (int member = 0; member < MEMBERS; member++) {
             exchange.start(
-                    0,
-                    member,
-                    List.of(
-                            new JournalRecord.RecoveryStatus(1, counter, KEPT_NOTHING),
-                            new JournalRecord.Counter(counter)));
+                    0, member, List.of(exchange.enacted(0, counter, KEPT_NOTHING), new JournalRecord.Counter(counter)));
         }
         exchange.runFor(3 * SECOND);
         exchange.rotate(0, 3);

@@ -16,13 +16,13 @@ import org.tallystick.consensus.message.LockChain;
 import org.tallystick.consensus.message.NewView;
 import org.tallystick.consensus.message.NewViews;
 import org.tallystick.consensus.message.Proposal;
-import org.tallystick.ledger.proof.RecoveryBases;
 import org.tallystick.consensus.message.Signed;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.recovery.NodeReport;
 import org.tallystick.consensus.recovery.RecoveryPlanner;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Records;
@@ -128,7 +128,7 @@ class LostRekeyCheckpointTest {
                         GROUP,
                         member,
                         List.of(
-                                new JournalRecord.RecoveryStatus(1, counterOf(member), bases),
+                                exchange.enacted(GROUP, counterOf(member), bases),
                                 new JournalRecord.Counter(counterOf(member)))));
         exchange.runFor(2 * SECOND);
         assertThat(exchange.nodes(GROUP, HONEST))

@@ -13,11 +13,11 @@ import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.message.Envelope;
 import org.tallystick.consensus.message.NewView;
 import org.tallystick.consensus.message.NewViews;
-import org.tallystick.ledger.proof.RecoveryBases;
 import org.tallystick.consensus.message.Signed;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.Submission;
@@ -70,14 +70,18 @@ class MissedRecoveryTest {
         exchange.runUntil(() -> home().timesLogged(message) == 1);
     }
 
-    /** The journal gets what enacting adds to it. */
+    /** The journal gets what enacting adds to it. Those who are heard first lack the signatures, as after an upgrade. */
     private void recoverFromAnEmptyDisk(int member) {
         var bases = new RecoveryBases(1, List.of(), List.of(), 0, exchange.roster.epoch());
         long counter = Statement.Progress.counterAt(exchange.roster.keyEpoch(GROUP, member), exchange.wallMillis() + 1);
         exchange.start(
                 GROUP,
                 member,
-                List.of(new JournalRecord.RecoveryStatus(1, counter, bases), new JournalRecord.Counter(counter)));
+                List.of(
+                        HEARD.contains(member)
+                                ? new JournalRecord.RecoveryStatus(1, counter, bases)
+                                : exchange.enacted(GROUP, counter, bases),
+                        new JournalRecord.Counter(counter)));
     }
 
     private NewViews forgedStart() {

@@ -18,13 +18,13 @@ import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.LockChain;
 import org.tallystick.consensus.message.Proposal;
-import org.tallystick.ledger.proof.RecoveryBases;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.recovery.NodeReport;
 import org.tallystick.consensus.recovery.RecoveryPlanner;
 import org.tallystick.consensus.recovery.SuppliedRange;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.CreateTopic;
+import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Retention;
@@ -101,7 +101,7 @@ class RivalLockInAReportTest {
             long counter =
                     Statement.Progress.counterAt(exchange.roster.keyEpoch(GROUP, member), exchange.wallMillis() + 1);
             var journal = new ArrayList<JournalRecord>();
-            journal.add(new JournalRecord.RecoveryStatus(1, counter, bases));
+            journal.add(exchange.enacted(GROUP, counter, bases));
             journal.add(new JournalRecord.Counter(counter));
             forged.batches().forEach(batch -> journal.add(new JournalRecord.Held(batch)));
             journal.add(new JournalRecord.Adopted(forged.proof()));

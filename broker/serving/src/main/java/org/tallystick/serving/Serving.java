@@ -1,6 +1,5 @@
 package org.tallystick.serving;
 
-import org.tallystick.consensus.durable.JournalRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -10,10 +9,10 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.tallystick.consensus.durable.History;
+import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.RecoveredPartition;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.inspect.Inspector;
-import org.tallystick.ledger.proof.RecoveryBases;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Revocations;
 import org.tallystick.ledger.governance.Topic;
@@ -91,8 +90,7 @@ public final class Serving {
                     memoryQuotas,
                     threads.size())));
         }
-        mailboxes.forEach(
-                mailbox -> mailbox.shard.recovery = recovered.recovery());
+        mailboxes.forEach(mailbox -> mailbox.shard.recovery = recovered.recovery());
     }
 
     /** The shard that runs on the thread with this index. */

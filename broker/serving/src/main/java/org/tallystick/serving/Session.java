@@ -73,7 +73,7 @@ public final class Session {
             case ToNode.HeadQuery query -> queryHandler.answer(query);
             case ToNode.HeadProofQuery query -> queryHandler.answer(query);
             case ToNode.StatusQuery query -> queryHandler.answer(query);
- case ToNode.RecoveryQuery query -> queryHandler.answer(query);
+            case ToNode.RecoveryQuery query -> queryHandler.answer(query);
             case ToNode.Accuse accusation -> queryHandler.answer(accusation);
             case ToNode.Ping ping -> send(new ToClient.Pong(ping.id()));
             case ToNode.ClockQuery query ->

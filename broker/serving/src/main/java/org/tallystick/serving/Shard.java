@@ -1,14 +1,13 @@
 package org.tallystick.serving;
 
-import org.tallystick.consensus.durable.JournalRecord;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.tallystick.consensus.durable.History;
+import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.inspect.Inspector;
-import org.tallystick.ledger.proof.RecoveryBases;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.roster.AppId;
@@ -142,7 +141,8 @@ public final class Shard {
     void onStanding(Standing changed) {
         standing = changed;
         standingChanges++;
-        var reply = new Reply(new ToClient.StandingIs(changed, recovery.enacted().number()));
+        var reply =
+                new Reply(new ToClient.StandingIs(changed, recovery.enacted().number()));
         for (Session session : sessions) {
             session.send(reply);
             if (changed != Standing.CURRENT) {
@@ -152,7 +152,8 @@ public final class Shard {
     }
 
     void onRecovery() {
-        var reply = new Reply(new ToClient.StandingIs(standing, recovery.enacted().number()));
+        var reply =
+                new Reply(new ToClient.StandingIs(standing, recovery.enacted().number()));
         sessions.forEach(session -> session.send(reply));
     }
 

@@ -1,19 +1,17 @@
 package org.tallystick.serving;
 
-import org.tallystick.ledger.governance.ApprovedRecovery;
-import org.tallystick.ledger.governance.RecoveryPlan;
-import org.tallystick.ledger.proof.SignedRecovery;
-import org.tallystick.consensus.durable.JournalRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
-import org.tallystick.ledger.proof.RecoveryBases;
+import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.evidence.Evidence;
-import org.tallystick.ledger.proof.KeptHead;
-import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.governance.ApprovedRecovery;
+import org.tallystick.ledger.governance.RecoveryBases;
+import org.tallystick.ledger.governance.RecoveryPlan;
+import org.tallystick.ledger.governance.SignedRecovery;
 import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.wire.PartitionHeight;
 import org.tallystick.ledger.wire.QueryError;
@@ -211,7 +209,7 @@ class QueryHandlerTest {
 
         assertThat(client.received(ToClient.Answer.class))
                 .containsExactly(
-                        new ToClient.HeadProof(2, 2, null, null, true), new ToClient.Latest(1, 1, null, null, true));
+                        new ToClient.HeadProof(2, 2, null, 0, true), new ToClient.Latest(1, 1, null, null, true));
     }
 
     /** While nothing is certified every question waits, and each is put again for as long as its caller has time. */

@@ -81,7 +81,7 @@ public final class Amnesia {
                 itsBoot,
                 isEarlier ? last : latestOfEarlierBoot.get(member),
                 eligibility.recovery().enacted(),
- eligibility.recovery().approved());
+                eligibility.recovery().approved());
     }
 
     /** Returns true if it supersedes all of its signer's so far. */

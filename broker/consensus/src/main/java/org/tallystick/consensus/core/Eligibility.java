@@ -1,8 +1,7 @@
 package org.tallystick.consensus.core;
 
-import org.tallystick.ledger.proof.SignedRecovery;
 import org.tallystick.consensus.durable.JournalRecord;
-import org.tallystick.ledger.proof.RecoveryBases;
+import org.tallystick.ledger.governance.SignedRecovery;
 import org.tallystick.ledger.roster.Seat;
 
 /** What decides whether the replica may speak, as far as that is the same in all its partitions. */

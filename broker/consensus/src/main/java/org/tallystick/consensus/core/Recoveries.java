@@ -1,14 +1,11 @@
 package org.tallystick.consensus.core;
 
-import org.tallystick.ledger.governance.ApprovedRecovery;
-import org.tallystick.ledger.proof.SignedRecovery;
-import org.tallystick.consensus.message.Heartbeat;
 import java.util.List;
-import java.util.Collections;
-import java.util.Map;
-import java.util.TreeMap;
 import org.tallystick.consensus.env.Effects;
-import org.tallystick.ledger.proof.RecoveryBases;
+import org.tallystick.consensus.message.Heartbeat;
+import org.tallystick.ledger.governance.ApprovedRecovery;
+import org.tallystick.ledger.governance.RecoveryBases;
+import org.tallystick.ledger.governance.SignedRecovery;
 
 /**
  * A running replica's part in a recovery beyond f. The operator enacts one on the stopped node. From then on the replica is in
@@ -65,7 +62,8 @@ final class Recoveries {
         List<ApprovedRecovery> logged = partitions.catalog().recoveries().all();
         for (; loggedPlansSeen < logged.size(); loggedPlansSeen++) {
             var signed = new SignedRecovery(logged.get(loggedPlansSeen), enacted());
-            keepIfBetterSigned(signed, signed.signersInUse(epochs.roster(), shared.seat().groupId()));
+            keepIfBetterSigned(
+                    signed, signed.signersInUse(epochs.roster(), shared.seat().groupId()));
         }
     }
 
@@ -79,7 +77,9 @@ final class Recoveries {
     int signersInUse() {
         if (countedInEpoch != epochs.roster().epoch()) {
             SignedRecovery own = shared.eligibility().recovery().signed();
-            signersInUse = own == null ? 0 : own.signersInUse(epochs.roster(), shared.seat().groupId());
+            signersInUse = own == null
+                    ? 0
+                    : own.signersInUse(epochs.roster(), shared.seat().groupId());
             countedInEpoch = epochs.roster().epoch();
         }
         return signersInUse;

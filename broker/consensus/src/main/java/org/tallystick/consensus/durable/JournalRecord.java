@@ -1,19 +1,19 @@
 package org.tallystick.consensus.durable;
 
-import org.tallystick.ledger.codec.MalformedException;
-import org.tallystick.ledger.proof.SignedRecovery;
-import org.tallystick.ledger.governance.ApprovedRecovery;
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import org.tallystick.ledger.proof.RecoveryBases;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.message.Signed;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.governance.ApprovedRecovery;
+import org.tallystick.ledger.governance.RecoveryBases;
+import org.tallystick.ledger.governance.SignedRecovery;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LogStart;
@@ -121,7 +121,12 @@ public sealed interface JournalRecord {
      * @param governanceLostIn in a following group, the recovery of group 0 that is known to have lost part of this node's governance log, or 0
      * @param approved the signatures of {@code enacted}. Null if there is none, or if it was stored at format level 1, which kept none
      */
-    record RecoveryStatus(int reportedFor, long reportCounter, RecoveryBases enacted, long governanceLostIn, @Nullable ApprovedRecovery approved)
+    record RecoveryStatus(
+            int reportedFor,
+            long reportCounter,
+            RecoveryBases enacted,
+            long governanceLostIn,
+            @Nullable ApprovedRecovery approved)
             implements JournalRecord, Encodable {
         public static final RecoveryStatus NONE = new RecoveryStatus(0, 0, RecoveryBases.NONE);
 
@@ -157,7 +162,12 @@ public sealed interface JournalRecord {
         public static RecoveryStatus read(ByteReader in) {
             int layout = in.u16();
             MalformedException.require(layout == UNSIGNED || layout == SIGNED, "unknown layout of a recovery's status");
-            return new RecoveryStatus(in.u16(), in.u64(), RecoveryBases.read(in), in.u64(), layout == SIGNED ? ApprovedRecovery.read(in) : null);
+            return new RecoveryStatus(
+                    in.u16(),
+                    in.u64(),
+                    RecoveryBases.read(in),
+                    in.u64(),
+                    layout == SIGNED ? ApprovedRecovery.read(in) : null);
         }
 
         @Override

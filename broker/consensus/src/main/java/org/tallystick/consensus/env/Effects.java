@@ -1,15 +1,14 @@
 package org.tallystick.consensus.env;
 
-import org.tallystick.consensus.durable.JournalRecord;
 import java.util.List;
 import java.util.function.Supplier;
 import org.tallystick.consensus.durable.EnvelopeSigner;
 import org.tallystick.consensus.durable.Flush;
 import org.tallystick.consensus.durable.History;
+import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.ParentQuestion;
 import org.tallystick.consensus.message.PeerMessage;
-import org.tallystick.ledger.proof.RecoveryBases;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.SliceHeader;

@@ -12,8 +12,8 @@ import org.tallystick.consensus.env.Environment;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.PackedHeights;
-import org.tallystick.ledger.proof.RecoveryBases;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.RecoveryBases;
 
 /** Tells each peer that this node is alive and which partitions have moved, so that any gap is soon noticed. */
 public final class Heartbeats {

@@ -4,8 +4,8 @@ import org.tallystick.consensus.core.Partition;
 import org.tallystick.consensus.env.Clock;
 import org.tallystick.consensus.env.Environment;
 import org.tallystick.consensus.env.Timings;
-import org.tallystick.ledger.proof.RecoveryBases;
 import org.tallystick.consensus.rules.PublishRights;
+import org.tallystick.ledger.governance.RecoveryBases;
 
 /**
  * Tells a node of group 0 that a decision may have been acknowledged long ago, though it has no certificate for it, as after a power

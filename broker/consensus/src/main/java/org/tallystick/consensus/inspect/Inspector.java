@@ -1,6 +1,5 @@
 package org.tallystick.consensus.inspect;
 
-import org.tallystick.ledger.proof.SignedRecovery;
 import static org.tallystick.ledger.proof.InvalidProofException.check;
 
 import java.util.ArrayList;
@@ -37,6 +36,7 @@ import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.evidence.Evidence;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.SignedRecovery;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.Submission;
@@ -242,7 +242,8 @@ public final class Inspector {
         }
     }
 
-    private void verifySurvey(Verifier verifier, Heartbeat.@Nullable Survey survey, InspectedMessage result) throws InvalidProofException {
+    private void verifySurvey(Verifier verifier, Heartbeat.@Nullable Survey survey, InspectedMessage result)
+            throws InvalidProofException {
         SignedRecovery recovery = survey == null ? null : survey.signedRecovery();
         result.recoverySigners = recovery == null ? 0 : recovery.signersInUse(verifier.roster(), seat.groupId());
         Signed<Statement.Progress> lastSeen = survey == null ? null : survey.lastSeen();

@@ -1,8 +1,5 @@
 package org.tallystick.consensus.message;
 
-import org.tallystick.ledger.governance.ApprovedRecovery;
-import org.tallystick.ledger.proof.SignedRecovery;
-import org.tallystick.ledger.proof.RecoveryBases;
 import static org.tallystick.ledger.codec.MalformedException.requireAtMost;
 import static org.tallystick.ledger.codec.MalformedException.requireU64;
 
@@ -11,7 +8,10 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.governance.ApprovedRecovery;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.RecoveryBases;
+import org.tallystick.ledger.governance.SignedRecovery;
 
 /**
  * Shows that a node is alive, and how far its partitions have come.
@@ -42,11 +42,16 @@ public record Heartbeat(
      * @param recovery the last that the sender has enacted
      * @param approved the authorities' signatures of that recovery, if the sender has them
      */
-    public record Survey(long askerBoot, @Nullable Signed<Statement.Progress> lastSeen, RecoveryBases recovery, @Nullable ApprovedRecovery approved)
+    public record Survey(
+            long askerBoot,
+            @Nullable Signed<Statement.Progress> lastSeen,
+            RecoveryBases recovery,
+            @Nullable ApprovedRecovery approved)
             implements Encodable {
         /** From a node that knows of no recovery. */
         public Survey(long askerBoot, @Nullable Signed<Statement.Progress> lastSeen) {
-            this(askerBoot, lastSeen, RecoveryBases.NONE, null); }
+            this(askerBoot, lastSeen, RecoveryBases.NONE, null);
+        }
 
         public @Nullable SignedRecovery signedRecovery() {
             return approved == null ? null : new SignedRecovery(approved, recovery);
@@ -54,7 +59,10 @@ public record Heartbeat(
 
         static Survey read(ByteReader in) {
             return new Survey(
-                    in.i64(), in.optional(rest -> Signed.read(rest, Statement.Progress.class)), RecoveryBases.read(in), in.optional(ApprovedRecovery::read));
+                    in.i64(),
+                    in.optional(rest -> Signed.read(rest, Statement.Progress.class)),
+                    RecoveryBases.read(in),
+                    in.optional(ApprovedRecovery::read));
         }
 
         @Override

@@ -1,6 +1,5 @@
 package org.tallystick.consensus.recovery;
 
-import org.tallystick.ledger.proof.SignedRecovery;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -17,7 +16,6 @@ import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.RecoveredPartition;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.message.LockChain;
-import org.tallystick.ledger.proof.RecoveryBases;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.SigningKey;
@@ -25,7 +23,9 @@ import org.tallystick.ledger.governance.ApprovedRecovery;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.PlacementProof;
 import org.tallystick.ledger.governance.Placements;
+import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.governance.RecoveryPlan;
+import org.tallystick.ledger.governance.SignedRecovery;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Limits;
@@ -99,8 +99,7 @@ public final class StoppedReplica {
                 .map(this::claimOf)
                 .toList();
         PlacementProof lastPlaced = seat.ordersGovernance() ? lastPlaced() : null;
-        journal.appendAndSync(List.of(
-                status.withReport(number, reportCounter)));
+        journal.appendAndSync(List.of(status.withReport(number, reportCounter)));
         return new NodeReport(
                         seat.groupId(),
                         seat.member(),
@@ -252,7 +251,8 @@ public final class StoppedReplica {
             return "this is recovery " + plan.number() + ", and the node has gone on to recovery " + latest;
         } else if (plan.number() == status.enacted().number() && !bases.equals(status.enacted())) {
             return "the node has enacted another recovery with that number";
-        } else if (bases.equals(status.enacted()) && new SignedRecovery(recovery, bases).isProvenIn(seat.roster(), seat.groupId())) {
+        } else if (bases.equals(status.enacted())
+                && new SignedRecovery(recovery, bases).isProvenIn(seat.roster(), seat.groupId())) {
             // It only brings the node newer signatures for the recovery that it is in.
             return null;
         }

@@ -4,7 +4,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.ledger.proof.RecoveryBases;
+import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.roster.LeaderSchedule;
 

@@ -39,7 +39,8 @@ class InvariantsTest {
         for (int member = 1; member < 5; member++) {
             core.onHeartbeat(
                     member,
-                    new Heartbeat(1, 1, true, false, survey, new Heartbeat.Opinion(0, false, 0, 0, 0), List.of()));
+                    new Heartbeat(1, 1, true, false, survey, new Heartbeat.Opinion(0, false, 0, 0, 0), List.of()),
+                    0);
         }
         core.ensureViewSigned(partition);
         core.flush();

@@ -67,8 +67,9 @@ public record GroupHealth(Group group, List<NodeStatus> answers) {
     /** What to do, if the group is halted or a recovery is unfinished. */
     public Optional<String> advice() {
         if (nodesWith("recovery.missing-signatures") > group.maxFaulty() && nodesWith("recovery.awaited") == 0) {
-            return Optional.of("Too few authority keys that are still in use have signed the last recovery, as far as the nodes know."
-                    + " New clients and rebuilt nodes need those signatures. See \"Signing again\" in docs/guides/recovery.md.");
+            return Optional.of(
+                    "Too few authority keys that are still in use have signed the last recovery, as far as the nodes know."
+                            + " New clients and rebuilt nodes need those signatures. See \"Signing again\" in docs/guides/recovery.md.");
         }
         if (isCertifying()) {
             return nodesWith("recovery.unlogged") > group.maxFaulty()

@@ -50,7 +50,7 @@ public final class HealthSampler {
     private final MeterRegistry meters;
     private volatile Sample last;
     private volatile int enactedRecovery;
- private volatile int recoverySigners;
+    private volatile int recoverySigners;
 
     public HealthSampler(
             Seat seat,
@@ -96,8 +96,11 @@ public final class HealthSampler {
                 .register(meters);
         Gauge.builder("recovery.awaited", () -> last.awaitedRecovery).register(meters);
         Gauge.builder("recovery.enacted", () -> enactedRecovery).register(meters);
-        Gauge.builder("recovery.missing-signatures", () -> enactedRecovery == 0 ? 0 : Math.max(0, quorum - recoverySigners)).register(meters);
-Gauge.builder("recovery.unlogged", () -> last.unloggedRecovery).register(meters);
+        Gauge.builder(
+                        "recovery.missing-signatures",
+                        () -> enactedRecovery == 0 ? 0 : Math.max(0, quorum - recoverySigners))
+                .register(meters);
+        Gauge.builder("recovery.unlogged", () -> last.unloggedRecovery).register(meters);
         TimeGauge.builder("clock", System::currentTimeMillis, TimeUnit.MILLISECONDS)
                 .register(meters);
         TimeGauge.builder("disk.flush-waiting", flushWaitingMicros::getAsLong, TimeUnit.MICROSECONDS)
@@ -220,7 +223,7 @@ Gauge.builder("recovery.unlogged", () -> last.unloggedRecovery).register(meters)
         List<MemberConduct> conduct =
                 IntStream.range(0, members).mapToObj(replica::conduct).toList();
         recoverySigners = replica.recoverySigners();
-enactedRecovery = replica.enactedRecovery();
+        enactedRecovery = replica.enactedRecovery();
         keep(new Sample(
                 System.nanoTime(),
                 replica.status(),

@@ -29,7 +29,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.tallystick.config.ConfigException;
-import org.tallystick.ledger.proof.RecoveryBases;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.recovery.NodeReport;
 import org.tallystick.consensus.recovery.RecoveryPlanner;
@@ -38,6 +37,7 @@ import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.governance.ApprovedRecovery;
+import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.governance.RecoveryPlan;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.InvalidProofException;
@@ -278,7 +278,9 @@ public final class RecoveryFolder {
         for (int member : membersWith(Kind.APPROVAL)) {
             var _ = read(member, Kind.APPROVAL, SignedPlan::read, signed -> {
                 ApprovedRecovery.Approval approval = signed.approval();
-                if (approval.member() == member && approval.wasEverValidFor(plan, roster) && !approval.isValidFor(plan, roster)) {
+                if (approval.member() == member
+                        && approval.wasEverValidFor(plan, roster)
+                        && !approval.isValidFor(plan, roster)) {
                     found.put(member, approval);
                 }
             });
@@ -307,7 +309,7 @@ public final class RecoveryFolder {
                             + " for one plan that this roster's authority keys have signed. Collect the"
                             + " files that `tally recover sign` writes." + problems);
         }
-        
+
         return new Approved(
                 new ApprovedRecovery(most.getFirst().plan(), approvals),
                 most.getFirst().bases());

@@ -22,9 +22,9 @@ import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.Lane;
 import org.tallystick.consensus.message.PeerMessage;
-import org.tallystick.ledger.proof.RecoveryBases;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.node.NodeConfig;
@@ -92,7 +92,7 @@ class VotesBehindASurveyTest {
         List<RecoveryBases.Base> bases = IntStream.range(0, RecoveryBases.MAX_BASES)
                 .mapToObj(partition -> new RecoveryBases.Base(partition, 0, 1, new Digest(0, 0, 0, partition)))
                 .toList();
-        return new Heartbeat.Survey(0, null, new RecoveryBases(2, bases, List.of(new RecoveryBases(1, bases))));
+        return new Heartbeat.Survey(0, null, new RecoveryBases(2, bases, List.of(new RecoveryBases(1, bases))), null);
     }
 
     private static Heartbeat heartbeat(long number, Heartbeat.@Nullable Survey survey, int partitions) {

@@ -1,12 +1,9 @@
 package org.tallystick.client.audit;
 
-import java.util.ArrayList;
-import java.util.HashMap;
-import org.tallystick.ledger.proof.SignedRecovery;
-import org.tallystick.ledger.proof.RecoveryBases;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,12 +21,13 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-
 import org.tallystick.ledger.audit.AuditReport;
 import org.tallystick.ledger.audit.AuditedLog;
 import org.tallystick.ledger.audit.ChainAudit;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.governance.PlacementProof;
+import org.tallystick.ledger.governance.RecoveryBases;
+import org.tallystick.ledger.governance.SignedRecovery;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.InvalidProofException;
@@ -92,7 +90,7 @@ public final class Auditor {
     /** Checks that every member holds the same logs, as far as any of them could prove when the audit began. */
     public void compare(List<AuditedLog> logs, AuditReport report) throws InterruptedException {
         var ends = new ConcurrentHashMap<AuditedLog, Long>();
-forEach(logs, log -> ends.put(log, provenHeight(log, report)));
+        forEach(logs, log -> ends.put(log, provenHeight(log, report)));
         ends.values().forEach(report::expect);
         forEach(logs, log -> new CopyComparison(this, log, report).run(Objects.requireNonNull(ends.get(log))));
         silent.forEach((node, why) -> report.onProblem(nameOf(node.member()) + " in group " + node.group()
@@ -146,11 +144,11 @@ forEach(logs, log -> ends.put(log, provenHeight(log, report)));
      * The highest that any member proves, and that no recovery has given up. Only a quorum's answers show that nothing acknowledged
      * lies above it, and that there has been no further recovery.
      */
-    private long provenHeight(AuditedLog log,  AuditReport report) {
+    private long provenHeight(AuditedLog log, AuditReport report) {
         var group = roster().group(log.group());
         var named = new ArrayList<Integer>();
         var heads = new TreeMap<Integer, CertifiedHeader>();
-        
+
         String refusal = "no answer";
         for (int member : membersFor(log)) {
             try {
@@ -160,7 +158,9 @@ forEach(logs, log -> ends.put(log, provenHeight(log, report)));
                         heads.put(member, verified(log, head.proof()));
                     }
                     learnRecovery(log, member, head.recovery());
- if (!head.possiblyStale()) { named.add(head.recovery()); }
+                    if (!head.possiblyStale()) {
+                        named.add(head.recovery());
+                    }
                 } else if (answer instanceof ToClient.Failed failed) {
                     refusal = failed.problem().toString();
                 }
@@ -169,7 +169,7 @@ forEach(logs, log -> ends.put(log, provenHeight(log, report)));
             }
         }
         int answers = named.size();
- int proven = recoveryOf(log).number();
+        int proven = recoveryOf(log).number();
         long height = highestKept(log, heads, report);
         if (answers < group.quorum()) {
             report.onUnconfirmed("In " + log.name() + ", only " + answers + " members say how far it has come (others: "
@@ -186,7 +186,9 @@ forEach(logs, log -> ends.put(log, provenHeight(log, report)));
     private synchronized void learnRecovery(AuditedLog log, int member, int named) throws MemberCopy.Flaw {
         var node = new Node(log.group(), member);
         if (named > recoveryOf(log).number() && askedToProve.add(node)) {
-            SignedRecovery proof = await(log, member, ToNode.RecoveryQuery::new) instanceof ToClient.RecoveryProof shown ? shown.proof() : null;
+            SignedRecovery proof = await(log, member, ToNode.RecoveryQuery::new) instanceof ToClient.RecoveryProof shown
+                    ? shown.proof()
+                    : null;
             if (proof != null && proof.supersedes(recoveryOf(log), roster(), log.group())) {
                 recoveryByGroup.put(log.group(), proof.bases());
             }

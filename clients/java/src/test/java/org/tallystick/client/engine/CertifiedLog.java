@@ -1,8 +1,5 @@
 package org.tallystick.client.engine;
 
-import org.tallystick.client.offline.RecoverySigning;
-import org.tallystick.ledger.proof.SignedRecovery;
-import org.tallystick.ledger.proof.RecoveryBases;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.util.ArrayList;
@@ -25,10 +22,14 @@ import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.Signature;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.AddGroup;
+import org.tallystick.ledger.governance.ApprovedRecovery;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Motion;
 import org.tallystick.ledger.governance.MotionVote;
 import org.tallystick.ledger.governance.OpenMotion;
+import org.tallystick.ledger.governance.RecoveryBases;
+import org.tallystick.ledger.governance.RecoveryPlan;
+import org.tallystick.ledger.governance.SignedRecovery;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Checkpoint;
@@ -43,7 +44,6 @@ import org.tallystick.ledger.log.Snapshot;
 import org.tallystick.ledger.proof.Bundle;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedRange;
-import org.tallystick.ledger.proof.KeptHead;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LeafSet;
 import org.tallystick.ledger.proof.Phase;
@@ -138,8 +138,14 @@ public final class CertifiedLog {
         ranges.forEach((id, log) ->
                 log.forEach(range -> bases.put(id, range.certificate().leaf())));
         var earlier = new ArrayList<RecoveryBases>();
- recoveries.forEach(last -> earlier.add(0, new RecoveryBases(last.bases().number(), last.bases().bases())));
- recoveries.add(sign(new RecoveryBases(recovery() + 1, bases.values().stream().map(RecoveryBases.Base::of).toList(), earlier), 5));
+        recoveries.forEach(last -> earlier.add(
+                0, new RecoveryBases(last.bases().number(), last.bases().bases())));
+        recoveries.add(sign(
+                new RecoveryBases(
+                        recovery() + 1,
+                        bases.values().stream().map(RecoveryBases.Base::of).toList(),
+                        earlier),
+                5));
         view = LeaderSchedule.firstViewOf(recovery(), MEMBERS);
         onRecovery.run();
     }
@@ -158,7 +164,15 @@ public final class CertifiedLog {
     }
 
     public SignedRecovery sign(RecoveryBases bases, int signers) {
-        return RecoverySigning.sign(roster, 0, bases, authorities.subList(0, signers));
+        List<RecoveryPlan.Reporter> reporters = IntStream.range(0, MEMBERS)
+                .mapToObj(member -> new RecoveryPlan.Reporter(member, 1, roster.exchange()))
+                .toList();
+        var plan = new RecoveryPlan(0, bases.number(), reporters, bases.digest(), 0, List.of());
+        List<ApprovedRecovery.Approval> approvals = IntStream.range(0, signers)
+                .mapToObj(member ->
+                        ApprovedRecovery.Approval.sign(roster.exchange(), authorities.get(member), member, plan))
+                .toList();
+        return new SignedRecovery(new ApprovedRecovery(plan, approvals), bases);
     }
 
     /** One range for each batch. */

@@ -1,6 +1,5 @@
 package org.tallystick.client.engine;
 
-import org.tallystick.ledger.proof.RecoveryBases;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallystick.client.engine.ScriptedExchange.FIRST;
 import static org.tallystick.client.engine.ScriptedExchange.FIRST_ID;
@@ -17,11 +16,11 @@ import org.tallystick.ledger.audit.AuditReport;
 import org.tallystick.ledger.audit.AuditedLog;
 import org.tallystick.ledger.audit.ChainAudit;
 import org.tallystick.ledger.governance.PlacementProof;
+import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
-import org.tallystick.ledger.proof.KeptHead;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
@@ -104,10 +103,16 @@ class ExportAfterALossTest {
     void anAuditStillComparesTheBranchThatIsSaidToBeLost() throws InterruptedException {
         lose(1);
         exchange.write(FIRST_ID, "new");
-var madeUp = new RecoveryBases(2, List.of(RecoveryBases.Base.of(exchange.log.of(FIRST_ID).get(0).certificate().leaf())));
+        var madeUp = new RecoveryBases(
+                2,
+                List.of(RecoveryBases.Base.of(
+                        exchange.log.of(FIRST_ID).get(0).certificate().leaf())));
         for (ScriptedNode liar : exchange.nodes.subList(1, 4)) {
             liar.says = message -> message instanceof ToClient.HeadProof real && real.partition() == FIRST_ID
-                    ? new ToClient.HeadProof(real.id(), FIRST_ID, real.proof(), 2) : message instanceof ToClient.RecoveryProof real ? new ToClient.RecoveryProof(real.id(), exchange.log.sign(madeUp, 3)) : message;
+                    ? new ToClient.HeadProof(real.id(), FIRST_ID, real.proof(), 2)
+                    : message instanceof ToClient.RecoveryProof real
+                            ? new ToClient.RecoveryProof(real.id(), exchange.log.sign(madeUp, 3))
+                            : message;
         }
 
         auditor.compare(List.of(LOG), report);

@@ -43,10 +43,18 @@ class FewKnowOfTheLossTest {
     }
 
     @Test
-    void orIsMarkedIfTheOthersDoNotAnswer() {
+    void alsoIfTheOthersDoNotAnswer() {
         exchange.nodes.subList(5, 7).forEach(ScriptedNode::crashes);
 
-        assertThat(exchange.await(app.engine.queries().span(FIRST)).possiblyStale())
+        aSpanEndsWithWhatWasKept();
+    }
+
+    @Test
+    void orIsMarkedIfTheOneThatKnowsCannotProveIt() {
+        exchange.nodes.subList(5, 7).forEach(ScriptedNode::crashes);
+        exchange.nodes.forEach(node -> node.hasRecoverySignatures = false);
+
+        assertThat(exchange.await(exchange.app().engine.queries().span(FIRST)).possiblyStale())
                 .isTrue();
     }
 

@@ -22,7 +22,7 @@ class OnlyMemberThatMarksItsAnswersTest {
                 return new ToClient.Latest(latest.id(), FIRST_ID, latest.proof(), null, true);
             }
             return message instanceof ToClient.HeadProof head
-                    ? new ToClient.HeadProof(head.id(), FIRST_ID, head.proof(), null, true)
+                    ? new ToClient.HeadProof(head.id(), FIRST_ID, head.proof(), 0, true)
                     : message;
         };
 

@@ -42,6 +42,7 @@ public final class ScriptedNode {
     public Filter<ToClient> says = message -> message;
     public Function<Slice, @Nullable ToClient> answersInstead = slice -> null;
     public boolean isDown;
+    public boolean hasRecoverySignatures = true;
     public boolean isFrozen;
     public int connectionsAccepted;
     public int fetches;
@@ -194,8 +195,9 @@ public final class ScriptedNode {
                         : CertifiedHeader.of(log.of(query.partition()).get(height - 1), 0);
                 say(new ToClient.HeadProof(query.id(), query.partition(), proof, log.recovery()));
             } else if (request instanceof ToNode.RecoveryQuery query) {
- say(new ToClient.RecoveryProof(query.id(), log.signedRecovery(log.recovery())));
- } else if (request instanceof ToNode.Locate query) {
+                say(new ToClient.RecoveryProof(
+                        query.id(), log.signedRecovery(hasRecoverySignatures ? log.recovery() : 0)));
+            } else if (request instanceof ToNode.Locate query) {
                 locate(query.id(), query.partition(), head -> head.nextOffset() <= query.offset());
             } else if (request instanceof ToNode.LocateTime query) {
                 locate(query.id(), query.partition(), head -> head.timeMillis() < query.timeMillis());

@@ -1,9 +1,5 @@
 package org.tallystick.client.offline;
 
-import org.tallystick.ledger.governance.ApprovedRecovery;
-import org.tallystick.ledger.governance.RecoveryPlan;
-import org.tallystick.ledger.proof.SignedRecovery;
-import org.tallystick.ledger.proof.RecoveryBases;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
@@ -21,6 +17,10 @@ import org.tallystick.client.audit.Auditor;
 import org.tallystick.ledger.audit.AuditReport;
 import org.tallystick.ledger.audit.AuditedLog;
 import org.tallystick.ledger.evidence.ProvenOffence;
+import org.tallystick.ledger.governance.ApprovedRecovery;
+import org.tallystick.ledger.governance.RecoveryBases;
+import org.tallystick.ledger.governance.RecoveryPlan;
+import org.tallystick.ledger.governance.SignedRecovery;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Checkpoint;
@@ -29,8 +29,6 @@ import org.tallystick.ledger.log.Snapshot;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
-import org.tallystick.ledger.proof.KeptHead;
-import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.Phase;
 import org.tallystick.ledger.wire.QueryError;
 import org.tallystick.ledger.wire.ToClient;
@@ -131,14 +129,20 @@ class AuditorTest {
         Batch rival = proofFactory.batch(truth.get(4).last().head(), "rival");
         var branch = new CertifiedRange(List.of(rival), proofFactory.votes(Phase.ATTEST, 1, rival, 0, 1, 2, 3, 5));
         copies.put(5, Stream.concat(truth.stream().limit(5), Stream.of(branch)).toList());
-var madeUp = new RecoveryBases(1, List.of(new RecoveryBases.Base(ProofFactory.PARTITION, 1, 7, rival.header().parent(), 6)));
-var plan = new RecoveryPlan(0, 1, List.of(), madeUp.digest(), 0, List.of());
-var unsigned = new SignedRecovery(new ApprovedRecovery(plan, List.of()), madeUp);
+        var madeUp = new RecoveryBases(
+                1,
+                List.of(new RecoveryBases.Base(
+                        ProofFactory.PARTITION, 1, 7, rival.header().parent(), 6)));
+        var plan = new RecoveryPlan(0, 1, List.of(), madeUp.digest(), 0, List.of());
+        var unsigned = new SignedRecovery(new ApprovedRecovery(plan, List.of()), madeUp);
         for (int liar : List.of(0, 2, 3)) {
             lies.put(
                     liar,
                     answer -> answer instanceof ToClient.HeadProof head
-                            ? new ToClient.HeadProof(0, ProofFactory.PARTITION, head.proof(), 1) : answer instanceof ToClient.RecoveryProof ? new ToClient.RecoveryProof(0, unsigned) : answer);
+                            ? new ToClient.HeadProof(0, ProofFactory.PARTITION, head.proof(), 1)
+                            : answer instanceof ToClient.RecoveryProof
+                                    ? new ToClient.RecoveryProof(0, unsigned)
+                                    : answer);
         }
 
         assertThat(problems()).anyMatch(problem -> problem.contains("certified twice"));

@@ -1,6 +1,5 @@
 package org.tallystick.ledger.governance;
 
-import org.tallystick.ledger.crypto.VerifyingKey;
 import static org.tallystick.ledger.codec.MalformedException.require;
 
 import java.util.List;
@@ -14,6 +13,7 @@ import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.Signature;
 import org.tallystick.ledger.crypto.SignaturePurpose;
 import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.crypto.VerifyingKey;
 import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.roster.Roster;
 
@@ -31,7 +31,8 @@ public record ApprovedRecovery(RecoveryPlan plan, List<Approval> approvals) impl
 
         /** A signer's own node must have reported, so that a quorum of approvals means that a quorum has stopped voting. */
         public boolean isValidFor(RecoveryPlan plan, Roster roster) {
-            return member < roster.members().size() && isBy(roster.members().get(member).authority(), plan, roster);
+            return member < roster.members().size()
+                    && isBy(roster.members().get(member).authority(), plan, roster);
         }
 
         /** The same, under any authority key that its seat has had. */

@@ -1,25 +1,21 @@
 package org.tallystick.ledger.proof;
 
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.tallystick.ledger.codec.ByteReader;
-import org.tallystick.ledger.codec.ByteWriter;
-import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.roster.LeaderSchedule;
 
 /**
- * What the recoveries kept of one partition. It follows from the bases of a {@link SignedRecovery}.
+ * What the recoveries kept of one partition. It follows from the bases that the authorities have signed.
  *
  * @param recovery the last recovery's number
  * @param line that recovery's base, then the base of the recovery in whose views this one lies, and so on. What an earlier
  *     recovery gave up can lie below the last base
  * @param doubted for each base, how many of the batches just below it may have certified rivals
  */
-public record KeptHead(int recovery, List<Leaf> line, List<Integer> doubted)  {
+public record KeptHead(int recovery, List<Leaf> line, List<Integer> doubted) {
     public KeptHead(int recovery, List<Leaf> line) {
         this(recovery, line, Collections.nCopies(line.size(), 0));
     }
@@ -87,5 +83,4 @@ public record KeptHead(int recovery, List<Leaf> line, List<Integer> doubted)  {
         }
         return earliest;
     }
-
 }

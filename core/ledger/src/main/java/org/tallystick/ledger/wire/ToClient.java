@@ -1,6 +1,5 @@
 package org.tallystick.ledger.wire;
 
-import org.tallystick.ledger.proof.SignedRecovery;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
@@ -10,6 +9,7 @@ import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.InclusionProof;
 import org.tallystick.ledger.crypto.MerkleTree;
+import org.tallystick.ledger.governance.SignedRecovery;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Slice;
@@ -18,7 +18,6 @@ import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.FinalSequenceProof;
-import org.tallystick.ledger.proof.KeptHead;
 import org.tallystick.ledger.proof.SequenceProof;
 import org.tallystick.ledger.proof.SliceProof;
 
@@ -168,18 +167,15 @@ public sealed interface ToClient extends Encodable {
      * @param proof the header of the partition's newest batch, or null if the node holds no batch of it
      * @param recovery the number of the last one that the node knows of, or 0
      */
-    record HeadProof(
-            long id,
-            int partition,
-            @Nullable CertifiedHeader proof,
-            int recovery,
-            boolean possiblyStale) implements Answer {
+    record HeadProof(long id, int partition, @Nullable CertifiedHeader proof, int recovery, boolean possiblyStale)
+            implements Answer {
         public HeadProof(long id, int partition, @Nullable CertifiedHeader proof, int recovery) {
             this(id, partition, proof, recovery, false);
         }
 
         /** From a node that knows of no recovery. */
-        public HeadProof(long id, int partition, @Nullable CertifiedHeader proof) { this(id, partition, proof, 0);
+        public HeadProof(long id, int partition, @Nullable CertifiedHeader proof) {
+            this(id, partition, proof, 0);
         }
 
         @Override
@@ -237,8 +233,7 @@ public sealed interface ToClient extends Encodable {
             int partition,
             @Nullable CertifiedCheckpoint proof,
             @Nullable InclusionProof path,
-            int recovery)
-            implements Answer {
+            int recovery) implements Answer {
         /** From a node that knows of no recovery. */
         public LatestCheckpoint(
                 long id, int partition, @Nullable CertifiedCheckpoint proof, @Nullable InclusionProof path) {
@@ -324,9 +319,7 @@ public sealed interface ToClient extends Encodable {
             case 6 -> new Deliver(CertifiedRange.read(in));
             case 7 -> new Located(in.i64(), in.u32(), in.u64());
             case 8 -> new Heads(in.i64(), in.list(ToNode.MAX_ITEMS, PartitionHeight::read));
-            case 9 ->
-                new HeadProof(
-                        in.i64(), in.u32(), in.optional(CertifiedHeader::read), in.u32(), in.bool());
+            case 9 -> new HeadProof(in.i64(), in.u32(), in.optional(CertifiedHeader::read), in.u32(), in.bool());
             case 10 -> new Failed(in.i64(), in.u32(), in.oneOf(QueryError.values()));
             case 11 -> new Pong(in.i64());
             case 12 -> new Status(in.i64(), NodeStatus.read(in));
@@ -345,7 +338,7 @@ public sealed interface ToClient extends Encodable {
             case 20 -> new EvidenceAccepted(in.i64());
             case 21 -> new ClockReading(in.i64(), in.u64());
             case 30 -> new RecoveryProof(in.i64(), in.optional(SignedRecovery::read));
- default -> throw new MalformedException("unknown kind of answer");
+            default -> throw new MalformedException("unknown kind of answer");
         };
     }
 }

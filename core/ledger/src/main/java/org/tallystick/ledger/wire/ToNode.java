@@ -191,7 +191,7 @@ public sealed interface ToNode extends Encodable {
             case 20 -> new Accuse(in.i64(), Evidence.read(in));
             case 21 -> new ClockQuery(in.i64());
             case 30 -> new RecoveryQuery(in.i64());
- default -> throw new MalformedException("unknown kind of client request");
+            default -> throw new MalformedException("unknown kind of client request");
         };
     }
 }

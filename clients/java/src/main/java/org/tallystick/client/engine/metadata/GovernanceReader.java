@@ -15,7 +15,6 @@ import org.tallystick.client.engine.route.Route;
 import org.tallystick.client.engine.route.RouteUser;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.GovernanceLog;
-import org.tallystick.client.engine.verify.ProvenHead;
 import org.tallystick.client.engine.verify.TrustedRoster;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
@@ -210,7 +209,8 @@ public final class GovernanceReader implements RouteUser {
         return isAskingWhatWasKept;
     }
 
-    void learnKept() { log.learnKept();
+    void learnKept() {
+        log.learnKept();
         if (isWaiting()) {
             advance.request();
         }

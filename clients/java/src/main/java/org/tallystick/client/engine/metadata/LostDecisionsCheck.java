@@ -5,14 +5,11 @@ import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.tallystick.client.engine.route.QuorumQuery;
 import org.tallystick.client.engine.route.Route;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.KnownRecovery;
-import org.tallystick.client.engine.verify.ProvenHead;
 import org.tallystick.client.engine.verify.TrustedRoster;
-import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.wire.ToNode;
 
 /**
@@ -26,7 +23,7 @@ final class LostDecisionsCheck {
     }
 
     private final Scheduler scheduler;
-    
+
     private final Route route;
     private final Runnable onKept;
     private final KnownRecovery known;
@@ -38,7 +35,7 @@ final class LostDecisionsCheck {
     /** @param onKept runs after the answers, if any member has proved a recovery */
     LostDecisionsCheck(Scheduler scheduler, TrustedRoster trusted, Route route, Runnable onKept) {
         this.scheduler = scheduler;
-        
+
         this.route = route;
         this.onKept = onKept;
         this.known = new KnownRecovery(trusted, route.group);
@@ -98,8 +95,12 @@ final class LostDecisionsCheck {
                     answers -> known.isSettledBy(stated),
                     answers -> {
                         known.conclude(stated);
-if (known.number() > 0) { onKept.run(); }
- finish(known.isSure()); }); }
+                        if (known.number() > 0) {
+                            onKept.run();
+                        }
+                        finish(known.isSure());
+                    });
+        }
 
         private void finish(boolean isSure) {
             if (!isOver) {

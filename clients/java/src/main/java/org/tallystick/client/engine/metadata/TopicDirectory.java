@@ -15,7 +15,6 @@ import org.tallystick.client.engine.metadata.GovernanceReader.Assurance;
 import org.tallystick.client.engine.route.Routes;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.LoggedRecord;
-import org.tallystick.client.engine.verify.ProvenHead;
 import org.tallystick.client.engine.verify.ReceiptFactory;
 import org.tallystick.client.engine.verify.TrustedRoster;
 import org.tallystick.client.model.ClientException;
@@ -53,8 +52,6 @@ public final class TopicDirectory {
     private final Map<Integer, Integer> confirmed = new HashMap<>(2);
 
     private final LostDecisionsCheck lossCheck;
-    /** The answers that show what the last recovery kept of the governance log, if that check has found one. */
-    private @Nullable ProvenHead kept;
 
     private final Set<String> renewing = new HashSet<>(2);
 
@@ -146,7 +143,7 @@ public final class TopicDirectory {
             };
             if (isClosed) {
                 failed.accept(ClientException.closed());
-            } else if (kept == null) {
+            } else if (lossCheck.recovery() == 0) {
                 onKept.accept(shown);
             } else {
                 // Every reader now refuses the lost branch, and starts again if it has read that.
@@ -155,10 +152,10 @@ public final class TopicDirectory {
         });
     }
 
-    private void learnKept(ProvenHead asked) {
-        kept = asked;
-        governance.learnKept(asked);
-        followers.values().forEach(follower -> follower.learnKept(asked));
+    private void learnKept() {
+
+        governance.learnKept();
+        followers.values().forEach(follower -> follower.learnKept());
     }
 
     /** @param proofEpoch the earliest that the checkpoint may be of */
@@ -376,9 +373,7 @@ public final class TopicDirectory {
     private GovernanceReader follower(int group) {
         return followers.computeIfAbsent(group, ignored -> {
             var reader = new GovernanceReader(scheduler, trusted, app, routes.main(group));
-            if (kept != null) {
-                reader.learnKept(kept);
-            }
+            reader.learnKept();
             return reader;
         });
     }

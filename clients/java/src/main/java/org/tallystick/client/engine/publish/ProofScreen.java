@@ -1,6 +1,5 @@
 package org.tallystick.client.engine.publish;
 
-import org.tallystick.ledger.proof.KeptHead;
 import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.TIMEOUT_MICROS;
 
@@ -17,6 +16,7 @@ import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.KnownRecovery;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.KeptHead;
 import org.tallystick.ledger.proof.SequenceProof;
 import org.tallystick.ledger.proof.SliceProof;
 import org.tallystick.ledger.wire.ToClient;
@@ -128,7 +128,9 @@ final class ProofScreen {
         }
     }
 
-    private boolean isVouchedFor(List<Held> copies) { long senders = copies.stream().filter(one -> !isSurelyLost(one))
+    private boolean isVouchedFor(List<Held> copies) {
+        long senders = copies.stream()
+                .filter(one -> !isSurelyLost(one))
                 .filter(one -> one.sendersRecovery >= known.number())
                 .mapToInt(one -> one.from.member)
                 .distinct()

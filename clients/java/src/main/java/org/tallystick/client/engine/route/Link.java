@@ -43,7 +43,6 @@ public final class Link implements Network.Receiver {
     /** The last recovery for which the member has shown signatures, whether or not they proved it. */
     int recoveryShown;
 
-
     /** How many more bytes the node may deliver, as far as the client has seen. */
     private long creditBytes;
 

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -20,7 +19,6 @@ import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.Inquiry;
-import org.tallystick.client.engine.verify.ProvenHead;
 import org.tallystick.client.engine.verify.ProvenLastSlice;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.wire.QueryError;
@@ -133,7 +131,10 @@ public final class QuorumQuery {
                     int recovery = mostNamed.getAsInt();
                     int answers = naming.applyAsInt(recovery);
                     ProvenLastSlice latest = shownByRecovery.get(recovery);
-                    ProvenLastSlice kept = latest != null && answers >= route.members.quorum() && latest.setAsideWhatIsLost(recovery) ? latest : null;
+                    ProvenLastSlice kept =
+                            latest != null && answers >= route.members.quorum() && latest.setAsideWhatIsLost(recovery)
+                                    ? latest
+                                    : null;
                     whenDone.accept(new LastSlice(kept, recovery, answers, heard.cardinality()));
                 });
     }
@@ -184,11 +185,16 @@ public final class QuorumQuery {
      * one that names an unknown recovery, once it has had its chance to prove that.
      */
     private void askMember(
-            Route route, int member, LongFunction<ToNode> question, long retryUntilMicros, boolean wasAskedForProof, Route.MemberAnswer then) {
+            Route route,
+            int member,
+            LongFunction<ToNode> question,
+            long retryUntilMicros,
+            boolean wasAskedForProof,
+            Route.MemberAnswer then) {
         route.ask(member, question, () -> !isDone, (link, answer) -> {
             boolean owesProof = answer != null && !wasAskedForProof && route.owesRecoveryProof(link);
-            boolean isEarly =
-                    answer instanceof ToClient.Failed failed && failed.problem() == QueryError.UNKNOWN_PARTITION
+            boolean isEarly = answer instanceof ToClient.Failed failed
+                    && failed.problem() == QueryError.UNKNOWN_PARTITION
                     && route.scheduler.now() < retryUntilMicros;
             if (isDone || !(owesProof || isEarly)) {
                 then.accept(link, answer);

@@ -1,15 +1,16 @@
 package org.tallystick.client.engine.route;
 
 import static org.tallystick.client.engine.time.ClientTimings.QUIET_MICROS;
-import org.tallystick.ledger.proof.SignedRecovery;
-import org.tallystick.ledger.wire.ToClient;
-import org.tallystick.ledger.wire.ToNode;
-import java.util.LinkedHashMap;
+
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.tallystick.client.engine.verify.TrustedRoster;
 import org.tallystick.client.engine.time.Scheduler;
+import org.tallystick.client.engine.verify.TrustedRoster;
+import org.tallystick.ledger.governance.SignedRecovery;
+import org.tallystick.ledger.wire.ToClient;
+import org.tallystick.ledger.wire.ToNode;
 
 /** Has a member that names an unknown recovery show the authorities' signatures. All routes of a client share one. */
 final class RecoveryFetcher {
@@ -25,7 +26,8 @@ final class RecoveryFetcher {
     }
 
     boolean owesProof(int group, Link link) {
-        return link.recovery() > Math.max(link.recoveryShown, trusted.recoveryOf(group).number());
+        return link.recovery()
+                > Math.max(link.recoveryShown, trusted.recoveryOf(group).number());
     }
 
     /** Calls back once any member has proved that recovery, or this one has failed to. */
@@ -34,7 +36,10 @@ final class RecoveryFetcher {
         if (fetch == null) {
             fetch = new Fetch(group, link, scheduler.alarm(() -> ask(group, link)), new ArrayList<>());
             // A proof lists every partition, so those who were asked before get a head start.
-            fetch.ask.setIn(QUIET_MICROS * fetches.values().stream().filter(other -> other.group == group).count());
+            fetch.ask.setIn(QUIET_MICROS
+                    * fetches.values().stream()
+                            .filter(other -> other.group == group)
+                            .count());
             fetches.put(link, fetch);
         }
         fetch.waiting.add(then);

@@ -20,7 +20,7 @@ public final class Routes {
     final Network network;
     final MemberListener listener;
     final CredentialWatch credentialWatch;
- final RecoveryFetcher recoveries;
+    final RecoveryFetcher recoveries;
 
     private final long requestTimeoutMicros;
     private final Map<Integer, Route> mainByGroup = new TreeMap<>();
@@ -36,7 +36,7 @@ public final class Routes {
         this.scheduler = scheduler;
         this.clocks = new MemberClocks(scheduler);
         this.trusted = trusted;
- this.recoveries = new RecoveryFetcher(scheduler, trusted);
+        this.recoveries = new RecoveryFetcher(scheduler, trusted);
         this.network = network;
         this.listener = options.listener();
         this.requestTimeoutMicros = Scheduler.microsOf(options.requestTimeout());

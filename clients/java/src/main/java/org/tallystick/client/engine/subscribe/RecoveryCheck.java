@@ -5,9 +5,9 @@ import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
 
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import org.tallystick.client.engine.route.Link;
 import org.tallystick.client.engine.route.QuorumQuery;
 import org.tallystick.client.engine.route.Route;
@@ -36,7 +36,10 @@ final class RecoveryCheck {
     private final Scheduler.DeferredTask ask;
     private final Scheduler.Alarm look;
     private final List<Assignment> waiting = new ArrayList<>();
-    
+
+    /** By partition, the last recovery after which it has looked whether the topic is still there. */
+    private final Map<Integer, Integer> topicCheckedAfter = new HashMap<>(0);
+
     private boolean isAsking;
 
     /** The latest recovery that a member has named since the last look, on its bare word. */
@@ -139,6 +142,7 @@ final class RecoveryCheck {
         if (!assignment.isActive() || assignment.isStopped) {
             return;
         }
+        checkTopic(assignment);
         Divergence divergence = assignment.divergence;
         if (divergence == null) {
             read(assignment);
@@ -151,6 +155,17 @@ final class RecoveryCheck {
             subscriber.stop(assignment, divergence.error);
         } else {
             divergence.askAgain.setIn(scheduler.jittered(RETRY_MICROS / 2));
+        }
+    }
+
+    /** A liar may go on serving a partition that no other member knows. */
+    private void checkTopic(Assignment assignment) {
+        int partition = assignment.cursor.partition;
+        if (known.number() > topicCheckedAfter.getOrDefault(partition, 0)) {
+            subscriber.stopIfTopicIsLost(assignment);
+            if (known.isSure()) {
+                topicCheckedAfter.put(partition, known.number());
+            }
         }
     }
 
@@ -179,8 +194,7 @@ final class RecoveryCheck {
         if (!fetcher.assignments().isEmpty()) {
             lookLater();
             route.readableLinks().forEach(this::onHeardFrom);
-            if (namedRecovery > known.number()
-                    || !known.isSure()) {
+            if (namedRecovery > known.number() || !known.isSure()) {
                 ask.request();
             }
             namedRecovery = 0;
@@ -196,9 +210,7 @@ final class RecoveryCheck {
         assignment.isStartChecked = true;
         var end = new ProvenHead(trusted, assignment.cursor.partition);
         QuorumQuery.run(route, end, answers -> {
-            
-            assignment.isStartChecked =
-                    !trusted.members.isHomeOnly() && answers >= trusted.members.quorum() ;
+            assignment.isStartChecked = !trusted.members.isHomeOnly() && answers >= trusted.members.quorum();
             try {
                 if (assignment.isStartChecked && fetcher.holds(assignment)) {
                     assignment.cursor.checkPositionIsWithin(end);

@@ -1,10 +1,8 @@
 package org.tallystick.client.engine.verify;
 
-import org.tallystick.ledger.proof.RecoveryBases;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.proof.KeptHead;
 
 /**

@@ -24,9 +24,9 @@ public final class ProvenCheckpoint implements Inquiry {
     private final TrustedRoster trusted;
     private final int partition;
     private final @Nullable Position saved;
-    
-/** The last recovery that each counted answer names. */
-private final List<Integer> named = new ArrayList<>();
+
+    /** The last recovery that each counted answer names. */
+    private final List<Integer> named = new ArrayList<>();
 
     private final List<CertifiedCheckpoint> proofs = new ArrayList<>();
     private final List<ExtensionProof> extensions = new ArrayList<>();
@@ -36,13 +36,12 @@ private final List<Integer> named = new ArrayList<>();
         this.trusted = trusted;
         this.partition = partition;
         this.saved = saved;
-        
     }
 
     @Override
     public int dissenters() {
         int proven = trusted.recoveryFor(partition).number();
- return (int) named.stream().filter(number -> number > proven).count();
+        return (int) named.stream().filter(number -> number > proven).count();
     }
 
     @Override

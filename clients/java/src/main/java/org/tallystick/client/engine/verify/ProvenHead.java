@@ -8,7 +8,6 @@ import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.InvalidProofException;
-import org.tallystick.ledger.proof.KeptHead;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
@@ -16,9 +15,9 @@ import org.tallystick.ledger.wire.ToNode;
 public final class ProvenHead implements Inquiry {
     private final TrustedRoster trusted;
     private final ChainHead known;
-    
-/** The last recovery that each counted answer names. */
-private final List<Integer> named = new ArrayList<>();
+
+    /** The last recovery that each counted answer names. */
+    private final List<Integer> named = new ArrayList<>();
 
     private final List<CertifiedHeader> proofs = new ArrayList<>();
 
@@ -30,7 +29,6 @@ private final List<Integer> named = new ArrayList<>();
     ProvenHead(TrustedRoster trusted, ChainHead known) {
         this.trusted = trusted;
         this.known = known;
-        
     }
 
     public ChainHead head() {
@@ -65,7 +63,7 @@ private final List<Integer> named = new ArrayList<>();
     @Override
     public int dissenters() {
         int proven = trusted.recoveryFor(known.partition()).number();
- return (int) named.stream().filter(number -> number > proven).count();
+        return (int) named.stream().filter(number -> number > proven).count();
     }
 
     @Override
@@ -89,7 +87,9 @@ private final List<Integer> named = new ArrayList<>();
             trusted.verifier().verify(proof);
             proofs.add(proof);
         }
-        if (!reply.possiblyStale()) { named.add(reply.recovery()); }
+        if (!reply.possiblyStale()) {
+            named.add(reply.recovery());
+        }
         return true;
     }
 }

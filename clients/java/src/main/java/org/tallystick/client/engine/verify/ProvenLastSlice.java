@@ -8,7 +8,6 @@ import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.InvalidProofException;
-import org.tallystick.ledger.proof.KeptHead;
 import org.tallystick.ledger.proof.SequenceProof;
 import org.tallystick.ledger.proof.SliceProof;
 import org.tallystick.ledger.wire.ToClient;
@@ -84,7 +83,7 @@ public final class ProvenLastSlice implements Inquiry {
                     header.nextSequence(), header.session(), slice.firstOffset() + header.count() - 1, slice.batch()));
         }
         SequenceProof trimmed = answer instanceof ToClient.Latest latest ? latest.expired() : null;
-        
+
         if (trimmed != null && slice == null) {
             InvalidProofException.check(
                     trimmed.trim().partition() == partition && trimmed.entry().isOf(publisher), foreign);

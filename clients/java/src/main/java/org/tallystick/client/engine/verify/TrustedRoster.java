@@ -1,11 +1,5 @@
 package org.tallystick.client.engine.verify;
 
-import org.jspecify.annotations.Nullable;
-import org.tallystick.ledger.proof.KeptHead;
-import org.tallystick.ledger.roster.GroupTree;
-import org.tallystick.ledger.governance.Catalog;
-import org.tallystick.ledger.proof.SignedRecovery;
-import org.tallystick.ledger.proof.RecoveryBases;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -13,17 +7,23 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.evidence.Evidence;
 import org.tallystick.ledger.evidence.LeafVotes;
 import org.tallystick.ledger.evidence.ProvenOffence;
+import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.RecoveryBases;
+import org.tallystick.ledger.governance.SignedRecovery;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.KeptHead;
 import org.tallystick.ledger.proof.ProofCache;
 import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.proof.Verifier;
+import org.tallystick.ledger.roster.GroupTree;
 import org.tallystick.ledger.roster.Roster;
 
 /** The keys that every proof is checked against. They change only by a proven change of a seat, or when a group is added. */

@@ -1,7 +1,5 @@
 package org.tallystick.client.engine.subscribe;
 
-import org.tallystick.ledger.wire.Standing;
-import org.tallystick.ledger.proof.RecoveryBases;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallystick.client.engine.ScriptedExchange.FIRST;
 import static org.tallystick.client.engine.ScriptedExchange.FIRST_ID;
@@ -20,11 +18,11 @@ import org.tallystick.client.model.LogSpan;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.Position;
 import org.tallystick.client.model.Start;
+import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
-import org.tallystick.ledger.proof.KeptHead;
-import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.wire.Standing;
 import org.tallystick.ledger.wire.ToClient;
 
 /** A recovery gives up all but the first batch. The home member has kept their certificates. */
@@ -193,7 +191,7 @@ class ReadingAfterALossTest {
     /** The third has a retired node key, and reaches a client that has not heard of the change. */
     @Test
     void threeThatInventARecoveryDoNotMakeARunningSubscriberGiveUpWhatItHasRead() {
-        App reader = exchange.app();
+        var reader = exchange.app();
         reader.subscriber().seek(FIRST, Start.beginning());
         exchange.runFor(1_000);
         inventARecoveryAt(3);
@@ -215,8 +213,8 @@ class ReadingAfterALossTest {
                     return new ToClient.RecoveryProof(real.id(), invented);
                 }
                 return message instanceof ToClient.HeadProof head && head.partition() == FIRST_ID
-                    ? new ToClient.HeadProof(head.id(), FIRST_ID, null, 1)
-                    : message;
+                        ? new ToClient.HeadProof(head.id(), FIRST_ID, null, 1)
+                        : message;
             };
             liar.becomes(Standing.CURRENT);
         }

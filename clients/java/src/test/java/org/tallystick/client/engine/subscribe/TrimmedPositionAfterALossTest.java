@@ -127,6 +127,7 @@ class TrimmedPositionAfterALossTest {
     void withoutAQuorumItReadsOnMarkedAndStopsOnceThereIsOne() {
         Position saved = loseTwoMessages();
         exchange.nodes.subList(1, 7).forEach(ScriptedNode::crashes);
+        exchange.home().hasRecoverySignatures = false;
 
         resumeAfterTrimming(saved);
         assertThat(app.texts()).containsExactly("next");

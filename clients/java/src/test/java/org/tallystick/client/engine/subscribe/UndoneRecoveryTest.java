@@ -17,7 +17,6 @@ import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Position;
 import org.tallystick.client.model.Start;
 import org.tallystick.ledger.proof.CertifiedRange;
-import org.tallystick.ledger.proof.KeptHead;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.ledger.wire.ToClient;
 
@@ -64,8 +63,11 @@ class UndoneRecoveryTest {
                         return new ToClient.StandingIs(real.standing(), 1);
                     }
                     if (message instanceof ToClient.HeadProof head && head.partition() == FIRST_ID) {
-                        return new ToClient.HeadProof(head.id(), FIRST_ID, null, 1); }
- if (message instanceof ToClient.RecoveryProof real) { return new ToClient.RecoveryProof(real.id(), exchange.log.signedRecovery(1)); }
+                        return new ToClient.HeadProof(head.id(), FIRST_ID, null, 1);
+                    }
+                    if (message instanceof ToClient.RecoveryProof real) {
+                        return new ToClient.RecoveryProof(real.id(), exchange.log.signedRecovery(1));
+                    }
                     return message instanceof ToClient.Deliver deliver
                                     && deliver.range().partition() == FIRST_ID
                             ? new ToClient.Deliver(rival)
@@ -206,7 +208,12 @@ class UndoneRecoveryTest {
     @Test
     void soDoesThatOfAProofOfExtension() {
         App app = resumeAmongStaleMembers(3, true);
-        exchange.nodes.forEach(node -> { var stale = node.says; node.says = message -> message instanceof ToClient.LatestCheckpoint latest ? new ToClient.LatestCheckpoint(latest.id(), FIRST_ID, null, null, 1) : stale.apply(message); });
+        exchange.nodes.forEach(node -> {
+            var stale = node.says;
+            node.says = message -> message instanceof ToClient.LatestCheckpoint latest
+                    ? new ToClient.LatestCheckpoint(latest.id(), FIRST_ID, null, null, 1)
+                    : stale.apply(message);
+        });
 
         assertDiverged(List.of(exchange.failureOf(app.engine.proveExtension(saved))), true);
     }

@@ -1,6 +1,5 @@
 package org.tallystick.client.engine.verify;
 
-import org.tallystick.ledger.proof.RecoveryBases;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -19,21 +18,19 @@ import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.RowRemoval;
 import org.tallystick.ledger.proof.Anchor;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
-import org.tallystick.ledger.proof.KeptHead;
-import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.ProofCache;
 import org.tallystick.ledger.roster.Amendment;
 import org.tallystick.ledger.roster.LeaderSchedule;
 import org.tallystick.ledger.roster.NodeEntry;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.SeatChange;
-import org.tallystick.ledger.wire.ToClient;
 
 /** The first three members' keys have leaked. A subscriber reads one anchored batch, and only then hears what a recovery kept. */
 class ReadUnderAForgedViewTest {

@@ -1,11 +1,9 @@
-package org.tallystick.ledger.proof;
+package org.tallystick.ledger.governance;
 
-import org.tallystick.ledger.codec.Encodable;
-import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.ByteReader;
+import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.roster.Roster;
-import org.tallystick.ledger.governance.RecoveryPlan;
-import org.tallystick.ledger.governance.ApprovedRecovery;
 
 /** A recovery's bases with the authorities' signatures. Nothing less makes a node or a client follow a recovery. */
 public record SignedRecovery(ApprovedRecovery approved, RecoveryBases bases) implements Encodable {

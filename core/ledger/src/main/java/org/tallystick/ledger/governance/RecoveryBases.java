@@ -1,4 +1,4 @@
-package org.tallystick.ledger.proof;
+package org.tallystick.ledger.governance;
 
 import static org.tallystick.ledger.codec.MalformedException.require;
 
@@ -13,7 +13,9 @@ import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.Sha256;
-import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.proof.KeptHead;
+import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.proof.QuorumProof;
 import org.tallystick.ledger.roster.LeaderSchedule;
 
 /**
@@ -162,7 +164,9 @@ public record RecoveryBases(
         var line = new ArrayList<>(List.of(of(partition)));
         for (RecoveryBases other : earlier) {
             if (other.number > since
-                    && other.number == LeaderSchedule.recoveryOf(line.get(line.size() - 1).view())) {
+                    && other.number
+                            == LeaderSchedule.recoveryOf(
+                                    line.get(line.size() - 1).view())) {
                 line.add(other.of(partition));
             }
         }
