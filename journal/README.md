@@ -26,6 +26,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [publisher-ids-that-end](publisher-ids-that-end.md) | Publisher IDs expire, so that a partition can forget them. | Amended by [attacking-the-shares](attacking-the-shares.md) |
 | [proving-who-and-where](proving-who-and-where.md) | A receipt proves its topic and the member that published it. | Holds |
 | [what-counts-as-evidence](what-counts-as-evidence.md) | Evidence is two votes that no honest node signs together. | Holds |
+| [format-levels](format-levels.md) | Every batch states the level whose rules judge it. | Holds |
 | [many-groups](many-groups.md) | Further groups follow the governance log down a tree. | Holds |
 
 ## Leaders and progress
@@ -61,7 +62,8 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 |---|---|---|
 | [founding-without-a-trusted-party](founding-without-a-trusted-party.md) | Each member makes its own keys, and all compare one fingerprint. | Holds |
 | [deciding-together](deciding-together.md) | Every change is a motion that authorities sign. | Amended by [shares-that-come-back](shares-that-come-back.md) |
-| [changing-the-roster](changing-the-roster.md) | The roster changes one seat at a time, and a seat is one replica through all its keys. | Holds |
+| [changing-the-roster](changing-the-roster.md) | The roster changes one seat at a time, and a seat is one replica through all its keys. | Amended by [counting-peers](counting-peers.md) |
+| [counting-peers](counting-peers.md) | What a peer has said goes with its key, and a change is complete only when every node has it. | Holds |
 | [when-retired-keys-leak](when-retired-keys-leak.md) | A certificate counts while more than f of its keys are in use, or else needs an anchor. | Holds |
 
 ## Storage

@@ -1,5 +1,6 @@
 package org.tallystick.consensus;
 
+import org.tallystick.ledger.governance.Courier;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallystick.consensus.MemoryExchange.MEMBERS;
 import static org.tallystick.consensus.MemoryExchange.SECOND;
@@ -101,7 +102,7 @@ class SignedRecoveryTest {
                 .submit(exchange.slice(
                         0,
                         Catalog.GOVERNANCE_PARTITION,
-                        exchange.app(0, "clerk"),
+                        exchange.app(0, Courier.NAME),
                         0,
                         0,
                         exchange.sign(1, EMPTY, QUORUM).approved().encode()));
