@@ -81,7 +81,7 @@ public final class BareCore implements Clock {
     public void hearSurveyFrom(int member) {
         var survey = new Heartbeat.Survey(env.boot(), null);
         var opinion = new Heartbeat.Opinion(0, false, 0, 0, 0);
-        core.onHeartbeat(member, new Heartbeat(1, 1, true, false, survey, opinion, List.of()));
+        core.onHeartbeat(member, new Heartbeat(1, 1, true, false, survey, opinion, List.of()), 0);
     }
 
     /** Only the first change of the roster can be made in this way. */
