@@ -18,7 +18,7 @@ final class Recoveries {
     private final Effects effects;
 
     /** By member, the number of the last recovery that it has stated. A bare word can only keep that member from being counted. */
-    private final int[] stated;
+    private final ByKey<Integer> stated;
 
     // How many keys in use have signed the enacted recovery, and the epoch in which they were counted.
     private int signersInUse;
@@ -31,7 +31,7 @@ final class Recoveries {
         this.epochs = epochs;
         this.shared = shared;
         this.effects = effects;
-        stated = new int[shared.seat().size()];
+        stated = epochs.byKey(_ -> 0);
     }
 
     /**
@@ -42,7 +42,7 @@ final class Recoveries {
      * @param signers what {@link SignedRecovery#signersInUse} says of the survey's recovery
      */
     boolean onSurvey(int member, Heartbeat.Survey survey, int signers) {
-        stated[member] = Math.max(stated[member], survey.recovery().number());
+        stated.set(member, Math.max(stated.get(member), survey.recovery().number()));
         SignedRecovery theirs = survey.signedRecovery();
         if (theirs == null || signers == 0) {
             return false;
@@ -87,7 +87,7 @@ final class Recoveries {
 
     /** True if the member has stated, since this start, a recovery that this replica does not know. */
     boolean isAhead(int member) {
-        return stated[member] > enacted().number();
+        return stated.get(member) > enacted().number();
     }
 
     private RecoveryBases enacted() {

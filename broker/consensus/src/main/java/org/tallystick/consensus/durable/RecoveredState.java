@@ -46,7 +46,8 @@ public record RecoveredState(
      * and voted since. So that report gets another counter, and no plan that was signed with it excuses this disk (P7).
      */
     public RecoveredState afterRollback() {
-        var status = recovery.withReport(recovery.reportedFor(), recovery.reportCounter() + (recovery.isHalted() ? 1 : 0));
+        var status =
+                recovery.withReport(recovery.reportedFor(), recovery.reportCounter() + (recovery.isHalted() ? 1 : 0));
         return new RecoveredState(counter, true, witnessed, governance, partitions, status, starts);
     }
 }

@@ -6,8 +6,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.log.Batch;
 
 /**

@@ -1,6 +1,8 @@
 package org.tallystick.client.engine.verify;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.proof.KeptHead;
@@ -15,6 +17,9 @@ public final class KnownRecovery {
 
     /** The latest that was proven when the members last answered. */
     private RecoveryBases bases = RecoveryBases.NONE;
+
+    /** Every delivered batch is judged by it. */
+    private final Map<Integer, KeptHead> keptByPartition = new HashMap<>(0);
 
     private int number;
     private boolean isConfirmed;
@@ -42,6 +47,7 @@ public final class KnownRecovery {
     /** Takes all the answers to one question. */
     public void conclude(List<Integer> stated) {
         bases = trusted.recoveryOf(group);
+        keptByPartition.clear();
         number = Math.max(number, bases.number());
         isConfirmed = isSettledBy(stated);
     }
@@ -62,6 +68,6 @@ public final class KnownRecovery {
 
     /** Null if it does not know what any recovery kept. */
     public @Nullable KeptHead keptOf(int partition) {
-        return bases.keptOf(partition);
+        return bases.number() == 0 ? null : keptByPartition.computeIfAbsent(partition, bases::keptOf);
     }
 }
