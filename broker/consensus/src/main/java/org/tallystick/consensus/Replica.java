@@ -828,6 +828,7 @@ public final class Replica {
         @Override
         public void onRecovery() {
             requests.dropSignedBeforeRecovery();
+            heartbeats.surveyAllAgain();
         }
     }
 }

@@ -71,6 +71,7 @@ final class Recoveries {
     private void keepIfBetterSigned(SignedRecovery other, int signers) {
         if (signers > signersInUse() && other.bases().equals(enacted())) {
             store(other);
+            shared.listener().onRecovery();
         }
     }
 

@@ -65,6 +65,11 @@ public final class Heartbeats {
         return (peers.accused() & ~saidAccused) != 0 || (saidFit && !peers.claimsToBeFit());
     }
 
+    /** A peer may be waiting for the signatures of a recovery, and asks for no survey while it hears this node. */
+    public void surveyAllAgain() {
+        peers.others().forEach(peer -> peer.wantsSurvey |= peer.heartbeatNumber > 0);
+    }
+
     public void send() {
         if (core.recovery().isHalted()) {
             return;

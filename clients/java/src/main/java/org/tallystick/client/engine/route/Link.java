@@ -40,7 +40,7 @@ public final class Link implements Network.Receiver {
 
     public final int member;
 
-    /** The last recovery for which the member has shown signatures, whether or not they proved it. */
+    /** The last recovery for which the member has shown signatures since it last named one, whether or not they proved it. */
     int recoveryShown;
 
     /** How many more bytes the node may deliver, as far as the client has seen. */
@@ -243,6 +243,7 @@ public final class Link implements Network.Receiver {
                 }
                 standing = news.standing();
                 recovery = news.recovery();
+                recoveryShown = 0;
                 unsent.forEach(this::send);
                 unsent.clear();
                 route.onStanding(this);
