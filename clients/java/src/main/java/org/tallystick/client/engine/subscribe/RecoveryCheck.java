@@ -143,6 +143,10 @@ final class RecoveryCheck {
             return;
         }
         checkTopic(assignment);
+        if (assignment.cursor.dropLostCheckpoints()) {
+            fetcher.remove(assignment);
+            endWait(assignment);
+        }
         Divergence divergence = assignment.divergence;
         if (divergence == null) {
             read(assignment);

@@ -34,6 +34,7 @@ import org.tallystick.ledger.wire.ToNode;
  * forgetClaim              located -> unlocated
  * onDelivered, onTrimmed   located or pinned -> pinned further on
  * onFetched                pinned -> pinned further on
+ * dropLostCheckpoints      pinned -> pinned further back, at the same offset
  * </pre>
  */
 public final class Cursor {
@@ -50,6 +51,11 @@ public final class Cursor {
 
     /** That of the certificate that covered {@link #head}. */
     private long view;
+
+    /** Where it goes back to if a recovery loses nothing but checkpoints: its last batch with messages, or else where it was pinned. */
+    private @Nullable ChainHead beforeCheckpoints;
+
+    private long viewBeforeCheckpoints;
 
     /**
      * A jump to a trim point in the log of a later recovery. The hashes between are gone, so only what the recoveries kept shows
@@ -142,6 +148,10 @@ public final class Cursor {
     }
 
     private void pin(ChainHead proven, long provenInView) {
+        if (head == null || proven.nextOffset() > head.nextOffset()) {
+            beforeCheckpoints = proven;
+            viewBeforeCheckpoints = earliestViewOf(provenInView, proven.height());
+        }
         head = proven;
         view = provenInView;
         height = proven.height();
@@ -245,6 +255,25 @@ public final class Cursor {
         if (head != null && isLost(LeaderSchedule.recoveryOf(view), head)) {
             throw divergedIn(keptRecovery(), positionAfter(head));
         }
+    }
+
+    /**
+     * P6: if all that a recovery has lost of what was read is checkpoints, it goes back to before those. Returns true if it has, and
+     * then must be subscribed anew.
+     */
+    public boolean dropLostCheckpoints() {
+        ChainHead kept = beforeCheckpoints;
+        long keptRecovery = LeaderSchedule.recoveryOf(viewBeforeCheckpoints);
+        if (head == null
+                || kept == null
+                || head.equals(kept)
+                || !isLost(LeaderSchedule.recoveryOf(view), head)
+                || isLost(keptRecovery, kept)) {
+            return false;
+        }
+        pin(kept, viewBeforeCheckpoints);
+        lastRecovery = keptRecovery;
+        return true;
     }
 
     /** Why reading ends if a recovery has lost the creation of the topic. */
@@ -402,7 +431,16 @@ public final class Cursor {
                         marked(source),
                         batchHeight -> earliestViewOf(certifiedInView, batchHeight));
         gapFromOffset = wanted == null ? gapFromOffset : 0;
-        pin(batches.get(batches.size() - 1).head(), certifiedInView);
+        ChainHead last = batches.get(batches.size() - 1).head();
+        int lastWithMessages = batches.size() - 1;
+        while (lastWithMessages > 0
+                && batches.get(lastWithMessages - 1).header().nextOffset() == last.nextOffset()) {
+            lastWithMessages--;
+        }
+        if (lastWithMessages < batches.size() - 1) {
+            pin(batches.get(lastWithMessages).head(), certifiedInView);
+        }
+        pin(last, certifiedInView);
         return wanted;
     }
 
