@@ -319,6 +319,60 @@ class RecoverCommandTest {
     }
 
     @Test
+    void signersThatChangeTheirAuthorityKeysSignAgainForNewClientsAndRebuiltNodes() throws IOException {
+        exchange.killAll();
+        report(1, ALL);
+        FIVE.forEach(member -> sign(member, "").succeeded());
+        enactAndStart(ALL);
+        changeAuthorityOf(1);
+        changeAuthorityOf(2);
+        awaitMissingSignatures(2);
+        assertThat(tally("status").succeeded().err()).contains("Signing again");
+        tally("keys authority --out refused.key").succeeded();
+        tally("propose authority refused.key" + as(3)).failedSaying("Signing again");
+
+        List.of(1, 2).forEach(member -> sign(member, "").succeeded());
+        exchange.node(6).kill();
+        onNode("enact", 6).succeeded();
+        start(List.of(6));
+        awaitMissingSignatures(0);
+        changeAuthorityOf(3);
+
+        exchange.node(5).wipe();
+        start(List.of(5));
+        awaitVoting(ALL);
+        publish("second").succeeded();
+        assertThat(read(" --only-member " + nameOf(5))).containsExactly("first", "second");
+        assertThat(tally("audit").succeeded().out()).startsWith("SOUND");
+    }
+
+    private void changeAuthorityOf(int member) throws IOException {
+        tally("keys authority --out next.key").succeeded();
+        tally("propose authority next.key" + as(member)).succeeded();
+        for (int other : List.of(0, 4, 5, 6)) {
+            tally("proposal approve " + member + as(other)).succeeded();
+        }
+        tally("roster enact " + member).succeeded();
+        tally("roster update exchange/roster.json").succeeded();
+        Files.move(
+                folder.resolve("next.key"),
+                exchange.folder().authorityFile(member),
+                StandardCopyOption.REPLACE_EXISTING);
+        Files.deleteIfExists(folder.resolve("next.pub"));
+    }
+
+    private String as(int member) {
+        return " --roster exchange/roster.json --authority " + exchange.folder().authorityFile(member);
+    }
+
+    private void awaitMissingSignatures(long count) {
+        ALL.forEach(member -> exchange.await(
+                member,
+                "short of " + count + " signatures",
+                status -> status.counters().getOrDefault("recovery.missing-signatures", -1L) == count));
+    }
+
+    @Test
     void everyDamagedFileIsNamed() throws IOException {
         exchange.killAll();
         report(1, ALL);
