@@ -16,12 +16,19 @@ public sealed interface FileVerdict {
     /** As docs/reference/formats.md gives them, for comparing verifiers. */
     Map<String, Object> fields();
 
+    default boolean isValid() {
+        return !(this instanceof Invalid || this instanceof OfUnsignedReceipt);
+    }
+
     default String toJson() {
         return new ObjectMapper().valueToTree(fields()).toString();
     }
 
-    /** @param reason the rest of a sentence */
-    record Invalid(String reason) implements FileVerdict {
+    /**
+     * @param reason the rest of a sentence
+     * @param isUnreadable whether it may be a sound file of another release
+     */
+    record Invalid(String reason, boolean isUnreadable) implements FileVerdict {
         @Override
         public Map<String, Object> fields() {
             return inOrder("valid", false, "reason", reason);
@@ -49,6 +56,18 @@ public sealed interface FileVerdict {
             fields.put("expiresAtMillis", Long.toString(publisher.expiresAtMillis()));
             fields.put("sequence", Long.toString(receipt.sequence()));
             fields.put("recordHash", Records.hashOf(receipt.record()).toString());
+            return fields;
+        }
+    }
+
+    /** The message is logged, but under a wrong signature, so who published it is the quorum's word only. */
+    record OfUnsignedReceipt(Receipt receipt, Roster roster, boolean isConclusive) implements FileVerdict {
+        @Override
+        public Map<String, Object> fields() {
+            Map<String, Object> fields = new OfReceipt(receipt, roster, isConclusive).fields();
+            fields.put("valid", false);
+            fields.put("kind", "unsigned-receipt");
+            fields.put("reason", "the message is logged, but the publisher's signature is wrong");
             return fields;
         }
     }
