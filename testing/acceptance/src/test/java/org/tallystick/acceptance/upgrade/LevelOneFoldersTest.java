@@ -22,6 +22,7 @@ import org.tallystick.client.model.Receipt;
 import org.tallystick.config.ClientProfile;
 import org.tallystick.gateway.Gateway;
 import org.tallystick.gateway.GatewayOptions;
+import org.tallystick.ledger.wire.Standing;
 import org.tallystick.node.local.LocalExchange;
 
 /** The present nodes start on data folders that commit fd4d0370 wrote, and go on where that left off. */
@@ -118,7 +119,9 @@ class LevelOneFoldersTest {
     @Test
     void afterARecovery() throws Exception {
         try (var sample = new LevelOneSample("recovery", folder)) {
+            sample.tally("recover enact customs/node.json recovery").succeeded();
             goesOn(sample, 10);
+            rebuildsANode(sample);
 
             sample.tally("recover record recovery --authority customs/authority.key --roster roster.json")
                     .succeeded();
@@ -129,6 +132,7 @@ class LevelOneFoldersTest {
     void afterARecoveryThatWasRecorded() throws Exception {
         try (var sample = new LevelOneSample("recovery-recorded", folder)) {
             goesOn(sample, 10);
+            rebuildsANode(sample);
 
             assertThat(sample.tally("recover list").succeeded().out()).contains("shipping-line");
         }
@@ -190,6 +194,17 @@ class LevelOneFoldersTest {
                 "new.receipt",
                 "both-levels.export");
         assertThat(sample.exchange.unexpectedExits()).isEmpty();
+    }
+
+    private static void rebuildsANode(LevelOneSample sample) {
+        sample.exchange.node(1).wipe();
+        sample.exchange.node(1).start();
+        sample.exchange.await(
+                1,
+                "a voter in recovery 1",
+                status -> status.standing() == Standing.CURRENT
+                        && status.abstaining() == 0
+                        && status.counters().getOrDefault("recovery.enacted", 0L) == 1);
     }
 
     private static void awaitLevelTwo(LocalExchange exchange) {
