@@ -9,10 +9,10 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.tallystick.consensus.durable.History;
+import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.RecoveredPartition;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.inspect.Inspector;
-import org.tallystick.consensus.message.RecoveryBases;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Revocations;
 import org.tallystick.ledger.governance.Topic;
@@ -90,8 +90,7 @@ public final class Serving {
                     memoryQuotas,
                     threads.size())));
         }
-        mailboxes.forEach(
-                mailbox -> mailbox.shard.recovery = recovered.recovery().enacted());
+        mailboxes.forEach(mailbox -> mailbox.shard.recovery = recovered.recovery());
     }
 
     /** The shard that runs on the thread with this index. */
@@ -154,7 +153,7 @@ public final class Serving {
     }
 
     /** See {@link Effects#recoveryLearned}. */
-    public void recoveryLearned(RecoveryBases recovery) {
+    public void recoveryLearned(JournalRecord.RecoveryStatus recovery) {
         mailboxes.forEach(mailbox -> mailbox.shard.recovery = recovery);
         notice(Shard::onRecovery);
     }

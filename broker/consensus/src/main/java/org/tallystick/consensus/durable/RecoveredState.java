@@ -46,11 +46,8 @@ public record RecoveredState(
      * and voted since. So that report gets another counter, and no plan that was signed with it excuses this disk (P7).
      */
     public RecoveredState afterRollback() {
-        var status = new JournalRecord.RecoveryStatus(
-                recovery.reportedFor(),
-                recovery.reportCounter() + (recovery.isHalted() ? 1 : 0),
-                recovery.enacted(),
-                recovery.governanceLostIn());
+        var status =
+                recovery.withReport(recovery.reportedFor(), recovery.reportCounter() + (recovery.isHalted() ? 1 : 0));
         return new RecoveredState(counter, true, witnessed, governance, partitions, status, starts);
     }
 }

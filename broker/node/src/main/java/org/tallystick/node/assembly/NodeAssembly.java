@@ -16,6 +16,7 @@ import org.tallystick.consensus.catchup.HistoryServer;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.durable.EnvelopeSigner;
 import org.tallystick.consensus.durable.Flush;
+import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.env.Effects;
 import org.tallystick.consensus.env.Tuning;
@@ -27,7 +28,6 @@ import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.consensus.message.ParentQuestion;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.consensus.message.Proposal;
-import org.tallystick.consensus.message.RecoveryBases;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.evidence.ProvenOffence;
@@ -288,7 +288,7 @@ public final class NodeAssembly {
         }
 
         @Override
-        public void recoveryLearned(RecoveryBases recovery) {
+        public void recoveryLearned(JournalRecord.RecoveryStatus recovery) {
             serving.recoveryLearned(recovery);
         }
 

@@ -18,11 +18,11 @@ import org.tallystick.client.model.LogSpan;
 import org.tallystick.client.model.Message;
 import org.tallystick.client.model.Position;
 import org.tallystick.client.model.Start;
+import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
-import org.tallystick.ledger.proof.KeptHead;
-import org.tallystick.ledger.proof.Leaf;
+import org.tallystick.ledger.wire.Standing;
 import org.tallystick.ledger.wire.ToClient;
 
 /** A recovery gives up all but the first batch. The home member has kept their certificates. */
@@ -188,17 +188,41 @@ class ReadingAfterALossTest {
         assertThat(app.texts()).containsExactly("next");
     }
 
+    /** The third has a retired node key, and reaches a client that has not heard of the change. */
+    @Test
+    void threeThatInventARecoveryDoNotMakeARunningSubscriberGiveUpWhatItHasRead() {
+        var reader = exchange.app();
+        reader.subscriber().seek(FIRST, Start.beginning());
+        exchange.runFor(1_000);
+        inventARecoveryAt(3);
+        exchange.runFor(20_000);
+        exchange.write(FIRST_ID, "next");
+        exchange.runFor(5_000);
+
+        assertThat(reader.errors).isEmpty();
+        assertThat(reader.texts()).hasSize(2).endsWith("next");
+    }
+
+    private void inventARecoveryAt(int liars) {
+        var invented = exchange.log.sign(new RecoveryBases(1, List.of()), liars);
+        for (ScriptedNode liar : exchange.nodes.subList(0, liars)) {
+            liar.says = message -> {
+                if (message instanceof ToClient.StandingIs real) {
+                    return new ToClient.StandingIs(real.standing(), 1);
+                } else if (message instanceof ToClient.RecoveryProof real) {
+                    return new ToClient.RecoveryProof(real.id(), invented);
+                }
+                return message instanceof ToClient.HeadProof head && head.partition() == FIRST_ID
+                        ? new ToClient.HeadProof(head.id(), FIRST_ID, null, 1)
+                        : message;
+            };
+            liar.becomes(Standing.CURRENT);
+        }
+    }
+
     @Test
     void twoLiarsCannotHideBatchesByInventingARecovery() {
-        var invented = new KeptHead(
-                1,
-                List.of(new Leaf(
-                        FIRST_ID, 0, 0, exchange.log.headAt(FIRST_ID, 0).hash())));
-        for (ScriptedNode liar : exchange.nodes.subList(0, 2)) {
-            liar.says = message -> message instanceof ToClient.HeadProof head && head.partition() == FIRST_ID
-                    ? new ToClient.HeadProof(head.id(), FIRST_ID, null, invented)
-                    : message;
-        }
+        inventARecoveryAt(2);
 
         assertThat(exchange.await(app.engine.queries().span(FIRST)).end().nextOffset())
                 .isEqualTo(1);
