@@ -16,7 +16,6 @@ import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.durable.RecoveredPartition;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.message.LockChain;
-import org.tallystick.consensus.message.RecoveryBases;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.SigningKey;
@@ -24,7 +23,9 @@ import org.tallystick.ledger.governance.ApprovedRecovery;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.PlacementProof;
 import org.tallystick.ledger.governance.Placements;
+import org.tallystick.ledger.governance.RecoveryBases;
 import org.tallystick.ledger.governance.RecoveryPlan;
+import org.tallystick.ledger.governance.SignedRecovery;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Limits;
@@ -98,8 +99,7 @@ public final class StoppedReplica {
                 .map(this::claimOf)
                 .toList();
         PlacementProof lastPlaced = seat.ordersGovernance() ? lastPlaced() : null;
-        journal.appendAndSync(List.of(
-                new JournalRecord.RecoveryStatus(number, reportCounter, status.enacted(), status.governanceLostIn())));
+        journal.appendAndSync(List.of(status.withReport(number, reportCounter)));
         return new NodeReport(
                         seat.groupId(),
                         seat.member(),
@@ -227,7 +227,7 @@ public final class StoppedReplica {
             heads.put(stored.partition(), headOf(stored));
             requireKept(stored, bases);
         }
-        var records = new ArrayList<JournalRecord>(List.of(status.withEnacted(bases)));
+        var records = new ArrayList<JournalRecord>(List.of(status.withEnacted(new SignedRecovery(recovery, bases))));
         // Only the very disk that made the report is excused, and only once. Any other may have voted in the new views.
         if (status.isHalted()
                 && plan.number() == status.reportedFor()
@@ -251,6 +251,10 @@ public final class StoppedReplica {
             return "this is recovery " + plan.number() + ", and the node has gone on to recovery " + latest;
         } else if (plan.number() == status.enacted().number() && !bases.equals(status.enacted())) {
             return "the node has enacted another recovery with that number";
+        } else if (bases.equals(status.enacted())
+                && new SignedRecovery(recovery, bases).isProvenIn(seat.roster(), seat.groupId())) {
+            // It only brings the node newer signatures for the recovery that it is in.
+            return null;
         }
         String unapproved = recovery.objectionIn(seat.roster());
         return unapproved == null
