@@ -11,10 +11,10 @@ The scripts are in `testing/acceptance/src/test/resources/kafka/faults/`. In `so
 
 | Producer | Kafka 4.4 | Before | No marks at all | Chosen |
 |---|---|---|---|---|
-| Keys, one send at a time | 0 / 0 / 0 | 0 / 0 / 0 | 0 / 0 / 0 | SOAK1 |
-| Keys, eight at once | 19 / 16 / 16 | 0 / 0 / 364 | 0 / 0 / 0 | SOAK2 |
-| No keys, one at a time | 16 / 16 / 0 | 0 / 0 / 0 | 0 / 24 / 0 | SOAK3 |
-| No keys, eight at once | 16 / 16 / 11 | 0 / 0 / 35 | 0 / 24 / 0 | SOAK4 |
+| Keys, one send at a time | 0 / 0 / 0 | 0 / 0 / 0 | 0 / 0 / 0 | 0 / 0 / 0 |
+| Keys, eight at once | 19 / 16 / 16 | 0 / 0 / 364 | 0 / 0 / 0 | 0 / 0 / 0 |
+| No keys, one at a time | 16 / 16 / 0 | 0 / 0 / 0 | 0 / 24 / 0 | 0 / 0 / 0 |
+| No keys, eight at once | 16 / 16 / 11 | 0 / 0 / 35 | 0 / 24 / 0 | 0 / 0 / 5 |
 
 The prototype without marks was 826 lines shorter and halved the delay of a send without a key. It was not taken, because it doubles records after a closed connection, which is the common fault.
 
@@ -24,6 +24,8 @@ The prototype without marks was 826 lines shorter and halved the delay of a send
   The price is that an answer which kafkajs gives up on unnoticed now always doubles a record without a key. Before, some of those were caught.
 - **A request under used numbers is compared before any part is sent** (`WholeRequest`), and with keys it is told to retry. The prototype decided what is used as the request arrived, which missed inherited runs and batches that were still queued.
   Now each batch decides at the head of its queue, and asks the log about an inherited run.
+- **A request without keys that is in conflict everywhere loses its own mark,** and is told to retry. At first it kept the mark, which led it back to the numbers that it could not have: 94 of 734 sends failed with eight at once. This rule alone brought that to 5 of 800.
+  Two of those five were kafkajs's own "Broker not connected".
 - **Used numbers go to new records only once the earlier send has been seen elsewhere** (`AbandonedNumbers`). The prototype gave them to any batch without keys. With marks that doubles, since the earlier send is led back and then has later numbers.
 - **The list of partitions is still turned** after a lost answer. Without that, a default producer's send fails in any topic of over five partitions. `TurnedLists` keeps keys from being placed by it.
   Refusing keys had been taken out twice for reordering sends that are not awaited. It now follows only a fault, after which kafkajs's own retries reorder those too. It costs a gateway's first such request with keys a look at the marks.

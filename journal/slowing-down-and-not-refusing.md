@@ -6,8 +6,8 @@ librdkafka is not idempotent by default, and keeps any number of requests on the
 
 | Script | Before | After |
 |---|---|---|
-| One record is sent while the quorum is lost for 100 s | logged 4 times | OUTAGE |
-| 3,000 records of 100 KB with lz4, while the nodes rest for 3 s | 432 and 423 out of place | BULK |
+| One record is sent while the quorum is lost for 100 s | logged 4 times | logged once |
+| 3,000 records of 100 KB with lz4, while the nodes rest for 3 s | 432 and 423 out of place | all in order |
 
 ## Memory and the allowance for unpacking
 
