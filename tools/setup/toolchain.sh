@@ -122,3 +122,10 @@ memory_gib() {
         cat /sys/fs/cgroup/memory.max /sys/fs/cgroup/memory/memory.limit_in_bytes || true
     } 2>/dev/null | awk '/^[0-9]+$/ && (!least || $1 < least) { least = $1 } END { printf "%d\n", least / 2 ^ 30 }'
 }
+
+# Prints how many jobs can run at once, if each takes $1 percent of a core and $2 GiB. It is at least one.
+jobs_that_fit() {
+    local by_cores=$(($(core_count) * 100 / $1)) by_memory=$(($(memory_gib) / $2))
+    local jobs=$((by_cores < by_memory ? by_cores : by_memory))
+    echo $((jobs < 1 ? 1 : jobs))
+}
