@@ -100,6 +100,11 @@ public final class SimulateCommand implements Callable<Integer> {
             description = "Print a hash of all that each seed sent, to show that a change of the code changed nothing.")
     private boolean printsFingerprints;
 
+    // Off by default, because it changes what a seed means. Turn it on for a sweep, as tools/sweep does, to try the
+    // modes together. See journal/how-long-the-check-takes.md.
+    @Option(names = "--mixed", description = "Let each seed draw further options, and groups, of its own.")
+    private boolean isMixed;
+
     @Option(names = "--keep-going", description = "Do not stop at the first seed that fails.")
     private boolean keepsGoing;
 
@@ -164,8 +169,13 @@ public final class SimulateCommand implements Callable<Integer> {
     }
 
     private Simulation.Outcome run(long seed) {
+        Mix chosen = new Mix(groups, variants());
+        Mix mix = isMixed ? chosen.withMoreDrawnBy(seed) : chosen;
+        if (isMixed && traces) {
+            System.out.println(mix);
+        }
         try {
-            return Simulation.run(seed, groups, variants(), traces ? System.out::println : null);
+            return Simulation.run(seed, mix.groups(), mix.variants(), traces ? System.out::println : null);
         } catch (RuntimeException e) {
             throw new IllegalStateException("The simulator itself failed on seed " + seed, e);
         }
