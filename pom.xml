@@ -22,6 +22,7 @@
     <module>core/config</module>
     <module>core/transport</module>
     <module>clients/java</module>
+    <module>clients/java-shaded</module>
     <module>broker/consensus</module>
     <module>broker/storage</module>
     <module>broker/serving</module>
@@ -235,6 +236,10 @@
         <version>3.11.0</version>
         <configuration>
           <java>
+            <includes>
+              <include>src/*/java/**/*.java</include>
+              <include>testing/promise-check/src/*.java</include>
+            </includes>
             <palantirJavaFormat>
               <version>2.103.0</version>
             </palantirJavaFormat>

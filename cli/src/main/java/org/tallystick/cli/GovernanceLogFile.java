@@ -4,11 +4,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
+import org.tallystick.config.SyncedFiles;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.codec.UnknownVersionException;
 import org.tallystick.ledger.governance.GovernanceAudit;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
@@ -32,13 +33,12 @@ final class GovernanceLogFile {
 
     static void write(Path file, Roster roster, List<CertifiedRange> history) {
         try {
-            Files.write(
+            SyncedFiles.create(
                     file,
                     new ByteWriter()
                             .list(EpochProof.chainOf(roster))
                             .list(history)
-                            .toArray(),
-                    StandardOpenOption.CREATE_NEW);
+                            .toArray());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -65,6 +65,9 @@ final class GovernanceLogFile {
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        } catch (UnknownVersionException e) {
+            throw new CommandException(
+                    file + " is of a version that this release cannot read, or is damaged: " + e.getMessage() + ".");
         } catch (InvalidProofException | MalformedException e) {
             throw new CommandException(file + " is NOT the governance log of the exchange " + roster.name() + ": "
                     + e.getMessage() + ". Believe nothing in it. Export it again with `tally proposal verify --out`.");

@@ -96,7 +96,7 @@ final class ReceiptVectors extends ProofVector.Maker {
         invalid("altered-publisher", replace(good, "release-desk", "release-disk"), "not in the batch");
         invalid("cut-short", resized(good, -1), "ends too early");
         invalid("bytes-left-over", resized(good, 1), "left over");
-        invalid("unknown-version", replace(good, "receipt-1", "receipt-9"), "first line");
+        invalid("unknown-version", replace(good, "receipt-1", "receipt-9"), "cannot read");
         invalid("empty-file", new byte[0], "does not begin like");
         SliceProof proof = receipt.proof();
         var moved = new SliceProof(proof.header(), proof.authorship(), 3, proof.path(), proof.batch());
@@ -161,8 +161,16 @@ final class ReceiptVectors extends ProofVector.Maker {
             invalid(
                     "publisher-" + name,
                     proofFactory.receipt(proofFactory.certified(batch)).encode(),
-                    "publisher's signature");
+                    "\"kind\":\"unsigned-receipt\",\"conclusive\":true");
         });
+        SliceProof proof = receipt.proof();
+        Authorship signed = proof.authorship();
+        var spoilt = new Authorship(signed.path(), signed.issuerSignature(), signed.issuerSignature());
+        var disowned = new SliceProof(proof.header(), spoilt, proof.recordsBefore(), proof.path(), proof.batch());
+        invalid(
+                "signature-spoilt-afterwards",
+                new Receipt(receipt.provenance(), receipt.record(), receipt.path(), disowned).encode(),
+                "{\"valid\":false,\"reason\":");
     }
 
     static Slice underBadKey(ProofFactory proofFactory, VerifyingKey key) {
