@@ -26,7 +26,7 @@ import org.tallystick.node.local.ExchangeFolder;
 import org.tallystick.node.local.Founding;
 
 /** Every node is up and current, and yet nothing can be published. Each tool must say so, whatever two liars say. */
-@Tag("slow")
+@Tag("split")
 class HaltedGroupTest {
     private static final List<String> NODE_OPTIONS =
             List.of("-Xms256m", "-Xmn128m", "-Xmx768m", "-XX:TieredStopAtLevel=1");

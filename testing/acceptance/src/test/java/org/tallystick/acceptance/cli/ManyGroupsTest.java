@@ -46,7 +46,7 @@ import org.tallystick.node.local.FreePorts;
 
 /** Four members with two groups of real processes, to which a third is added. */
 @Timeout(600)
-@Tag("slow")
+@Tag("split")
 class ManyGroupsTest {
     private static final int MEMBERS = 4;
 
@@ -61,7 +61,7 @@ class ManyGroupsTest {
     void start(@TempDir Path temporary) throws IOException, InterruptedException {
         folder = temporary;
         Founding.onLoopback(folder.resolve("exchange"), MEMBERS, 2);
-        exchange = FaultyExchange.start(ExchangePlan.of(folder.resolve("exchange"), MEMBERS));
+        exchange = FaultyExchange.start(ExchangePlan.of(folder.resolve("exchange"), MEMBERS).withJvmOptions(CommandRig.QUICK_START));
     }
 
     @AfterEach

@@ -27,7 +27,7 @@ import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.node.local.LocalExchange;
 
 /** Four real nodes, and a topic in which each member's apps may have 6 publisher IDs, and one app 3. */
-@Tag("slow")
+@Tag("split")
 class PublisherBudgetsTest {
     private static final String TOPIC = "payments";
     private static final int CUSTOMS = 0;
