@@ -61,7 +61,8 @@ class ManyGroupsTest {
     void start(@TempDir Path temporary) throws IOException, InterruptedException {
         folder = temporary;
         Founding.onLoopback(folder.resolve("exchange"), MEMBERS, 2);
-        exchange = FaultyExchange.start(ExchangePlan.of(folder.resolve("exchange"), MEMBERS).withJvmOptions(CommandRig.QUICK_START));
+        exchange = FaultyExchange.start(
+                ExchangePlan.of(folder.resolve("exchange"), MEMBERS).withJvmOptions(CommandRig.QUICK_START));
     }
 
     @AfterEach

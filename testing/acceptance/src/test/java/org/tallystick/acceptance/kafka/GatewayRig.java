@@ -146,7 +146,10 @@ final class GatewayRig implements AutoCloseable {
     }
 
     TallyProcess tally(String arguments) {
-        return TallyProcess.tally(folder, Map.of("TALLY_NO_BUILD", "1", "TALLY_JAVA_OPTS", "-Xmx512m -XX:TieredStopAtLevel=1"), arguments);
+        return TallyProcess.tally(
+                folder,
+                Map.of("TALLY_NO_BUILD", "1", "TALLY_JAVA_OPTS", "-Xmx512m -XX:TieredStopAtLevel=1"),
+                arguments);
     }
 
     /** A new name each time. */
