@@ -18,6 +18,10 @@ import org.tallystick.gateway.Gateway;
 import org.tallystick.gateway.GatewayOptions;
 import org.tallystick.gateway.wire.LoginPolicy;
 import org.tallystick.gateway.wire.Users;
+import org.tallystick.ledger.roster.Address;
+import org.tallystick.node.http.HttpPort;
+import org.tallystick.node.http.HttpRoutes;
+import org.tallystick.node.http.Response;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -77,6 +81,16 @@ final class GatewayCommand implements Callable<Integer> {
     @Mixin
     private GatewayTopicOptions topics = new GatewayTopicOptions();
 
+    // Off by default. It lets Prometheus and a supervisor watch the gateway. It is off because a machine often runs
+    // several gateways, which would contend for a default port. Turn it on in production. The gain was not measured,
+    // and
+    // no journal entry covers this switch.
+    @Option(
+            names = "--http",
+            paramLabel = "HOST:PORT",
+            description = "Serve /metrics, /health and /ready there, with no login. Default: nowhere.")
+    private @Nullable String http;
+
     @Override
     public Integer call() throws IOException {
         if (port < 0 || port > 0xffff) {
@@ -95,6 +109,7 @@ final class GatewayCommand implements Callable<Integer> {
             throw new CommandException(
                     "Clients cannot connect to " + host + ". Give the name that they use with --advertise.");
         }
+        Address monitored = http == null ? null : Address.parse(http);
         var gateway = Gateway.unlessServedElsewhere(new GatewayOptions(
                 listen,
                 advertised == null ? host : advertised,
@@ -102,8 +117,22 @@ final class GatewayCommand implements Callable<Integer> {
                 producerIdle,
                 topics.policy(users != null)));
         Runtime.getRuntime().addShutdownHook(new Thread(gateway::close));
+        if (monitored != null) {
+            new HttpPort(monitored, routesOf(gateway)).start();
+        }
         System.out.println("ready: bootstrap.servers=" + gateway.address());
         throw gateway.stopped().join();
+    }
+
+    private static HttpRoutes routesOf(Gateway gateway) {
+        return new HttpRoutes()
+                .get("/metrics", _ -> Response.of(200, "text/plain; version=0.0.4; charset=utf-8", gateway.metrics()))
+                .get("/health", _ -> verdictOf(gateway.whyUnhealthy()))
+                .get("/ready", _ -> verdictOf(gateway.whyNotReady()));
+    }
+
+    private static Response verdictOf(Optional<String> problem) {
+        return Response.text(problem.isEmpty() ? 200 : 503, problem.orElse("ok"));
     }
 
     private LoginPolicy loginPolicy() throws IOException {
@@ -143,7 +172,7 @@ final class GatewayCommand implements Callable<Integer> {
 
     @Command(
             name = "remove-user",
-            description = "Remove a user. Connections that are open stay so until the gateway restarts.")
+            description = "Remove a user. A running gateway closes its connections within a second or two.")
     void removeUser(
             @Parameters(paramLabel = "NAME") String name,
             @Option(names = "--users", paramLabel = "FILE", required = true) Path file)
@@ -151,6 +180,6 @@ final class GatewayCommand implements Callable<Integer> {
         if (!new Users(file).remove(name)) {
             throw new CommandException(file + " has no user " + name + ".");
         }
-        System.out.println(name + " can no longer log in.");
+        System.out.println(name + " can no longer log in. A running gateway is about to close its connections.");
     }
 }

@@ -90,7 +90,8 @@ public final class Amnesia {
         return new Heartbeat.Survey(
                 itsBoot,
                 isEarlier ? last : latestOfEarlierBoot.get(member),
-                eligibility.recovery().enacted());
+                eligibility.recovery().enacted(),
+                eligibility.recovery().approved());
     }
 
     /** The number of the member's latest start, or 0 until that is on this disk. */

@@ -12,8 +12,8 @@ import org.tallystick.consensus.env.Environment;
 import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.PackedHeights;
-import org.tallystick.consensus.message.RecoveryBases;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.RecoveryBases;
 
 /** Tells each peer that this node is alive and which partitions have moved, so that any gap is soon noticed. */
 public final class Heartbeats {
@@ -63,6 +63,11 @@ public final class Heartbeats {
     /** An accusation, or this node's stepping down, does not wait for the next heartbeat. */
     public boolean hasNews() {
         return (peers.accused() & ~saidAccused) != 0 || (saidFit && !peers.claimsToBeFit());
+    }
+
+    /** A peer may be waiting for the signatures of a recovery, and asks for no survey while it hears this node. */
+    public void surveyAllAgain() {
+        peers.others().forEach(peer -> peer.wantsSurvey |= peer.heartbeatNumber > 0);
     }
 
     public void send() {

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -20,7 +21,6 @@ import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.errors.SaslAuthenticationException;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -258,21 +258,26 @@ class SecondGatewayTest {
                 .startGateway(firstPort, folder.resolve("ana.profile"))
                 .awaitOutput("ready:")) {
             int port = GatewayRig.freePort();
-            try (var _ = gatewayRig.startGatewayWithPasswords(port)) {
-                assertThatThrownBy(() -> sendAs("ana", port, topic))
-                        .hasRootCauseInstanceOf(SaslAuthenticationException.class)
-                        .hasMessageContaining("Another gateway already serves");
+            try (var second = gatewayRig.startGatewayWithPasswords(port)) {
+                var turnedAway = new FutureTask<>(() -> sendAs("ana", port, topic));
+                Thread.startVirtualThread(turnedAway);
+                second.awaitOutput("Another gateway already serves");
                 sendAs("ben", port, topic);
+                assertThat(turnedAway)
+                        .as("a client that is not told that its password is wrong")
+                        .isNotDone();
                 first.stop();
-                sendAs("ana", port, topic);
+                turnedAway.get();
             }
         }
         assertThat(gatewayRig.log(topic)).map(Message::publisherApp).containsExactly("ben", "ana");
     }
 
-    private static void sendAs(String user, int port, String topic) throws ExecutionException, InterruptedException {
-        try (var producer = gatewayRig.producer(gatewayRig.loginAs(user, port))) {
-            producer.send(new ProducerRecord<>(topic, "hello")).get();
+    private static RecordMetadata sendAs(String user, int port, String topic)
+            throws ExecutionException, InterruptedException {
+        try (var producer =
+                gatewayRig.producer(gatewayRig.loginAs(user, port, "max.block.ms=" + GatewayRig.PATIENCE.toMillis()))) {
+            return producer.send(new ProducerRecord<>(topic, "hello")).get();
         }
     }
 }

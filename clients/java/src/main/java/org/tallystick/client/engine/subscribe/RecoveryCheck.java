@@ -5,9 +5,9 @@ import static org.tallystick.client.engine.time.ClientTimings.RETRY_MICROS;
 import static org.tallystick.client.engine.time.ClientTimings.SLOW_RETRY_MICROS;
 
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import org.tallystick.client.engine.route.Link;
 import org.tallystick.client.engine.route.QuorumQuery;
 import org.tallystick.client.engine.route.Route;
@@ -36,14 +36,17 @@ final class RecoveryCheck {
     private final Scheduler.DeferredTask ask;
     private final Scheduler.Alarm look;
     private final List<Assignment> waiting = new ArrayList<>();
-    private final Set<Assignment> askedAbout = new HashSet<>(2);
+
+    /** By partition, the last recovery after which it has looked whether the topic is still there. */
+    private final Map<Integer, Integer> topicCheckedAfter = new HashMap<>(0);
+
     private boolean isAsking;
 
     /** The latest recovery that a member has named since the last look, on its bare word. */
     private int namedRecovery;
 
     RecoveryCheck(Scheduler scheduler, TrustedRoster trusted, Fetcher fetcher, SubscriberEngine subscriber) {
-        this.known = new KnownRecovery(trusted.members);
+        this.known = new KnownRecovery(trusted, fetcher.route.group);
         this.scheduler = scheduler;
         this.trusted = trusted;
         this.fetcher = fetcher;
@@ -64,7 +67,7 @@ final class RecoveryCheck {
         if (isAsking || !waiting.isEmpty()) {
             start(assignment);
         } else {
-            learnKept(assignment);
+            proceed(assignment);
         }
     }
 
@@ -127,43 +130,22 @@ final class RecoveryCheck {
                 answers -> {
                     isAsking = false;
                     known.conclude(stated);
-                    List.copyOf(fetcher.assignments().values()).forEach(this::learnKept);
-                    starting.forEach(this::learnKept);
+                    List.copyOf(fetcher.assignments().values()).forEach(this::proceed);
+                    starting.forEach(this::proceed);
                     if (!waiting.isEmpty()) {
                         ask.request();
                     }
                 });
     }
 
-    private void learnKept(Assignment assignment) {
-        int partition = assignment.cursor.partition;
-        if (!known.lacksKept(partition)) {
-            proceed(assignment);
-        } else if (assignment.isActive() && askedAbout.add(assignment)) {
-            var head = new ProvenHead(trusted, partition);
-            QuorumQuery.runUntil(
-                    route,
-                    head::question,
-                    (member, answer) -> {
-                        boolean isAnswer = head.accept(answer);
-                        known.learnKept(partition, head);
-                        return isAnswer;
-                    },
-                    answers -> !known.lacksKept(partition),
-                    answers -> {
-                        askedAbout.remove(assignment);
-                        if (known.lacksKept(partition)) {
-                            // A liar may go on serving a partition that no other member knows.
-                            subscriber.stopIfTopicIsLost(assignment);
-                        }
-                        proceed(assignment);
-                    });
-        }
-    }
-
     private void proceed(Assignment assignment) {
         if (!assignment.isActive() || assignment.isStopped) {
             return;
+        }
+        checkTopic(assignment);
+        if (assignment.cursor.dropLostCheckpoints()) {
+            fetcher.remove(assignment);
+            endWait(assignment);
         }
         Divergence divergence = assignment.divergence;
         if (divergence == null) {
@@ -177,6 +159,17 @@ final class RecoveryCheck {
             subscriber.stop(assignment, divergence.error);
         } else {
             divergence.askAgain.setIn(scheduler.jittered(RETRY_MICROS / 2));
+        }
+    }
+
+    /** A liar may go on serving a partition that no other member knows. */
+    private void checkTopic(Assignment assignment) {
+        int partition = assignment.cursor.partition;
+        if (known.number() > topicCheckedAfter.getOrDefault(partition, 0)) {
+            subscriber.stopIfTopicIsLost(assignment);
+            if (known.isSure()) {
+                topicCheckedAfter.put(partition, known.number());
+            }
         }
     }
 
@@ -205,8 +198,7 @@ final class RecoveryCheck {
         if (!fetcher.assignments().isEmpty()) {
             lookLater();
             route.readableLinks().forEach(this::onHeardFrom);
-            if (namedRecovery > known.number()
-                    || !fetcher.assignments().keySet().stream().allMatch(known::isSureOf)) {
+            if (namedRecovery > known.number() || !known.isSure()) {
                 ask.request();
             }
             namedRecovery = 0;
@@ -222,9 +214,7 @@ final class RecoveryCheck {
         assignment.isStartChecked = true;
         var end = new ProvenHead(trusted, assignment.cursor.partition);
         QuorumQuery.run(route, end, answers -> {
-            // Until f + 1 of them agree on what was kept, a liar's lost head may pass for the end.
-            assignment.isStartChecked =
-                    !trusted.members.isHomeOnly() && answers >= trusted.members.quorum() && end.knowsWhatWasKept();
+            assignment.isStartChecked = !trusted.members.isHomeOnly() && answers >= trusted.members.quorum();
             try {
                 if (assignment.isStartChecked && fetcher.holds(assignment)) {
                     assignment.cursor.checkPositionIsWithin(end);
