@@ -17,7 +17,7 @@ partition that stood still for good. [protocol.md](../docs/reference/protocol.md
 | A lock or a `NewView` | Held: retired keys count only where there is no rekey checkpoint. | **Failed.** The node took a lock before any peer had answered, and no leader could ever cover it (`UnheardOfRekeyTest`). |
 | A certificate | Held: more than f of its keys must be in use. | Held, unless q keys of its epoch are in bad hands. |
 | A recovery, and a parent's stamps | **Failed.** They have pages of their own among the [bugs](bugs/README.md). | The same. |
-| A client's questions to the members | Held: each count is over the answers to one question. | Not mended. A client with an old roster believes f + 1 keys of that roster, as the threat model says. |
+| A client's questions to the members | Held: each count is over the answers to one question. | **Failed** for quorums: an answer went on counting once its key was known to be retired (`AnswerUnderARetiredKeyTest`). No such fix helps a count of f + 1, which can be complete before any honest member is heard. The threat model has always excepted that. |
 
 Reading the transport found one more. A connection checks its key before a frame is decoded, and the frame was then judged by the roster of a moment later. A thief could send the change on another lane in between, and have its
 heartbeat taken for the next key's (`KeyRetiredInMidFrameTest`). The key is now checked again after the inspection.

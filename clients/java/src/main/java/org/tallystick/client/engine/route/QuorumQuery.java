@@ -9,6 +9,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -40,11 +41,17 @@ public final class QuorumQuery {
 
     private final Scheduler.Alarm timeout;
     private final IntConsumer whenDone;
-    private int answers;
+    private final Route route;
+
+    /** By member whose answer counts, the epoch in which the key came in that it answered under. */
+    private final Map<Integer, Integer> keyEpochs = new TreeMap<>();
+
     private int outstanding;
     private boolean isDone;
 
-    private QuorumQuery(Scheduler scheduler, IntConsumer whenDone) {
+    private QuorumQuery(Route route, IntConsumer whenDone) {
+        Scheduler scheduler = route.scheduler;
+        this.route = route;
         this.whenDone = count -> scheduler.later(() -> whenDone.accept(count));
         this.timeout = scheduler.alarm(this::finish);
     }
@@ -128,10 +135,11 @@ public final class QuorumQuery {
                     }
                     return heard.get(member);
                 },
-                any -> naming.applyAsInt(mostNamed.getAsInt()) >= route.members.quorum(),
-                any -> {
+                // Any answer that has gone with its key may have been among those that name this recovery.
+                left -> naming.applyAsInt(mostNamed.getAsInt()) - (counted.size() - left) >= route.members.quorum(),
+                left -> {
                     int recovery = mostNamed.getAsInt();
-                    int answers = naming.applyAsInt(recovery);
+                    int answers = Math.max(0, naming.applyAsInt(recovery) - (counted.size() - left));
                     ProvenLastSlice latest = shownByRecovery.get(recovery);
                     Consumer<Boolean> conclude = isSettled -> whenDone.accept(
                             new LastSlice(isSettled ? latest : null, recovery, answers, heard.cardinality()));
@@ -178,7 +186,7 @@ public final class QuorumQuery {
             IntPredicate isEnough,
             boolean isPatient,
             IntConsumer whenDone) {
-        var query = new QuorumQuery(route.scheduler, whenDone);
+        var query = new QuorumQuery(route, whenDone);
         if (route.isOffline()) {
             query.finish();
             return;
@@ -191,14 +199,16 @@ public final class QuorumQuery {
                     boolean counts = !query.isDone
                             && (link.standing() != Standing.CATCHING_UP || answer instanceof ToClient.Status);
                     if (counts && answer != null && check.accept(member, answer)) {
-                        query.answers += isCounted(route, answer) ? 1 : 0;
+                        if (isCounted(route, answer)) {
+                            query.keyEpochs.put(member, route.keyEpochOf(member));
+                        }
                         if (!isPatient) {
                             // The rest get only so long once one member has answered.
                             query.timeout.setIn(SLOW_RETRY_MICROS);
                         }
                     }
                 } finally {
-                    if (isEnough.test(query.answers) || --query.outstanding == 0) {
+                    if (isEnough.test(query.answers()) || --query.outstanding == 0) {
                         query.finish();
                     }
                 }
@@ -238,7 +248,13 @@ public final class QuorumQuery {
         if (!isDone) {
             isDone = true;
             timeout.cancel();
-            whenDone.accept(answers);
+            whenDone.accept(answers());
         }
+    }
+
+    /** A client with an old roster can hear a retired key before it hears of the change. With the liars, that would be more than f. */
+    private int answers() {
+        keyEpochs.entrySet().removeIf(counted -> route.keyEpochOf(counted.getKey()) > counted.getValue());
+        return keyEpochs.size();
     }
 }

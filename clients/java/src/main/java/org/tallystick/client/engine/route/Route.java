@@ -87,6 +87,10 @@ public final class Route {
         this.announce = scheduler.deferred(() -> users.forEach(RouteUser::onRouteChanged));
     }
 
+    int keyEpochOf(int member) {
+        return trusted.roster().keyEpoch(group, member);
+    }
+
     /** True while the application has disconnected the client, or closed it, or closed the subscriber that the route was made for. */
     public boolean isOffline() {
         return isAbandoned || routes.isOffline();
