@@ -30,6 +30,6 @@ The first draft allowed one ID for a row in each batch. An app could then have q
 Rows cannot be moved to another topic. The governance log does not know which are in use, and named IDs stay, so a liar would fill one topic after another.
 
 The client cannot see under which budget it was refused. So it doubles a budget only if it is still refused 1 to 3 s after it first saw that budget. In the simulator 200 processes that start at once end with 512 rows, which is the least power of two that fits.
-A group that cannot hear the governance log goes on refusing, and its refused publishers then go on doubling, up to 8,192 rows or their app's quarter of the stock.
+A group that cannot hear the governance log goes on refusing. In the first version its refused publishers then doubled their way to 8,192 rows, for good (`RowsInACutOffGroupTest`). The client now first asks a following group's nodes how much of that log they have.
 
 `RenewedRowsTest` renews a full budget for three days against the rules alone. `ManyPublishersTest` runs 200 real publishers through two renewals, and 2,200 apps with two named IDs each, on simulated time.

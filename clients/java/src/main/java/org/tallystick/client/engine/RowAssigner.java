@@ -2,13 +2,16 @@ package org.tallystick.client.engine;
 
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
+import org.tallystick.client.model.MemberStatus;
 import org.tallystick.client.model.QueryResult;
 import org.tallystick.ledger.governance.AssignRows;
 import org.tallystick.ledger.governance.Catalog;
@@ -17,7 +20,7 @@ import org.tallystick.ledger.roster.AppId;
 
 /** Doubles the budget of the app's member in a topic, out of the member's stock, when the members say that a publisher has no room there. */
 final class RowAssigner {
-    /** Nodes have a new budget within this time. A refusal says nothing about that budget until then. */
+    /** Nodes usually have a new budget within this time. A refusal says nothing about that budget until then. */
     private static final long SETTLING_MICROS = 1000 * Scheduler.MILLIS;
 
     /** Many processes may be refused at once. Each waits for a random part of this, so that few of them log the command. */
@@ -26,21 +29,30 @@ final class RowAssigner {
     /** For so long it lets refusals stand, once it has found that no rows are to be had. */
     private static final long GIVING_UP_MICROS = 30_000 * Scheduler.MILLIS;
 
-    private record Budget(int rows, long tooSmallAtMicros) {}
+    private record Budget(int rows, long seenAtHeight, long tooSmallAtMicros) {}
 
     private final Scheduler scheduler;
     private final AppId app;
     private final AdminEngine admin;
+    private final int maxFaulty;
+    private final IntFunction<CompletableFuture<List<MemberStatus>>> statusOfGroup;
 
     private final Set<Integer> refusedPartitions = new LinkedHashSet<>(0);
     private final Map<Integer, Long> givenUpAtByPartition = new HashMap<>(0);
     private final Map<String, Budget> budgetsByTopic = new HashMap<>(0);
     private boolean isBusy;
 
-    RowAssigner(Scheduler scheduler, AppId app, AdminEngine admin) {
+    RowAssigner(
+            Scheduler scheduler,
+            AppId app,
+            AdminEngine admin,
+            int maxFaulty,
+            IntFunction<CompletableFuture<List<MemberStatus>>> statusOfGroup) {
         this.scheduler = scheduler;
         this.app = app;
         this.admin = admin;
+        this.maxFaulty = maxFaulty;
+        this.statusOfGroup = statusOfGroup;
     }
 
     /**
@@ -70,8 +82,13 @@ final class RowAssigner {
                     topic == null ? Optional.empty() : catalog.rowStock().doubling(topic, app);
             if (topic == null || command.isEmpty()) {
                 givenUpAtByPartition.put(partition, scheduler.now());
-            } else if (isTooSmall(topic, catalog.publisherRules().budget(topic, app.member(), Long.MAX_VALUE))) {
-                commands.computeIfAbsent(topic.name(), any -> admin.assign(command.get()))
+                continue;
+            }
+            Budget budget = budgetOf(topic, catalog);
+            if (scheduler.now() >= budget.tooSmallAtMicros) {
+                int group = topic.groupOf(partition - topic.firstPartition());
+                commands.computeIfAbsent(
+                                topic.name(), any -> assignOnceHeard(command.get(), group, budget.seenAtHeight))
                         .whenComplete((none, error) -> {
                             if (error instanceof ClientException refusal && refusal.isDueTo(Failure.OVER_QUOTA)) {
                                 givenUpAtByPartition.put(partition, scheduler.now());
@@ -83,13 +100,32 @@ final class RowAssigner {
         return CompletableFuture.allOf(commands.values().toArray(CompletableFuture<?>[]::new));
     }
 
-    private boolean isTooSmall(Topic topic, int rows) {
+    private Budget budgetOf(Topic topic, Catalog catalog) {
+        int rows = catalog.publisherRules().budget(topic, app.member(), Long.MAX_VALUE);
         Budget known = budgetsByTopic.get(topic.name());
         if (known == null || known.rows != rows) {
-            known = new Budget(
-                    rows, scheduler.now() + SETTLING_MICROS + scheduler.random().nextLong(SPREAD_MICROS));
+            long waitMicros = SETTLING_MICROS + scheduler.random().nextLong(SPREAD_MICROS);
+            known = new Budget(rows, catalog.head().height(), scheduler.now() + waitMicros);
             budgetsByTopic.put(topic.name(), known);
         }
-        return scheduler.now() >= known.tooSmallAtMicros;
+        return known;
+    }
+
+    /** A following group that has not heard of the present budget refuses by an earlier one, and no further rows would help. */
+    private CompletableFuture<Void> assignOnceHeard(AssignRows command, int group, long height) {
+        if (group == 0) {
+            return admin.assign(command);
+        }
+        return statusOfGroup.apply(group).thenCompose(nodes -> {
+            long behind = nodes.stream()
+                    .map(MemberStatus::status)
+                    .filter(status -> status != null && status.governanceHeight() < height)
+                    .count();
+            if (behind <= maxFaulty) {
+                return admin.assign(command);
+            }
+            budgetsByTopic.remove(command.topic());
+            return CompletableFuture.completedFuture(null);
+        });
     }
 }
