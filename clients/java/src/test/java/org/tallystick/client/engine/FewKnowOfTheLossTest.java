@@ -36,6 +36,10 @@ class FewKnowOfTheLossTest {
 
     @Test
     void aSpanEndsWithWhatWasKept() {
+        assertThatASpanEndsWithWhatWasKept();
+    }
+
+    private void assertThatASpanEndsWithWhatWasKept() {
         LogSpan span = exchange.await(app.engine.queries().span(FIRST));
 
         assertThat(span.end().nextOffset()).isEqualTo(1);
@@ -46,7 +50,7 @@ class FewKnowOfTheLossTest {
     void alsoIfTheOthersDoNotAnswer() {
         exchange.nodes.subList(5, 7).forEach(ScriptedNode::crashes);
 
-        aSpanEndsWithWhatWasKept();
+        assertThatASpanEndsWithWhatWasKept();
     }
 
     @Test
