@@ -140,6 +140,11 @@ export function applyChange(roster: Roster, { epoch, batch, certificate }: Epoch
 
 /** The roster under which a file of this group is checked. */
 export function applySetting(known: Roster, { changes, charter }: Setting, group: number): Roster {
+  const needed = (changes[0]?.epoch ?? 0) - 1;
+  must(
+    needed <= known.epoch,
+    `it takes a roster of epoch ${needed} or later to check, and this one is of epoch ${known.epoch}`,
+  );
   const roster = changes.reduce(applyChange, known);
   const isFounding = group < roster.foundingGroups.length;
   if (!charter) {

@@ -23,7 +23,7 @@ import org.tallystick.ledger.governance.SetLimit;
 import org.tallystick.ledger.governance.SetPublisherBudget;
 import org.tallystick.ledger.governance.SetRetention;
 import org.tallystick.ledger.log.Retention;
-import org.tallystick.ledger.roster.NodeEntry;
+import org.tallystick.ledger.roster.SeatChange;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -103,10 +103,17 @@ final class ProposeCommand {
 
     @Command(
             description =
-                    "Give a node new keys, a new machine, or both. It takes a quorum, and then `tally roster enact`.")
+                    "Give any of a member's nodes new keys, new machines, or both. It takes a quorum, and then `tally roster enact`.")
     void node(
-            @Parameters(paramLabel = "NODE.pub", description = "From `tally keys node`.") Path file,
-            @Option(names = "--group", paramLabel = "N", defaultValue = "0", description = "Default: 0.") int group,
+            @Parameters(paramLabel = "NODE.pub", description = "From `tally keys node`.", arity = "1..*")
+                    List<Path> files,
+            @Option(
+                            names = "--group",
+                            paramLabel = "N",
+                            split = ",",
+                            description = "Each file's group. Default: 0, 1 and so on.")
+                    @Nullable
+                    List<Integer> groups,
             @Option(
                             names = "--member",
                             paramLabel = "NAME",
@@ -114,9 +121,10 @@ final class ProposeCommand {
                     @Nullable
                     String owner,
             @Mixin ProposalOptions proposal) {
-        NodeEntry node = PublicFiles.readNode(file);
-        proposal.propose((catalog, member) ->
-                SeatChangeBuilder.node(catalog.roster(), owner == null ? member : owner, group, node));
+        List<SeatChange.Node> nodes = SeatChangeBuilder.byGroup(
+                files.stream().map(PublicFiles::readNode).toList(), groups);
+        proposal.propose(
+                (catalog, member) -> SeatChangeBuilder.nodes(catalog.roster(), owner == null ? member : owner, nodes));
     }
 
     @Command(description = "Change your member's authority key. It takes a quorum, and then `tally roster enact`.")

@@ -1,7 +1,9 @@
 package org.tallystick.cli;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.tallystick.config.MemberFile;
 import org.tallystick.ledger.crypto.VerifyingKey;
 import org.tallystick.ledger.governance.Change;
@@ -16,9 +18,27 @@ import org.tallystick.ledger.roster.SeatChange;
 final class SeatChangeBuilder {
     private SeatChangeBuilder() {}
 
-    static List<Change> node(Roster roster, String member, int group, NodeEntry node) {
+    static List<Change> nodes(Roster roster, String member, List<SeatChange.Node> nodes) {
         int seat = seatOf(roster, member);
-        return change(roster, seat, roster.members().get(seat), true, List.of(new SeatChange.Node(group, node)));
+        return change(roster, seat, roster.members().get(seat), true, nodes);
+    }
+
+    /** @param groups each node's, or null if they count from 0 */
+    static List<SeatChange.Node> byGroup(List<NodeEntry> nodes, @Nullable List<Integer> groups) {
+        if (groups != null
+                && (groups.size() != nodes.size()
+                        || groups.stream()
+                                        .filter(group -> group >= 0)
+                                        .distinct()
+                                        .count()
+                                != nodes.size())) {
+            throw new CommandException(
+                    "Nothing was proposed: --group must name a different group for each file, such as 0,2.");
+        }
+        return IntStream.range(0, nodes.size())
+                .mapToObj(i -> new SeatChange.Node(groups == null ? i : groups.get(i), nodes.get(i)))
+                .sorted(Comparator.comparingInt(SeatChange.Node::group))
+                .toList();
     }
 
     static List<Change> authority(Roster roster, String member, VerifyingKey key, boolean keepsCredentials) {
@@ -31,10 +51,8 @@ final class SeatChangeBuilder {
     }
 
     static List<Change> member(Roster roster, String leaving, MemberFile successor) {
-        List<SeatChange.Node> nodes = IntStream.range(0, successor.nodes().size())
-                .mapToObj(group -> new SeatChange.Node(group, successor.nodes().get(group)))
-                .toList();
-        return change(roster, seatOf(roster, leaving), successor.member(), false, nodes);
+
+        return change(roster, seatOf(roster, leaving), successor.member(), false, byGroup(successor.nodes(), null));
     }
 
     static boolean isAskedBy(Motion motion) {

@@ -73,8 +73,8 @@ final class VerdictText {
                 });
         if (verdict instanceof FileVerdict.Invalid invalid) {
             System.err.println(
-                    invalid.isUnreadable()
-                            ? "It proves nothing here. If another release wrote it, check it with that one."
+                    invalid.mayBeSound()
+                            ? "It cannot be checked with this release and this roster, so it proves nothing here."
                             : "It proves nothing. It has been altered, or is not from the exchange of this roster.");
         }
         return verdict.isValid();

@@ -29,6 +29,7 @@ import org.tallystick.ledger.proof.Verifier;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.trust.EpochProof;
 import org.tallystick.ledger.trust.Provenance;
+import org.tallystick.ledger.trust.RosterProof;
 
 /**
  * The proof that one message is in a topic, and of who published it. It stands alone: whoever has the roster can {@link #verify}
@@ -163,6 +164,18 @@ public record Receipt(Provenance provenance, byte[] record, MerklePath path, Sli
         Findings findings = examine(roster);
         check(findings.isSigned(), WRONG_SIGNATURE);
         return findings;
+    }
+
+    /**
+     * The same receipt with every change of the roster, so that the founding roster is enough to check it. Otherwise it has only the latest.
+     *
+     * @param roster one under which it verifies
+     */
+    public Receipt standingAlone(Roster roster) throws InvalidProofException {
+        var whole = new RosterProof(
+                EpochProof.chainOf(latestRoster(roster)),
+                provenance.rosterProof().charter());
+        return new Receipt(new Provenance(whole, provenance.proof()), record, path, proof);
     }
 
     /** The same receipt, tied to later checkpoints of its partition and of the governance log, and so to their keys. */

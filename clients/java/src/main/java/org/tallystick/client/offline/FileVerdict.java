@@ -26,9 +26,9 @@ public sealed interface FileVerdict {
 
     /**
      * @param reason the rest of a sentence
-     * @param isUnreadable whether it may be a sound file of another release
+     * @param mayBeSound whether it may take only another release or a later roster to verify it
      */
-    record Invalid(String reason, boolean isUnreadable) implements FileVerdict {
+    record Invalid(String reason, boolean mayBeSound) implements FileVerdict {
         @Override
         public Map<String, Object> fields() {
             return inOrder("valid", false, "reason", reason);

@@ -58,7 +58,7 @@ public final class ProofFiles {
                             "the file is of a version that this release cannot read: " + other.group(1), true)
                     : new FileVerdict.Invalid("it does not begin like a receipt, an export or evidence", false);
         } catch (InvalidProofException e) {
-            return new FileVerdict.Invalid(String.valueOf(e.getMessage()), e.isUnreadable());
+            return new FileVerdict.Invalid(String.valueOf(e.getMessage()), e.mayBeSound());
         }
     }
 

@@ -9,7 +9,7 @@ public final class InvalidProofException extends Exception {
     private enum Kind {
         FALSE,
         OUTDATED,
-        UNREADABLE
+        MAY_BE_SOUND
     }
 
     private final Kind kind;
@@ -32,11 +32,20 @@ public final class InvalidProofException extends Exception {
         return new InvalidProofException(
                 "the file is of a version that this release cannot read, or is damaged" + where + ": "
                         + cause.getMessage(),
-                Kind.UNREADABLE);
+                Kind.MAY_BE_SOUND);
     }
 
-    public boolean isUnreadable() {
-        return kind == Kind.UNREADABLE;
+    /** For a file that leaves out changes which the verifier's roster lacks too. */
+    public static InvalidProofException needsRoster(int epoch, int knownEpoch) {
+        return new InvalidProofException(
+                "it takes a roster of epoch " + epoch + " or later to check, and this one is of epoch " + knownEpoch
+                        + ". Run `tally roster update`, or get a later copy with the same fingerprint",
+                Kind.MAY_BE_SOUND);
+    }
+
+    /** True if it may take only another release or a later roster to verify the file. */
+    public boolean mayBeSound() {
+        return kind == Kind.MAY_BE_SOUND;
     }
 
     /** True if it was good under an earlier roster or before a recovery, so that its sender may only be behind. */

@@ -8,6 +8,7 @@ import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.SignatureCache;
+import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.Verifier;
 import org.tallystick.ledger.roster.Charter;
@@ -17,17 +18,38 @@ import org.tallystick.ledger.roster.SeatChange;
 /**
  * What a file must bring along for a holder of the founding roster to know the keys in it.
  *
+ * @param changes all of them, or the latest ones. A verifier's roster must have those before the first
  * @param charter that of the file's group, unless it is a founding one
  */
 public record RosterProof(
         List<EpochProof> changes, @Nullable Charter charter) implements Encodable {
     private static final int REMEMBERED_SIGNATURES = 256;
 
+    /** So that a copy of the roster is still good after each of seven members has changed its keys once. */
+    private static final int RECENT_CHANGES = 8;
+
+    private static final int RECENT_BYTES = 16 * Limits.KIB;
+
     public static RosterProof of(Roster roster, int group) {
         return new RosterProof(EpochProof.chainOf(roster), roster.charterOf(group));
     }
 
+    /** The same with only the latest changes, so that its size does not grow with their number. The last stays, and names the epoch. */
+    public RosterProof recent() {
+        int first = changes.size();
+        for (int bytes = 0; first > 0 && changes.size() - first < RECENT_CHANGES; first--) {
+            bytes += changes.get(first - 1).batch().sizeBytes();
+            if (bytes > RECENT_BYTES && first < changes.size()) {
+                break;
+            }
+        }
+        return first == 0 ? this : new RosterProof(changes.subList(first, changes.size()), charter);
+    }
+
     public Verifier verifierFor(Roster known, int group) throws InvalidProofException {
+        if (!changes.isEmpty() && changes.get(0).epoch() - 1 > known.epoch()) {
+            throw InvalidProofException.needsRoster(changes.get(0).epoch() - 1, known.epoch());
+        }
         var verifier = new Verifier(EpochProof.extend(known, changes), new SignatureCache(REMEMBERED_SIGNATURES));
         check(charter == null || charter.number() == group, "the charter is for another group");
         return charter == null ? verifier : verifier.with(charter);

@@ -67,7 +67,7 @@ public final class ReceiptFactory {
             PlacementProof proof = Objects.requireNonNull(proofOf(partition));
 
             lastSlice = slice;
-            lastProvenance = Provenance.of(trusted.roster(), proof, partition);
+            lastProvenance = Provenance.of(trusted.roster(), proof, partition).recent();
         }
         return new Receipt(lastProvenance, logged.bytes, logged.path, slice);
     }
