@@ -52,6 +52,10 @@ public final class Metrics {
                 seat);
         // A node maps no such memory, and the number of series has a budget.
         registry.config().meterFilter(MeterFilter.deny(id -> "mapped - 'non-volatile memory'".equals(id.getTag("id"))));
+        // Of the JVM's pools for code and classes, only what is used is of interest.
+        registry.config()
+                .meterFilter(MeterFilter.deny(id ->
+                        "nonheap".equals(id.getTag("area")) && !id.getName().equals("jvm.memory.used")));
         addServing(servingCounters);
         addReplica(healthSampler);
         addProcess();
