@@ -33,3 +33,12 @@ no plan can lose the upgrade and the planner knows nothing of levels.
 A `SetLevel` takes all members, because five upgraded members may include two liars. Its `byQuorum` form keeps one member from vetoing for ever.
 It holds from the end of its batch, so that an old release applies that whole batch rightly, and then stops. The release that brings level 3 must make a recovery keep it:
 its planner can read the level from every certified header in the reports. Nothing of that is needed here, as this release cannot read such a report.
+
+## Samples that stay usable
+
+The samples of level 1 were written by fd4d0370 under libfaketime, three years back. That showed at once a test which would have failed two weeks later: it approved
+a proposal that the sample had left open. Eight exchanges took about 300 KB each as separate gzip files, and take 319 KB together with the old vectors as one xz file.
+A changed node's addresses are signed, so that one node keeps a loopback address of its own. A host name would have needed a resolver in every test's JVM.
+
+The first generator of seeded values tried random arguments for Merkle paths too. Refusals multiplied through nested constructors, and it did not end within 25 s.
+With paths made directly it takes 5 s.

@@ -1,0 +1,56 @@
+package org.tallystick.acceptance.upgrade;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tallystick.client.TallyClient;
+import org.tallystick.client.model.ClientOptions;
+import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.governance.Motion;
+import org.tallystick.ledger.governance.MotionVote;
+import org.tallystick.ledger.governance.OpenMotion;
+import org.tallystick.ledger.governance.SetLevel;
+import org.tallystick.ledger.log.Retention;
+import org.tallystick.node.NodeMain;
+import org.tallystick.node.local.ExchangeFolder;
+import org.tallystick.node.local.LocalNode;
+
+/** The members vote in a level that these nodes lack. `tally` would refuse to sign that, so the votes go through the library. */
+class UnknownLevelTest {
+    @Test
+    void theNodesStopWithAnExitCodeThatAsksForNoRestartAndSayWhy(@TempDir Path folder) throws Exception {
+        try (var sample = new LevelOneSample("clean", folder)) {
+            sample.exchange.startAll();
+            ExchangeFolder files = sample.exchange.folder();
+            Digest exchange = files.roster().exchange();
+            var motion = new Motion(0, 1, Retention.UNLIMITED, "", List.of(new SetLevel(3, true)));
+
+            try (var client = TallyClient.connect(files.profileFile(), ClientOptions.DEFAULT)) {
+                client.governance()
+                        .submit(OpenMotion.sign(exchange, files.authority(0), motion))
+                        .join();
+                client.governance()
+                        .submit(MotionVote.sign(exchange, files.authority(1), motion.digest(), 1, true))
+                        .join();
+                var _ = client.governance()
+                        .submit(MotionVote.sign(exchange, files.authority(2), motion.digest(), 2, true));
+
+                for (LocalNode node : sample.exchange.nodes()) {
+                    assertThat(node.process()
+                                    .orElseThrow()
+                                    .onExit()
+                                    .get(2, TimeUnit.MINUTES)
+                                    .exitValue())
+                            .isEqualTo(NodeMain.EXIT_MISCONFIGURED);
+                    assertThat(node.log())
+                            .contains("the members voted in format level 3")
+                            .doesNotContain("\tat ");
+                }
+            }
+        }
+    }
+}
