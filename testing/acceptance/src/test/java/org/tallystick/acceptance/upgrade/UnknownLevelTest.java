@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -17,14 +18,18 @@ import org.tallystick.ledger.governance.SetLevel;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.node.NodeMain;
 import org.tallystick.node.local.ExchangeFolder;
-import org.tallystick.node.local.LocalNode;
 
 /** The members vote in a level that these nodes lack. `tally` would refuse to sign that, so the votes go through the library. */
 class UnknownLevelTest {
     @Test
-    void theNodesStopWithAnExitCodeThatAsksForNoRestartAndSayWhy(@TempDir Path folder) throws Exception {
+    void aNodeStopsWithAnExitCodeThatAsksForNoRestartAndSaysWhy(@TempDir Path folder) throws Exception {
         try (var sample = new LevelOneSample("clean", folder)) {
             sample.exchange.startAll();
+            List<Process> processes = sample.exchange.nodes().stream()
+                    .map(node -> node.process().orElseThrow())
+                    .toList();
+            CompletableFuture<?> anyExit = CompletableFuture.anyOf(
+                    processes.stream().map(Process::onExit).toArray(CompletableFuture<?>[]::new));
             ExchangeFolder files = sample.exchange.folder();
             Digest exchange = files.roster().exchange();
             var motion = new Motion(0, 1, Retention.UNLIMITED, "", List.of(new SetLevel(3, true)));
@@ -39,17 +44,13 @@ class UnknownLevelTest {
                 var _ = client.governance()
                         .submit(MotionVote.sign(exchange, files.authority(2), motion.digest(), 2, true));
 
-                for (LocalNode node : sample.exchange.nodes()) {
-                    assertThat(node.process()
-                                    .orElseThrow()
-                                    .onExit()
-                                    .get(2, TimeUnit.MINUTES)
-                                    .exitValue())
-                            .isEqualTo(NodeMain.EXIT_MISCONFIGURED);
-                    assertThat(node.log())
-                            .contains("the members voted in format level 3")
-                            .doesNotContain("\tat ");
-                }
+                // A node that stops may take the certificate with it, and no upgraded peer is here to show it to the
+                // rest.
+                var first = (Process) anyExit.get(2, TimeUnit.MINUTES);
+                assertThat(first.exitValue()).isEqualTo(NodeMain.EXIT_MISCONFIGURED);
+                assertThat(sample.exchange.node(processes.indexOf(first)).log())
+                        .contains("the members voted in format level 3")
+                        .doesNotContain("\tat ");
             }
         }
     }
