@@ -217,7 +217,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-new-client-82](bug-new-client-82.md) | NEW-CLIENT-82: a publisher that reached only one member hung on a slice that it had signed twice |
 | [bug-new-client-83](bug-new-client-83.md) | NEW-CLIENT-83: after a recovery that loses a rival process's messages, a publisher gets a needless `OUTCOME_UNKNOWN` (open) |
 | [bug-new-client-90](bug-new-client-90.md) | NEW-CLIENT-90: a subscriber refused for ever the batches that a later recovery had brought back |
-| [bug-new-client-91](bug-new-client-91.md) | NEW-CLIENT-91: a lost checkpoint stops a subscriber whose messages are all kept (open) |
+| [bug-new-client-91](bug-new-client-91.md) | NEW-CLIENT-91: a lost checkpoint stops a subscriber whose messages are all kept |
 | [bug-lib-1](bug-lib-1.md) | LIB-1: once about 900 saves had piled up, all later ones hung in silence |
 | [bug-lib-2](bug-lib-2.md) | LIB-2: after a fenced save, the next save erased confirmed positions and commits |
 | [bug-lib-3](bug-lib-3.md) | LIB-3: `Start.earliest()` skipped expired messages and reported no gap |
@@ -328,6 +328,9 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-new-kafka-93](bug-new-kafka-93.md) | NEW-KAFKA-93: a kafkajs producer that connects anew cannot repeat records with keys that it deals out itself |
 | [bug-new-kafka-100](bug-new-kafka-100.md) | NEW-KAFKA-100: a gateway that was stopping after a loss failed batches for good |
 | [bug-new-kafka-101](bug-new-kafka-101.md) | NEW-KAFKA-101: a request for a producer ID could stop waiting for the claim at once |
+| [bug-gateway-plain-producers](bug-gateway-plain-producers.md) | A producer that is not idempotent had its records multiplied, reordered or lost in silence |
+| [bug-gateway-lent-numbers](bug-gateway-lent-numbers.md) | One lost answer failed most sends of a busy kafkajs producer with keys |
+| [bug-gateway-logins](bug-gateway-logins.md) | A replaced gateway called a password wrong, and a removed user stayed connected |
 | [bug-gw-r1](bug-gw-r1.md) | GW-R1: a batch could be acknowledged though only its first slice was logged |
 | [bug-gw-r2](bug-gw-r2.md) | GW-R2: batches that waited for a lost claim stayed charged to their user |
 | [bug-gw-r3](bug-gw-r3.md) | GW-R3: with a short retention, a retry could be logged again |

@@ -8,7 +8,10 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.governance.ApprovedRecovery;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.RecoveryBases;
+import org.tallystick.ledger.governance.SignedRecovery;
 
 /**
  * Shows that a node is alive, and how far its partitions have come.
@@ -37,22 +40,34 @@ public record Heartbeat(
      * @param askerBoot shows that it was made after the asker started
      * @param lastSeen the highest counter that the asker signed before that start
      * @param recovery the last that the sender has enacted
+     * @param approved the authorities' signatures of that recovery, if the sender has them
      */
-    public record Survey(long askerBoot, @Nullable Signed<Statement.Progress> lastSeen, RecoveryBases recovery)
+    public record Survey(
+            long askerBoot,
+            @Nullable Signed<Statement.Progress> lastSeen,
+            RecoveryBases recovery,
+            @Nullable ApprovedRecovery approved)
             implements Encodable {
         /** From a node that knows of no recovery. */
         public Survey(long askerBoot, @Nullable Signed<Statement.Progress> lastSeen) {
-            this(askerBoot, lastSeen, RecoveryBases.NONE);
+            this(askerBoot, lastSeen, RecoveryBases.NONE, null);
+        }
+
+        public @Nullable SignedRecovery signedRecovery() {
+            return approved == null ? null : new SignedRecovery(approved, recovery);
         }
 
         static Survey read(ByteReader in) {
             return new Survey(
-                    in.i64(), in.optional(rest -> Signed.read(rest, Statement.Progress.class)), RecoveryBases.read(in));
+                    in.i64(),
+                    in.optional(rest -> Signed.read(rest, Statement.Progress.class)),
+                    RecoveryBases.read(in),
+                    in.optional(ApprovedRecovery::read));
         }
 
         @Override
         public void write(ByteWriter out) {
-            out.i64(askerBoot).optional(lastSeen).put(recovery);
+            out.i64(askerBoot).optional(lastSeen).put(recovery).optional(approved);
         }
     }
 

@@ -3,7 +3,7 @@ package org.tallystick.client.engine;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,10 +22,14 @@ import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.Signature;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.AddGroup;
+import org.tallystick.ledger.governance.ApprovedRecovery;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Motion;
 import org.tallystick.ledger.governance.MotionVote;
 import org.tallystick.ledger.governance.OpenMotion;
+import org.tallystick.ledger.governance.RecoveryBases;
+import org.tallystick.ledger.governance.RecoveryPlan;
+import org.tallystick.ledger.governance.SignedRecovery;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Checkpoint;
@@ -40,7 +44,6 @@ import org.tallystick.ledger.log.Snapshot;
 import org.tallystick.ledger.proof.Bundle;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedRange;
-import org.tallystick.ledger.proof.KeptHead;
 import org.tallystick.ledger.proof.Leaf;
 import org.tallystick.ledger.proof.LeafSet;
 import org.tallystick.ledger.proof.Phase;
@@ -74,8 +77,7 @@ public final class CertifiedLog {
 
     private final Map<Integer, CertifiedCheckpoint> checkpoints = new TreeMap<>();
 
-    /** The bases of each, by partition. */
-    private final List<Map<Integer, Leaf>> recoveries = new ArrayList<>();
+    private final List<SignedRecovery> recoveries = new ArrayList<>();
 
     private long view;
 
@@ -135,7 +137,15 @@ public final class CertifiedLog {
         var bases = new TreeMap<Integer, Leaf>();
         ranges.forEach((id, log) ->
                 log.forEach(range -> bases.put(id, range.certificate().leaf())));
-        recoveries.add(bases);
+        var earlier = new ArrayList<RecoveryBases>();
+        recoveries.forEach(last -> earlier.add(
+                0, new RecoveryBases(last.bases().number(), last.bases().bases())));
+        recoveries.add(sign(
+                new RecoveryBases(
+                        recovery() + 1,
+                        bases.values().stream().map(RecoveryBases.Base::of).toList(),
+                        earlier),
+                5));
         view = LeaderSchedule.firstViewOf(recovery(), MEMBERS);
         onRecovery.run();
     }
@@ -148,17 +158,21 @@ public final class CertifiedLog {
         return recoveries.size();
     }
 
-    @Nullable
-    KeptHead keptOf(int partition) {
-        var line = new ArrayList<Leaf>();
-        for (int number = recovery(); number > 0; ) {
-            Leaf base = recoveries
-                    .get(number - 1)
-                    .getOrDefault(partition, new Leaf(partition, 0, 0, Accumulator.EMPTY_ROOT));
-            line.add(base);
-            number = (int) LeaderSchedule.recoveryOf(base.view());
-        }
-        return line.isEmpty() ? null : new KeptHead(recovery(), line);
+    /** Null for number 0. */
+    public @Nullable SignedRecovery signedRecovery(int number) {
+        return number == 0 ? null : recoveries.get(number - 1);
+    }
+
+    public SignedRecovery sign(RecoveryBases bases, int signers) {
+        List<RecoveryPlan.Reporter> reporters = IntStream.range(0, MEMBERS)
+                .mapToObj(member -> new RecoveryPlan.Reporter(member, 1, roster.exchange()))
+                .toList();
+        var plan = new RecoveryPlan(0, bases.number(), reporters, bases.digest(), 0, List.of());
+        List<ApprovedRecovery.Approval> approvals = IntStream.range(0, signers)
+                .mapToObj(member ->
+                        ApprovedRecovery.Approval.sign(roster.exchange(), authorities.get(member), member, plan))
+                .toList();
+        return new SignedRecovery(new ApprovedRecovery(plan, approvals), bases);
     }
 
     /** One range for each batch. */
@@ -310,7 +324,7 @@ public final class CertifiedLog {
     }
 
     private Map<PublisherId, SequenceEntry> entriesAt(int partition, long height) {
-        var entries = new HashMap<PublisherId, SequenceEntry>();
+        var entries = new LinkedHashMap<PublisherId, SequenceEntry>();
         of(partition).stream()
                 .limit(height)
                 .flatMap(range -> range.first().slices().stream())

@@ -16,6 +16,7 @@ import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.RowRemoval;
 import org.tallystick.ledger.log.SequenceEntry;
 import org.tallystick.ledger.log.SequenceTable;
+import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.FinalSequenceProof;
 import org.tallystick.ledger.proof.InvalidProofException;
@@ -25,11 +26,11 @@ import org.tallystick.ledger.proof.Verifier;
 class FinalSequenceTest {
     private final ScriptedExchange exchange = new ScriptedExchange();
     private final Verifier verifier = new Verifier(exchange.log.roster, new SignatureCache(64));
+    private final PublisherEngine engine = exchange.app().engine.newPublisher(PublisherOptions.DEFAULT);
     private final PublisherId publisher;
     private final MemberRows rows;
 
     FinalSequenceTest() {
-        PublisherEngine engine = exchange.app().engine.newPublisher(PublisherOptions.DEFAULT);
         var receipt = engine.send(text("logged"));
         exchange.runUntil(receipt::isDone);
         publisher = receipt.join().publisher();
@@ -54,6 +55,19 @@ class FinalSequenceTest {
                         new FinalSequenceProof(new MemberRows(rows.hashes(), List.of()), proof.checkpoint()),
                         publisher))
                 .hasMessageContaining("not the checkpoint's");
+    }
+
+    @Test
+    void oneInWhichARenewalHasTheRowDoesNotShowTheIdAsAbsent() {
+        exchange.runFor(8 * 60_000);
+        SliceHeader renewal =
+                exchange.await(engine.send(text("renewed"))).proof().header();
+        var table = new SequenceTable(rows.entries());
+        table.add(renewal);
+        var proof =
+                new FinalSequenceProof(table.prove(publisher.rowKey()), checkpointAt(publisher.expiresAtMillis(), 0));
+
+        assertThatThrownBy(() -> verifier.verify(proof, publisher)).hasMessageContaining("has taken over");
     }
 
     @Test
