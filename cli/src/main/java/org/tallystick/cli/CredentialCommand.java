@@ -139,7 +139,7 @@ final class CredentialCommand {
 
     @Command(
             description =
-                    "Revoke an app's credentials for good. It holds within seconds, and needs no other member's approval.")
+                    "Revoke an app's credentials for good. It needs no other member's approval, and succeeds once every group has it.")
     void revoke(
             @Parameters(paramLabel = "APP") String app,
             @Option(

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.tallystick.client.TallyClient;
@@ -96,8 +97,18 @@ final class RosterChangeCommands {
             while (!enacted.isDone() && !has(client.roster(), change)) {
                 LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20));
             }
-            if (!has(client.roster(), change)) {
+            if (has(client.roster(), change) && client.roster().groups().size() == 1) {
+                return;
+            }
+            try {
                 enacted.join();
+            } catch (CompletionException e) {
+                if (!has(client.roster(), change)) {
+                    throw e;
+                }
+                throw new CommandException("The change is made, but not every group has confirmed it. "
+                        + Tally.unwrap(e).getMessage()
+                        + " If the change has voided this command's credential, ask with a new one.");
             }
         }
 
@@ -164,7 +175,7 @@ final class RosterChangeCommands {
             long deadline = System.nanoTime() + patience.toNanos();
             try (TallyClient client = governance.connect()) {
                 RosterProgress progress = RosterProgress.ask(client);
-                while (!progress.unfinishedGroups().isEmpty() && System.nanoTime() - deadline < 0) {
+                while (!progress.isComplete() && System.nanoTime() - deadline < 0) {
                     Thread.sleep(250);
                     progress = RosterProgress.ask(client);
                 }
@@ -174,7 +185,7 @@ final class RosterChangeCommands {
                                 .filter(node -> node.group() == 0 && node.status() != null)
                                 .count(),
                         progress.roster());
-                return progress.unfinishedGroups().isEmpty() ? 0 : 1;
+                return progress.isComplete() ? 0 : 1;
             }
         }
     }

@@ -1,7 +1,9 @@
 package org.tallystick.cli;
 
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.MemberStatus;
 import org.tallystick.ledger.roster.Roster;
@@ -16,10 +18,13 @@ record RosterProgress(Roster roster, List<MemberStatus> nodes) {
         return new RosterProgress(client.roster(), nodes);
     }
 
-    /** The groups in which fewer than a quorum are done. While there is one, the changed seat may still count as a faulty one. */
-    List<Integer> unfinishedGroups() {
+    /**
+     * The groups in which fewer than a quorum are done. While there is one, the changed seat may still count as a faulty one.
+     * That goes for a group with no new key too: until it has heard, it takes the word of the groups above it from their retired keys.
+     */
+    private List<Integer> unfinishedGroups() {
         return IntStream.range(0, roster.groups().size())
-                .filter(group -> hasNewKeys(group)
+                .filter(group -> roster.epoch() > 0
                         && nodes.stream()
                                         .filter(node -> node.group() == group && isDone(node))
                                         .count()
@@ -28,12 +33,30 @@ record RosterProgress(Roster roster, List<MemberStatus> nodes) {
                 .toList();
     }
 
+    /**
+     * The nodes that are not done, in groups with new keys. A quorum is not enough there: f nodes that have not heard, f liars and the
+     * thief of the retired key would be a whole quorum of the old keys.
+     */
+    private List<MemberStatus> awaitedNodes() {
+        return nodes.stream()
+                .filter(node -> hasNewKeys(node.group()) && !isDone(node))
+                .toList();
+    }
+
+    boolean isComplete() {
+        return unfinishedGroups().isEmpty() && awaitedNodes().isEmpty();
+    }
+
     private boolean hasNewKeys(int group) {
         return IntStream.range(0, roster.members().size()).anyMatch(member -> roster.keyEpoch(group, member) > 0);
     }
 
     private boolean isDone(MemberStatus node) {
-        return counter(node, "roster.epoch") >= roster.epoch()
+        NodeStatus status = node.status();
+        return status != null
+                && status.governanceHeight()
+                        >= roster.seatHistory().amendments().getLast().height()
+                && counter(node, "roster.epoch") >= roster.epoch()
                 && counter(node, "roster.partitions-awaiting-rekey") == 0;
     }
 
@@ -42,6 +65,7 @@ record RosterProgress(Roster roster, List<MemberStatus> nodes) {
         return status == null ? -1 : status.counters().getOrDefault(name, -1L);
     }
 
+    /** The next change waits only for a quorum of each group, so that a dead machine can be replaced. */
     void requireComplete() {
         if (!unfinishedGroups().isEmpty()) {
             throw new CommandException("Nothing was done, because the change that began epoch " + roster.epoch()
@@ -77,10 +101,17 @@ record RosterProgress(Roster roster, List<MemberStatus> nodes) {
         if (roster.epoch() == 0) {
             return "It has never changed.";
         }
-        if (!unfinishedGroups().isEmpty()) {
-            return "That change is NOT complete yet. Approve no other.";
+        if (isComplete()) {
+            return "That change is complete"
+                    + (nodes.stream().allMatch(this::isDone) ? " on every node." : ".")
+                    + " The node keys that it retired count for nothing from now on.";
         }
-        return "That change is complete"
-                + (nodes.stream().allMatch(this::isDone) ? " on every node." : ", though not on every node.");
+        String awaited = Stream.concat(
+                        unfinishedGroups().stream().map(group -> "a quorum of group " + group),
+                        awaitedNodes().stream()
+                                .map(node -> roster.memberName(node.member()) + " in group " + node.group()))
+                .collect(Collectors.joining(", "));
+        return "That change is NOT complete yet." + (unfinishedGroups().isEmpty() ? "" : " Approve no other.")
+                + " It awaits " + awaited + ". Until then a retired key still counts as its seat, so keep it secret.";
     }
 }

@@ -2,8 +2,11 @@ package org.tallystick.cli;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -23,7 +26,8 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "status",
-        description = "Show who is up, behind, leading or misbehaving. Exits 0 only if every group certifies.")
+        description =
+                "Show who is up, behind, leading or misbehaving. Exits 0 only if every group certifies, has every decision, and has room for your member's messages.")
 final class StatusCommand implements Callable<Integer> {
     private static final int GOVERNANCE_PATIENCE_SECONDS = 3;
     private static final long LATE_MILLIS = 1000;
@@ -75,7 +79,12 @@ final class StatusCommand implements Callable<Integer> {
                         + health.describe()
                         + health.advice().map(advice -> " " + advice).orElse(""));
             }
-            if (!allCertify(client, nodes, GroupHealth.HALTED_MILLIS)) {
+            boolean isOwnShareFull = reportFullShares(roster, nodes)
+                    .contains(app.credential().app().member());
+            boolean isAnyBehind = healthOf(roster, GroupTree.ROOT, nodes).isCertifying()
+                    && knowsAllGroups.join()
+                    && reportGroupsBehind(client);
+            if (isOwnShareFull || isAnyBehind || !allCertify(client, nodes, GroupHealth.HALTED_MILLIS)) {
                 return 1;
             }
             if (!knowsAllGroups.join()) {
@@ -91,6 +100,38 @@ final class StatusCommand implements Callable<Integer> {
             }
             return 0;
         }
+    }
+
+    /** Returns true if there is one. With a single group, the quorum that confirmed the governance log has it. */
+    private static boolean reportGroupsBehind(TallyClient client) {
+        List<Integer> behind = client.roster().groups().size() == 1
+                ? List.of()
+                : client.governance()
+                        .groupsBehind(Duration.ofSeconds(GOVERNANCE_PATIENCE_SECONDS))
+                        .join()
+                        .value();
+        behind.forEach(
+                group -> System.err.println("Group " + group + ": BEHIND. No quorum there says that it has stored"
+                        + " the latest decisions, so revoked apps and retired keys may still count there. Its nodes must be up,"
+                        + " and reach the peer ports of the groups above them."));
+        return !behind.isEmpty();
+    }
+
+    /** Returns the members whose share of some group's disks is full. */
+    private static Set<Integer> reportFullShares(Roster roster, List<MemberStatus> nodes) {
+        var full = new HashSet<Integer>();
+        for (int group = 0; group < roster.groups().size(); group++) {
+            for (int member : healthOf(roster, group, nodes).membersWithFullShares()) {
+                full.add(member);
+                System.err.println(
+                        (roster.groups().size() > 1 ? "Group " + group + ": " : "") + "SHARE FULL. "
+                                + roster.memberName(member)
+                                + " has used up its share of the disks, so its apps' messages are"
+                                + " refused. Nothing is lost. Room comes back as its messages expire, or once a quorum shortens a"
+                                + " retention, deletes a topic or raises `retained-bytes`. `tally limit list` shows the shares.");
+            }
+        }
+        return full;
     }
 
     /** While a publish is late but not yet overdue, it is too early to say, so this waits to see what becomes of it. */

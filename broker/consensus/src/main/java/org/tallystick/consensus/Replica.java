@@ -153,6 +153,7 @@ public final class Replica {
     private long tickedAt = Clock.NEVER;
     private long nextHeartbeatAt = Clock.NEVER;
     private long governanceFollowedUp;
+    private int seatChangesHeeded;
     private boolean hasHeldATrim;
     private long leaderChanges;
     private long certifiedBatches;
@@ -353,10 +354,14 @@ public final class Replica {
         evidence.keep(proven);
     }
 
-    /** An answer to {@link Effects#askParent}. */
-    public void onGovernance(InspectedMessage inspected) {
+    /** An answer to {@link Effects#askAncestor}. */
+    public void onGovernance(int ancestor, InspectedMessage inspected) {
         core.learn(inspected.roster());
-        if (inspected.message() instanceof HistoryReply reply) {
+        forgetChangedSeats();
+        boolean isUnderRetiredKey = core.epochs().roster().keyEpoch(ancestor, inspected.sender())
+                > inspected.roster().epoch();
+        if (governanceFetcher != null && !isUnderRetiredKey && inspected.message() instanceof HistoryReply reply) {
+            governanceFetcher.onHeardFromAncestor(ancestor, inspected.sender());
             boolean wasShown = lostGovernance.isShown();
             lostGovernance.onParentsReply(inspected.sender(), reply);
             if (lostGovernance.shownRecovery() > core.recovery().governanceLostIn()) {
@@ -371,6 +376,21 @@ public final class Replica {
                                         + " Keep its data folder, and see docs/guides/recovery.md.");
             }
             follow(inspected.sender(), true, reply);
+        }
+    }
+
+    /** A following group goes by the word of nodes in other groups, whose keys change while its own stay the same. */
+    private void forgetChangedSeats() {
+        for (; governanceFetcher != null && seatChangesHeeded < epoch(); seatChangesHeeded++) {
+            int member = core.epochs()
+                    .roster()
+                    .seatHistory()
+                    .amendments()
+                    .get(seatChangesHeeded)
+                    .change()
+                    .member();
+            governanceFetcher.forget(member);
+            lostGovernance.forget(member);
         }
     }
 
@@ -523,6 +543,7 @@ public final class Replica {
     }
 
     private void followUpGovernance() {
+        forgetChangedSeats();
         core.retireKeys();
         if (governanceFollowedUp != partitions.governanceHeight()) {
             if (partitions.catalog().revisedAtHeight() > governanceFollowedUp) {

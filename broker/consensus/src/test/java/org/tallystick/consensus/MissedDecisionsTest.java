@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.consensus.MemoryExchange.Node;
-import org.tallystick.knownbugs.KnownBug;
+import org.tallystick.consensus.message.HistoryReply;
 import org.tallystick.ledger.governance.Change;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Motion;
@@ -111,17 +111,29 @@ class MissedDecisionsTest {
         assertThat(node(0).timesLogged(message(1))).isZero();
     }
 
-    @Test
-    @KnownBug("NEW-CORE-40")
-    void itLogsNothingOfARevokedAppWhileItsParentIsOutOfReach() {
+    /**
+     * A revocation succeeds once a quorum of every group says that it has stored it. Here that is the least there can be: three honest
+     * nodes have it, two have lied, and two were down. They all then stay cut off from their parent.
+     */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itLogsNothingOfARevokedAppOnceAQuorumHasStoredThatThoughItsParentIsOutOfReach(boolean restarts) {
+        List<Node> informed = exchange.nodes(GROUP, List.of(4, 5, 6));
+        informed.forEach(node -> node.isUp = true);
         decide(new Revoke("member-0", "desk", null));
+        exchange.runUntil(() -> informed.stream()
+                .allMatch(node -> node.height(0) == exchange.node(0, 0).height(0)));
+        informed.forEach(node -> node.isUp = false);
+        exchange.network = (from, _, sent) -> from.seat.groupId() != GROUP || !(sent instanceof HistoryReply);
+        comeBack(restarts);
 
-        comeBack(false);
-        exchange.runFor(5 * SECOND);
-        node(0).submit(message(1));
-        exchange.runFor(5 * SECOND);
+        for (int second = 0; second < 60; second++) {
+            node(second % MEMBERS).submit(message(1));
+            exchange.runFor(SECOND);
+        }
 
-        assertThat(node(0).timesLogged(message(1))).isZero();
+        assertThat(node(0).height(0)).isLessThan(node(6).height(0));
+        assertThat(IntStream.range(0, MEMBERS)).allMatch(member -> node(member).timesLogged(message(1)) == 0);
     }
 
     private void decide(Change change) {

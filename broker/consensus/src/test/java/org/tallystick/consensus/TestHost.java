@@ -50,7 +50,7 @@ abstract class TestHost implements Effects {
     }
 
     @Override
-    public void askParent(int member, ParentQuestion question) {
+    public void askAncestor(int group, int member, ParentQuestion question) {
         throw new AssertionError("group 0 has no parent");
     }
 

@@ -115,7 +115,8 @@ public final class Node implements AutoCloseable {
         assembly = node;
         Serving serving = node.serving();
 
-        ChildLinks children = parts.add(new ChildLinks(node::answerChild, meters), ChildLinks::close);
+        ChildLinks children =
+                parts.add(new ChildLinks(config.seat().groupId(), node::answerChild, meters), ChildLinks::close);
         var inbound = new InboundPeers(
                 seat,
                 node,

@@ -81,7 +81,7 @@ final class RealPlatform implements Platform {
                 meters, onFailure, System::nanoTime, ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime);
         outbound = new OutboundPeers(seat, self, peerLoops, replicaThread::nowMicros, meters);
         peers = interceptors.toPeers(outbound);
-        parents = new ParentLinks(seat, self, peerLoops, meters);
+        parents = new ParentLinks(self, peerLoops, meters);
 
         for (Job job : Job.values()) {
             TaskScheduler worker = switch (job) {
@@ -164,8 +164,8 @@ final class RealPlatform implements Platform {
     }
 
     @Override
-    public void askParent(int member, ParentQuestion question, ParentAnswers answers) {
-        parents.ask(member, question, answers);
+    public void askAncestor(int group, int member, ParentQuestion question, ParentAnswers answers) {
+        parents.ask(group, member, question, answers);
     }
 
     @Override

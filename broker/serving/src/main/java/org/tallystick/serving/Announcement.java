@@ -12,6 +12,7 @@ final class Announcement {
     final int partition;
     final long firstHeight;
     final long lastHeight;
+    final long governanceHeight;
     final int sizeBytes;
     private final Supplier<CertifiedRange> cut;
     // Two shards may both fill these in. They get equal values, so the race only costs the work.
@@ -24,6 +25,7 @@ final class Announcement {
         partition = batches.getFirst().partition();
         firstHeight = batches.getFirst().height();
         lastHeight = firstHeight + batches.size() - 1;
+        governanceHeight = batches.getLast().header().governanceHeight();
         int bytes = 0;
         for (int i = 0; i < batches.size(); i++) {
             bytes += batches.get(i).sizeBytes();

@@ -164,7 +164,7 @@ final class DiskReads {
     }
 
     private void runOnReader(Queue queue, Read read) {
-        var log = new LogReader(shard.history, shard.inspector::roster);
+        var log = new LogReader(shard.history, shard.inspector::roster, shard.heededHeight);
         Runnable outcome = () -> read.onFailure().accept(QueryError.UNAVAILABLE);
         try {
             if (log.height(read.partition()) >= read.height()) {

@@ -14,17 +14,20 @@ import org.tallystick.consensus.durable.History;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.InclusionProof;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.SequenceTable;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedHeader;
+import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.FinalSequenceProof;
 import org.tallystick.ledger.proof.KeptHead;
 import org.tallystick.ledger.proof.SequenceProof;
 import org.tallystick.ledger.proof.SliceProof;
 import org.tallystick.ledger.roster.Roster;
+import org.tallystick.ledger.wire.QueryError;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 
@@ -37,8 +40,11 @@ import org.tallystick.ledger.wire.ToNode;
 final class LogReader {
     private final History history;
     private final Anchors anchors;
+    private final long governanceHeight;
 
-    LogReader(History history, Supplier<Roster> rosters) {
+    /** @param governanceHeight see {@link Permissions#mayShow} */
+    LogReader(History history, Supplier<Roster> rosters, long governanceHeight) {
+        this.governanceHeight = governanceHeight;
         this.anchors = new Anchors(history, rosters);
         this.history = history;
     }
@@ -60,13 +66,59 @@ final class LogReader {
     private ReadResult rangeAfter(int partition, long height, long untilHeight, int softLimitBytes, Encodable prefix) {
         long storedHeight = history.height(partition);
         EncodedRange range = history.readEncoded(prefix, partition, height, untilHeight, softLimitBytes)
+                .flatMap(stored -> mayShow(partition, stored.governanceHeight())
+                        ? Optional.of(stored)
+                        : cutShort(partition, height, stored.sizeBytes()).map(cut -> EncodedRange.of(prefix, cut)))
                 .map(stored -> anchors.addTo(stored, prefix))
                 .orElse(null);
         if (range == null) {
             return new ReadResult.Gone(trimCovering(partition, height + 1));
         }
+        if (!mayShow(partition, range.governanceHeight())) {
+            return new ReadResult.Withheld(range.governanceHeight());
+        }
         var delivery = new Delivery(new Reply(range), range.lastHeight(), range.sizeBytes());
         return new ReadResult.Range(delivery, range.lastHeight() < storedHeight);
+    }
+
+    private boolean mayShow(int partition, long namedHeight) {
+        return Permissions.mayShow(partition, namedHeight, governanceHeight);
+    }
+
+    /** Ends at the last certificate that covers only batches which may be shown (P5), or else at the first. */
+    private Optional<CertifiedRange> cutShort(int partition, long height, int limitBytes) {
+        return history.read(partition, height, limitBytes)
+                .map(whole -> whole.batches().stream()
+                        .filter(batch -> mayShow(partition, batch.header().governanceHeight()))
+                        .mapToInt(Batch::sizeBytes)
+                        .sum())
+                .flatMap(shownBytes -> history.read(partition, height, Math.max(1, shownBytes)));
+    }
+
+    /** If the head may not be shown, the answer has the last header that may, and is marked as possibly stale. */
+    ToClient.HeadProof headProof(ToNode.HeadProofQuery query, SessionReads.Reach reach, @Nullable KeptHead kept) {
+        int partition = query.partition();
+        CertifiedHeader head = headerAtOrAbove(partition, reach.height());
+        if (mayShow(head)) {
+            return new ToClient.HeadProof(query.id(), partition, head, kept, reach.possiblyStale());
+        }
+        CertifiedHeader shown = null;
+        for (long low = history.startHeight(partition), high = reach.height(); high - low > 1; ) {
+            long middle = (low + high) / 2;
+            CertifiedHeader header = headerAtOrAbove(partition, middle);
+            if (mayShow(header)) {
+                shown = header;
+                low = middle;
+            } else {
+                high = middle;
+            }
+        }
+        return new ToClient.HeadProof(query.id(), partition, shown, kept, true);
+    }
+
+    boolean mayShow(@Nullable CertifiedHeader proof) {
+        return proof == null
+                || mayShow(proof.header().partition(), proof.chain().getLast().governanceHeight());
     }
 
     /** 0 if the log does not reach the offset, and the lowest kept height if the offset is trimmed. */
@@ -84,8 +136,7 @@ final class LogReader {
     }
 
     /** Null for height 0. */
-    @Nullable
-    CertifiedHeader headerAtOrAbove(int partition, long height) {
+    private @Nullable CertifiedHeader headerAtOrAbove(int partition, long height) {
         if (height == 0) {
             return null;
         }
@@ -95,9 +146,12 @@ final class LogReader {
                 .orElseGet(() -> trimCovering(partition, height).batch());
     }
 
-    ToClient.LatestCheckpoint latestCheckpoint(ToNode.CheckpointQuery query, @Nullable KeptHead kept) {
+    ToClient latestCheckpoint(ToNode.CheckpointQuery query, @Nullable KeptHead kept) {
         int partition = query.partition();
         CertifiedCheckpoint latest = history.checkpoint(partition).orElse(null);
+        if (latest != null && !mayShow(latest.batch())) {
+            return new ToClient.Failed(query.id(), partition, QueryError.UNAVAILABLE);
+        }
         long size = latest == null ? 0 : latest.checkpoint().here().height();
         InclusionProof path = query.provenHeight() > 0 && query.provenHeight() <= size
                 ? history.proveHistory(partition, query.provenHeight(), size).orElse(null)

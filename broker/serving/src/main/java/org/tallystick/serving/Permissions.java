@@ -51,6 +51,16 @@ final class Permissions {
         return latestRoster.get().memberName(app.member());
     }
 
+    /**
+     * A batch that was judged under decisions which this node lacks is shown to no reader, since one of them may have ended that reader's right.
+     *
+     * @param namedHeight the batch's governance height
+     * @param heededHeight the governance height by which the reader has been judged
+     */
+    static boolean mayShow(int partition, long namedHeight, long heededHeight) {
+        return namedHeight <= heededHeight || partition == Catalog.GOVERNANCE_PARTITION;
+    }
+
     /** A governance height, or {@link Revocations#NEVER}. */
     long revokedAt(String member, AppId app) {
         return revocations.heightOf(member, app);

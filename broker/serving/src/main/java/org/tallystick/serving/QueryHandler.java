@@ -37,6 +37,12 @@ final class QueryHandler {
         int partition = query.partition();
         answerFromLog(id, partition, () -> isOwn(query.publisher()), true, (log, reach) -> {
             ToClient found = log.latestOf(partition, query.publisher()).orElse(null);
+            // A publisher learns nothing from its own slice, and must be able to find out how far it has come.
+            if (found instanceof ToClient.Logged latest
+                    && !query.publisher().app().equals(session.app)
+                    && !log.mayShow(latest.proof().batch())) {
+                return new ToClient.Failed(id, partition, QueryError.UNAVAILABLE);
+            }
             return new ToClient.Latest(
                     id,
                     partition,
@@ -88,12 +94,7 @@ final class QueryHandler {
                 partition,
                 () -> false,
                 true,
-                (log, reach) -> new ToClient.HeadProof(
-                        query.id(),
-                        partition,
-                        log.headerAtOrAbove(partition, reach.height()),
-                        shard.recovery.keptOf(partition),
-                        reach.possiblyStale()));
+                (log, reach) -> log.headProof(query, reach, shard.recovery.keptOf(partition)));
     }
 
     void answer(ToNode.CheckpointQuery query) {
@@ -134,6 +135,7 @@ final class QueryHandler {
             return;
         }
         switch (result) {
+            case ReadResult.Withheld _ -> session.send(new ToClient.Fetched(id, partition, null));
             case ReadResult.Gone gone -> session.send(new ToClient.Trimmed(id, gone.proof()));
             case ReadResult.Range range -> {
                 shard.servingCounters.deliveredBytes.add(range.delivery().sizeBytes());

@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import org.tallystick.consensus.durable.History;
 import org.tallystick.consensus.inspect.Inspector;
 import org.tallystick.consensus.message.RecoveryBases;
+import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.roster.AppId;
@@ -46,6 +47,12 @@ public final class Shard {
     /** The replica's thread sets it, and the threads that read the disk use it. */
     volatile RecoveryBases recovery = RecoveryBases.NONE;
 
+    /** The governance height by which every session has been judged. The threads that read the disk use it too. */
+    volatile long heededHeight;
+
+    /** Those with a subscription that waits for that height to rise. */
+    final Set<Subscriptions> awaitingDecisions = new LinkedHashSet<>();
+
     Standing standing = Standing.CATCHING_UP;
     /** Counts the changes of standing, so that a read can tell whether one came while it ran. */
     int standingChanges;
@@ -73,6 +80,7 @@ public final class Shard {
         this.thread = thread;
         this.servingCounters = servingCounters;
         this.heights = heights;
+        this.heededHeight = heights.of(Catalog.GOVERNANCE_PARTITION);
         this.recentHeights = new RecentHeights(heights);
         this.subscriptionIndex = new SubscriptionIndex(RECENT_BYTES_PER_NODE / shardCount);
         this.unread = new UnreadBytes(shardCount);
@@ -117,8 +125,19 @@ public final class Shard {
         for (Consumer<Shard> notice : turn.notices) {
             notice.accept(this);
         }
+        heedDecisions();
         writeCoalescer.writeWhatIsDue();
         settle();
+    }
+
+    /** Only after the turn's notices, which end the subscriptions that its decisions forbid. */
+    private void heedDecisions() {
+        long height = heights.of(Catalog.GOVERNANCE_PARTITION);
+        if (height > heededHeight) {
+            heededHeight = height;
+            awaitingDecisions.forEach(Subscriptions::onDecisions);
+            awaitingDecisions.clear();
+        }
     }
 
     void readClock() {
@@ -170,12 +189,17 @@ public final class Shard {
             session.drop("the node fell too far behind with its clients");
         }
         heights = latest;
+        heedDecisions();
         standing = present;
     }
 
     /** P7: a node that is catching up says nothing about the log. */
     boolean mayAnswer() {
         return standing != Standing.CATCHING_UP;
+    }
+
+    boolean mayShow(int partition, long governanceHeight) {
+        return Permissions.mayShow(partition, governanceHeight, heededHeight);
     }
 
     void settleLater(Session session) {

@@ -94,12 +94,10 @@ final class SubscriptionIndex {
     }
 
     @Nullable
-    Delivery recentAfter(Subscription subscription) {
+    Announcement recentAfter(Subscription subscription) {
         Map.Entry<Long, Announcement> next =
                 existing(subscription.partition).recent.higherEntry(subscription.height);
-        return next != null && next.getValue().holdsBatchAfter(subscription.height)
-                ? next.getValue().after(subscription.height)
-                : null;
+        return next == null ? null : next.getValue();
     }
 
     void onCaughtUp(Subscription subscription) {

@@ -27,6 +27,9 @@ final class Subscriptions {
     private final Shard shard;
     private final Map<Integer, Subscription> byPartition = new LinkedHashMap<>();
     private final LinkedHashSet<Subscription> behind = new LinkedHashSet<>();
+    /** Those that are behind, and whose next batch may not be shown until the node has more of the governance log. */
+    private final LinkedHashSet<Subscription> withheld = new LinkedHashSet<>();
+
     private long creditBytes;
     private int reads;
     private boolean isWalkingQueue;
@@ -69,6 +72,7 @@ final class Subscriptions {
         if (subscription != null) {
             subscription.isEnded = true;
             behind.remove(subscription);
+            withheld.remove(subscription);
             shard.subscriptionIndex.remove(subscription);
             shard.servingCounters.subscriptions.decrement();
             if (isCharged(partition)) {
@@ -88,6 +92,13 @@ final class Subscriptions {
 
     void close() {
         List.copyOf(byPartition.keySet()).forEach(this::unsubscribe);
+        shard.awaitingDecisions.remove(this);
+    }
+
+    void onDecisions() {
+        withheld.forEach(this::queueIfBehind);
+        withheld.clear();
+        session.settleLater();
     }
 
     void addCredit(int bytes) {
@@ -104,7 +115,7 @@ final class Subscriptions {
             return false;
         }
         // Announcements have a gap where the replica jumped to a trim point. The disk then has the proof.
-        if (announcement.holdsBatchAfter(subscription.height) && mayDeliver(subscription)) {
+        if (mayContinueWith(subscription, announcement) && mayDeliver(subscription)) {
             Delivery delivery = announcement.after(subscription.height);
             count(subscription, delivery);
             session.sendSoon(delivery.reply());
@@ -140,7 +151,16 @@ final class Subscriptions {
                         shard.heights.of(subscription.partition),
                         shard.inspector.roster().epoch())
                 : null;
-        return cached != null ? cached : shard.subscriptionIndex.recentAfter(subscription);
+        if (cached != null) {
+            return cached;
+        }
+        Announcement recent = shard.subscriptionIndex.recentAfter(subscription);
+        return recent != null && mayContinueWith(subscription, recent) ? recent.after(subscription.height) : null;
+    }
+
+    private boolean mayContinueWith(Subscription subscription, Announcement announcement) {
+        return announcement.holdsBatchAfter(subscription.height)
+                && shard.mayShow(announcement.partition, announcement.governanceHeight);
     }
 
     private void read(Subscription subscription) {
@@ -159,6 +179,7 @@ final class Subscriptions {
                     reads--;
                     switch (result) {
                         case ReadResult.Range range -> onRead(subscription, range);
+                        case ReadResult.Withheld next -> onWithheld(subscription, next);
                         case ReadResult.Gone gone ->
                             end(subscription, new ToClient.Trimmed(subscription.id, gone.proof()));
                     }
@@ -193,6 +214,18 @@ final class Subscriptions {
             advance(subscription, range.delivery());
         } else {
             queueIfBehind(subscription);
+        }
+    }
+
+    private void onWithheld(Subscription subscription, ReadResult.Withheld next) {
+        if (subscription.isEnded) {
+            return;
+        }
+        if (shard.mayShow(subscription.partition, next.governanceHeight())) {
+            queueIfBehind(subscription);
+        } else {
+            withheld.add(subscription);
+            shard.awaitingDecisions.add(this);
         }
     }
 

@@ -303,7 +303,7 @@ final class FakeNode implements ServingHost, ShardThread {
         ChainHead head = head(partition);
         var checkpoint =
                 new Checkpoint(snapshot(partition, head.height()), snapshot(partition, trimHeight), Retention.DEFAULT);
-        Batch batch = Batch.checkpointAfter(head, 0, 0, timeMillis, 0, checkpoint);
+        Batch batch = Batch.checkpointAfter(head, 0, 0, timeMillis, namedHeight, checkpoint);
         heads.put(partition, batch.head());
         announce(List.of(batch));
     }

@@ -4,6 +4,7 @@ import java.security.SecureRandom;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -81,7 +82,7 @@ final class EngineDriver implements Runnable {
             if (error == null) {
                 result.complete(value);
             } else {
-                result.completeExceptionally(error);
+                result.completeExceptionally(error instanceof CompletionException ? error.getCause() : error);
             }
         }));
         return result;

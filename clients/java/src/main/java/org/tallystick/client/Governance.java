@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.tallystick.client.engine.DecisionSpread;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.QueryResult;
@@ -25,6 +26,8 @@ import org.tallystick.ledger.roster.Roster;
 /**
  * Proposals and votes, and the rules that come of them. Any app may read them. A member acts by signing with its authority
  * key, which never leaves this process; the app that carries the signature gains nothing by it. Thread-safe.
+ *
+ * <p>A call that enacts a decision succeeds only once every group goes by it. Otherwise it fails with {@link Failure#NOT_IN_FORCE}.
  */
 public final class Governance {
     public static final Duration USUAL_VALIDITY = Duration.ofDays(14);
@@ -72,17 +75,33 @@ public final class Governance {
 
     /** For a proposal that was signed elsewhere. */
     public CompletableFuture<Decision> submit(OpenMotion signed) {
-        return client.call(() -> driver.engine.admin().propose(signed));
+        return client.call(() -> driver.engine.admin().propose(signed).thenCompose(spread()::confirm));
     }
 
     /** For a vote that was signed elsewhere. */
     public CompletableFuture<Decision> submit(MotionVote signed) {
-        return client.call(() -> driver.engine.admin().vote(signed));
+        return client.call(() -> driver.engine.admin().vote(signed).thenCompose(spread()::confirm));
     }
 
     /** Begins the epoch that a passed proposal asks for. Any app may. A node whose keys it retires stops at once. */
     public CompletableFuture<Roster> enact(Enactment approved) {
-        return client.call(() -> driver.engine.admin().enact(approved));
+        return client.call(() -> driver.engine.admin().enact(approved).thenCompose(spread()::confirm));
+    }
+
+    /**
+     * The groups that may still go by older rules than the latest. It waits so long for a quorum of each to have stored the whole
+     * governance log. If the result is possibly stale, there may be later decisions that it has not asked about.
+     */
+    public CompletableFuture<QueryResult<List<Integer>>> groupsBehind(Duration patience) {
+        return client.call(() -> driver.engine
+                .admin()
+                .read(Catalog::head)
+                .thenCompose(read -> spread().groupsBehind(patience)
+                        .thenApply(behind -> new QueryResult<>(behind, read.possiblyStale()))));
+    }
+
+    private DecisionSpread spread() {
+        return driver.engine.admin().decisionSpread();
     }
 
     /** Puts an enacted recovery in the governance log. The record is long, so connect as a member's courier. */

@@ -21,7 +21,7 @@ public record GovernanceBranch(
     public static final GovernanceBranch FOUNDING = new GovernanceBranch(0, 0, null);
 
     /**
-     * The answer bears the question's stamp only if the child then has all that was decided. With no stamp and no batch there is none.
+     * The answer bears the question's stamp only if the child then has all that was decided. A question without one gets no empty answer.
      * A child that has passed a recovery's height without it holds lost decisions, however long its copy is. It gets the proof of that.
      *
      * @param heightOwed no decision that this node must know of lies above it
@@ -30,19 +30,20 @@ public record GovernanceBranch(
     public Optional<HistoryReply> answer(
             ParentQuestion question, long heightOwed, LongFunction<List<CertifiedRange>> logAfter) {
         if (rival != null) {
-            return reply(ParentCheck.NO_STAMP, List.of(rival));
+            return reply(question, ParentCheck.NO_STAMP, List.of(rival));
         }
         if (question.recovery() < recovery && question.afterHeight() >= statedAt) {
-            return reply(ParentCheck.NO_STAMP, logAfter.apply(statedAt - 1));
+            return reply(question, ParentCheck.NO_STAMP, logAfter.apply(statedAt - 1));
         }
         List<CertifiedRange> more = logAfter.apply(question.afterHeight());
         long reached =
                 more.isEmpty() ? question.afterHeight() : more.getLast().last().height();
-        return reply(reached >= heightOwed ? question.stamp() : ParentCheck.NO_STAMP, more);
+        return reply(question, reached >= heightOwed ? question.stamp() : ParentCheck.NO_STAMP, more);
     }
 
-    private static Optional<HistoryReply> reply(long stamp, List<CertifiedRange> ranges) {
-        return ranges.isEmpty() && stamp == ParentCheck.NO_STAMP
+    /** An empty answer without the stamp tells the child that its parent is not silent. */
+    private static Optional<HistoryReply> reply(ParentQuestion question, long stamp, List<CertifiedRange> ranges) {
+        return ranges.isEmpty() && question.stamp() == ParentCheck.NO_STAMP
                 ? Optional.empty()
                 : Optional.of(new HistoryReply(Purpose.CATCH_UP, stamp, ranges));
     }

@@ -101,7 +101,7 @@ public final class GovernanceFetcher {
 
     private void askParent(int member, long height) {
         int recovery = core.partitions().catalog().recovery();
-        env.effects().askParent(member, new ParentQuestion(height, recovery, ParentCheck.NO_STAMP));
+        parentCheck.ancestors.ask(member, new ParentQuestion(height, recovery, ParentCheck.NO_STAMP));
     }
 
     private void askPeer(Peer peer, long height) {
@@ -138,6 +138,17 @@ public final class GovernanceFetcher {
     /** Nodes start at different places, so that they do not all ask the same one. */
     private Peer inTurn(List<Peer> sources, long turn) {
         return sources.get((int) ((turn + env.self()) % sources.size()));
+    }
+
+    public void onHeardFromAncestor(int group, int member) {
+        parentCheck.ancestors.onAnswer(group, member);
+    }
+
+    /** The member's seat has changed, so a thief of its retired keys may have spoken for it. */
+    public void forget(int member) {
+        offers.forget(member);
+        parentCheck.forget(member);
+        parentCheck.onHeight(core.partitions().governanceHeight());
     }
 
     public void onReply(int member, boolean isFromParent, HistoryReply reply) {

@@ -15,7 +15,7 @@ import org.tallystick.ledger.proof.CertifiedRange;
  * not enough to take one. A liar can keep that of a batch which a recovery of group 0 loses, and a decision cannot be taken back (P8).
  */
 final class GovernanceOffers {
-    /** A member's node in the parent group, or in this one. */
+    /** A member's node in a group above, or in this one. */
     record Source(int member, boolean isParent) {}
 
     private final Map<Source, CertifiedRange> offers =
@@ -29,6 +29,10 @@ final class GovernanceOffers {
 
     void keepThoseThatContinue(ChainHead head) {
         offers.values().removeIf(range -> !continues(range, head));
+    }
+
+    void forget(int member) {
+        offers.keySet().removeIf(source -> source.member() == member);
     }
 
     boolean isEmpty() {

@@ -63,6 +63,11 @@ public final class LostGovernance {
         return checkpoint != null && checkpoint.recovery() > catalog.recovery();
     }
 
+    /** The member's seat has changed, so a thief of its retired keys may have spoken for it. */
+    public void forget(int member) {
+        rivalRecoveries[member] = 0;
+    }
+
     public long shownRecovery() {
         return shownRecovery;
     }

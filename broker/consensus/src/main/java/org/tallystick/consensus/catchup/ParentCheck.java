@@ -11,6 +11,9 @@ import org.tallystick.ledger.governance.Catalog;
  * Knows when a node of a following group last lacked no decision. One that it lacks may have lengthened a retention, and a trim cannot
  * be undone (P1). It stamps a question to each node of the parent group with the time, and gets the stamp back with an answer that
  * leaves out nothing. Any q such answers include one from an honest node that knew of each decision made before the question.
+ *
+ * <p>A member's node in a further ancestor may answer for it. If all the honest answers come from group 0, the same holds. Any other
+ * honest node returns a stamp only while it has itself been told that it lacks nothing.
  */
 public final class ParentCheck {
     /** For a question whose answer need not be complete. */
@@ -29,6 +32,8 @@ public final class ParentCheck {
 
     /** Clients wait no longer for the parent group, because topics must work while that is down (P8). */
     private static final int PATIENCE_PERIODS = 3;
+
+    final Ancestors ancestors;
 
     private final Environment env;
 
@@ -62,6 +67,7 @@ public final class ParentCheck {
     ParentCheck(Environment env) {
         this.env = env;
         periodMicros = Math.max(Timings.SILENCE_MICROS, 2 * env.tuning().heartbeatMicros());
+        ancestors = new Ancestors(env, PATIENCE_PERIODS * periodMicros);
         confirmedAt = new long[env.seat().size()];
         Arrays.fill(confirmedAt, Clock.NEVER);
         offeredAt = confirmedAt.clone();
@@ -107,6 +113,7 @@ public final class ParentCheck {
             completeAt = Clock.NEVER;
             resumedAt = env.now();
         }
+        ancestors.step();
         backAt = wasAway() ? env.now() : backAt;
         wasCutOff = isCutOff;
         steppedAtMillis = env.wallMillis();
@@ -114,10 +121,7 @@ public final class ParentCheck {
         boolean isDue = env.since(askedAt) >= periodMicros || (!isCutOff && isJustBack());
         askedAt = isDue ? env.now() : askedAt;
         for (int member = 0; isDue && member < confirmedAt.length; member++) {
-            env.effects()
-                    .askParent(
-                            member,
-                            new ParentQuestion(catalog.head().height(), catalog.recovery(), env.now() - origin));
+            ancestors.ask(member, new ParentQuestion(catalog.head().height(), catalog.recovery(), env.now() - origin));
         }
         return isDue;
     }
@@ -132,6 +136,12 @@ public final class ParentCheck {
                 offeredHeight[member] = itsHeight;
             }
         }
+    }
+
+    /** What a member has said goes with the key under which it said it. */
+    void forget(int member) {
+        confirmedAt[member] = Clock.NEVER;
+        offeredAt[member] = Clock.NEVER;
     }
 
     /** Counts the answers that this node's log now covers. */

@@ -59,7 +59,7 @@ public final class Anchors {
                 .raw(bytes, 0, certificateAt)
                 .raw(tail)
                 .array();
-        return new EncodedRange(anchored, range.lastHeight(), range.sizeBytes());
+        return new EncodedRange(anchored, range.lastHeight(), range.sizeBytes(), range.governanceHeight());
     }
 
     /**

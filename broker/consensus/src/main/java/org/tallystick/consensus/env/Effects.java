@@ -33,8 +33,8 @@ public interface Effects {
      */
     void absent(long members);
 
-    /** Asks this member's node in the parent group. The answer goes to {@code Replica.onGovernance}. Either may be dropped. Never called in group 0. */
-    void askParent(int member, ParentQuestion question);
+    /** Asks this member's node in a group above this one. The answer goes to {@code Replica.onGovernance}. Either may be dropped. Never called in group 0. */
+    void askAncestor(int group, int member, ParentQuestion question);
 
     /** Has the {@link EnvelopeSigner} sync and sign this, then calls {@code Replica.onFlushed}. Only one flush is under way at a time. */
     void flush(Flush flush);

@@ -251,10 +251,10 @@ public final class NodeAssembly {
         }
 
         @Override
-        public void askParent(int member, ParentQuestion question) {
-            platform.askParent(member, question, (parent, answer) -> {
+        public void askAncestor(int group, int member, ParentQuestion question) {
+            platform.askAncestor(group, member, question, (parent, answer) -> {
                 InspectedMessage inspected = inspector.inspectFromParent(parent, answer);
-                fromParent.add(replica -> replica.onGovernance(inspected));
+                fromParent.add(replica -> replica.onGovernance(group, inspected));
             });
         }
 

@@ -26,7 +26,7 @@ public interface Platform {
         SCRUBBING
     }
 
-    /** Takes what a node of the parent group has answered. */
+    /** Takes what a node of a group above has answered. */
     interface ParentAnswers {
         void accept(int member, PeerMessage answer) throws InvalidProofException;
     }
@@ -83,8 +83,8 @@ public interface Platform {
     /** See {@link Effects#absent}. */
     void setAbsent(long members);
 
-    /** Asks this member's node in the parent group for the governance log. The question or its answer may be lost. */
-    void askParent(int member, ParentQuestion question, ParentAnswers answers);
+    /** Asks this member's node in a group above this one for the governance log. The question or its answer may be lost. */
+    void askAncestor(int group, int member, ParentQuestion question, ParentAnswers answers);
 
     /** From now on connections are judged by this roster's groups and keys too. */
     void learn(Roster roster);

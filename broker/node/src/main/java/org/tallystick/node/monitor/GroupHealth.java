@@ -3,6 +3,7 @@ package org.tallystick.node.monitor;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.tallystick.consensus.env.Tuning;
 import org.tallystick.ledger.roster.Group;
 import org.tallystick.ledger.wire.NodeStatus;
@@ -92,6 +93,23 @@ public record GroupHealth(Group group, List<NodeStatus> answers) {
                 voters().size() < able().size()
                         ? "The members' clocks disagree. `tally doctor --profile FILE` compares them."
                         : "No acknowledged message is lost. See to the other nodes.");
+    }
+
+    /** The members whose apps the group refuses for their share of its disks. It takes the word of more than f nodes. */
+    public List<Integer> membersWithFullShares() {
+        return IntStream.range(0, group.size())
+                .filter(member -> answers.stream()
+                                .filter(node -> isShareFull(node, member))
+                                .count()
+                        > group.maxFaulty())
+                .boxed()
+                .toList();
+    }
+
+    /** A node that has only just started states a limit of 0. */
+    private static boolean isShareFull(NodeStatus node, int member) {
+        long limitBytes = node.counters().getOrDefault("shares.disk.limit-bytes." + member, 0L);
+        return limitBytes > 0 && node.counters().getOrDefault("shares.disk.used-bytes." + member, 0L) >= limitBytes;
     }
 
     private long nodesWith(String counter) {

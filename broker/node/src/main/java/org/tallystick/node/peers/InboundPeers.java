@@ -117,9 +117,10 @@ public final class InboundPeers implements Acceptor {
         receiver = interceptor.apply(this::inspect);
     }
 
-    /** Room for every lane of every peer, for the child groups' nodes, and for each one's replacement. */
+    /** Room for every lane of every peer, for the child groups' nodes, for each one's replacement, and for further descendants. */
     public static int maxConnections(int members) {
-        return 2 * members * (Lane.values().length + GroupTree.MAX_CHILDREN);
+        return 2 * members * (Lane.values().length + GroupTree.MAX_CHILDREN)
+                + members * ChildLinks.MAX_FURTHER_DESCENDANTS;
     }
 
     public Listener listen(InetSocketAddress address, LocalIdentity self) throws IOException {
@@ -131,7 +132,7 @@ public final class InboundPeers implements Acceptor {
 
     @Override
     public void check(RemoteIdentity peer, int lane) throws TransportException {
-        if (isChild(peer)) {
+        if (isDescendant(peer)) {
             return;
         }
         if (!(peer instanceof RemoteIdentity.Node node)
@@ -139,15 +140,16 @@ public final class InboundPeers implements Acceptor {
                 || node.member() == seat.member()) {
             throw new TransportException(
                     Reason.WRONG_PEER,
-                    "this port is for the other nodes of the group, and of its children. Apps use the client address.");
+                    "this port is for the other nodes of the group, and of the groups below it. Apps use the client address.");
         }
         if (lane >= Lane.values().length) {
             throw new TransportException(Reason.MALFORMED, "there is no lane " + lane);
         }
     }
 
-    private boolean isChild(RemoteIdentity peer) {
-        return peer instanceof RemoteIdentity.Node node && GroupTree.isChild(node.group(), seat.groupId());
+    private boolean isDescendant(RemoteIdentity peer) {
+        return peer instanceof RemoteIdentity.Node node
+                && GroupTree.ancestorsOf(node.group()).contains(seat.groupId());
     }
 
     /** Peers are few, so their frames are bounded anyway, and a liar could use up a shared budget. */
@@ -158,7 +160,7 @@ public final class InboundPeers implements Acceptor {
 
     @Override
     public Loop loopFor(RemoteIdentity peer, int lane, Loop present) {
-        if (isChild(peer)) {
+        if (isDescendant(peer)) {
             return present;
         }
         return sender(((RemoteIdentity.Node) peer).member()).link(Lane.values()[lane]).loop;
@@ -166,7 +168,7 @@ public final class InboundPeers implements Acceptor {
 
     @Override
     public ConnectionHandler accept(Connection connection) {
-        if (isChild(connection.peer())) {
+        if (isDescendant(connection.peer())) {
             return children.accept(connection);
         }
         int member = ((RemoteIdentity.Node) connection.peer()).member();

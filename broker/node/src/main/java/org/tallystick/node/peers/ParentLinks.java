@@ -5,9 +5,9 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
-import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,8 +21,6 @@ import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.Address;
-import org.tallystick.ledger.roster.GroupTree;
-import org.tallystick.ledger.roster.Seat;
 import org.tallystick.node.assembly.Platform;
 import org.tallystick.node.logs.LogLimiter;
 import org.tallystick.serving.NodeDurations;
@@ -37,8 +35,8 @@ import org.tallystick.transport.TransportException;
 import org.tallystick.transport.TransportException.Reason;
 
 /**
- * Asks the nodes of the parent group for the governance log. A question is answered on the same
- * connection if that node has more, or returns the stamp. A connection is made when it is first needed.
+ * Asks the nodes of the groups above for the governance log. A question is answered on the same
+ * connection if that node has more, or if it has a stamp. A connection is kept only while it is needed.
  */
 public final class ParentLinks {
     private static final Logger LOG = LoggerFactory.getLogger(ParentLinks.class);
@@ -48,10 +46,11 @@ public final class ParentLinks {
     /** A node whose answer was invalid is not asked for this long, so a liar wastes few checks. */
     private static final long PENALTY_NANOS = TimeUnit.MICROSECONDS.toNanos(NodeDurations.GIVE_UP_MICROS);
 
+    private static final long UNUSED_NANOS = TimeUnit.MICROSECONDS.toNanos(NodeDurations.GIVE_UP_MICROS);
+
     /** After so many stamps that have not come back it starts afresh, so that a liar cannot save up answers. */
     private static final int MAX_STAMPS_OUT = 1000;
 
-    private final Seat seat;
     private final LocalIdentity self;
 
     private final Transport transport;
@@ -59,39 +58,52 @@ public final class ParentLinks {
 
     private final Counter bytes;
     private final Counter rejected;
-    private final List<Source> sources;
+    /** It belongs to the loop. */
+    private final Map<RemoteIdentity.Node, Source> sources = new HashMap<>();
 
-    public ParentLinks(Seat seat, LocalIdentity self, PeerLoops loops, MeterRegistry meters) {
+    public ParentLinks(LocalIdentity self, PeerLoops loops, MeterRegistry meters) {
 
-        this.seat = seat;
         this.self = self;
 
         transport = loops.forSending(Lane.HISTORY);
         loop = transport.nextLoop();
         bytes = meters.counter("governance.bytes-fetched");
         rejected = meters.counter("governance.messages-rejected");
-        sources = IntStream.range(0, seat.size()).mapToObj(Source::new).toList();
     }
 
     /** Any thread may call this. */
-    public void ask(int member, ParentQuestion question, Platform.ParentAnswers answers) {
-        loop.execute(() -> sources.get(member).ask(question, answers));
+    public void ask(int group, int member, ParentQuestion question, Platform.ParentAnswers answers) {
+        loop.execute(() -> {
+            sources.computeIfAbsent(new RemoteIdentity.Node(group, member), Source::new)
+                    .ask(question, answers);
+            sources.values().stream()
+                    .filter(source -> source.node.group() < group)
+                    .forEach(Source::closeIfUnused);
+        });
     }
 
     /** Its state belongs to the loop. */
     private final class Source implements ConnectionHandler {
-        private final int member;
+        private final RemoteIdentity.Node node;
         private Platform.ParentAnswers answers = (_, _) -> {};
         private @Nullable Connection connection;
         private long redialAtNanos = System.nanoTime();
+        private long askedAtNanos;
         private int stampsOut;
 
-        Source(int member) {
-            this.member = member;
+        Source(RemoteIdentity.Node node) {
+            this.node = node;
+        }
+
+        void closeIfUnused() {
+            if (connection != null && System.nanoTime() - askedAtNanos > UNUSED_NANOS) {
+                connection.close();
+            }
         }
 
         void ask(ParentQuestion question, Platform.ParentAnswers taker) {
             answers = taker;
+            askedAtNanos = System.nanoTime();
             if (connection != null && stampsOut >= MAX_STAMPS_OUT) {
                 connection.close();
             } else if (connection != null) {
@@ -100,8 +112,8 @@ public final class ParentLinks {
                 connection.send(question);
             } else if (System.nanoTime() - redialAtNanos >= 0) {
                 redialAtNanos = System.nanoTime() + TimeUnit.MICROSECONDS.toNanos(NodeDurations.PROBE_MICROS);
-                var node = new RemoteIdentity.Node(GroupTree.parentOf(seat.groupId()), member);
-                Address address = self.roster().group(node.group()).node(member).peerAddress();
+                Address address =
+                        self.roster().group(node.group()).node(node.member()).peerAddress();
                 connection = transport.connect(loop, self, node, address, Lane.HISTORY.ordinal(), LIMITS, this);
             }
         }
@@ -121,7 +133,7 @@ public final class ParentLinks {
                     from.setReading(false);
                     bytes.increment(size);
                 }
-                answers.accept(member, answer);
+                answers.accept(node.member(), answer);
             } catch (MalformedException | InvalidProofException e) {
                 if (e instanceof InvalidProofException invalid && invalid.isOutdated()) {
                     return;
@@ -148,7 +160,7 @@ public final class ParentLinks {
         }
 
         private String name() {
-            return self.roster().memberName(member) + " in group " + GroupTree.parentOf(seat.groupId());
+            return self.roster().memberName(node.member()) + " in group " + node.group();
         }
     }
 }

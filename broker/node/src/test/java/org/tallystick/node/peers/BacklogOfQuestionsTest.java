@@ -49,7 +49,7 @@ class BacklogOfQuestionsTest {
             throws IOException, InterruptedException {
         ExchangeFolder files = Founding.onLoopback(folder.resolve("exchange"), 4);
         Address address = files.roster().group(0).node(1).peerAddress();
-        try (var links = new ChildLinks(this::note, new SimpleMeterRegistry());
+        try (var links = new ChildLinks(0, this::note, new SimpleMeterRegistry());
                 var transport = new Transport("peer", 2);
                 Listener _ = transport.listen(
                         new InetSocketAddress(address.host(), address.port()),

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.CertifiedBatch;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.durable.EncodedRange;
+import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
@@ -56,8 +57,10 @@ public final class RangeReader {
                     + batchBytes
                     + rawRange.certificate().remaining());
             rawRange.writeTo(out.raw(start).u32(rawRange.batches().size()));
+            BatchHeader last =
+                    BatchHeader.read(new ByteReader(rawRange.batches().getLast()));
             return new EncodedRange(
-                    out.array(), afterHeight + rawRange.batches().size(), batchBytes);
+                    out.array(), afterHeight + rawRange.batches().size(), batchBytes, last.governanceHeight());
         });
     }
 

@@ -50,6 +50,7 @@ public final class AdminEngine {
     private final TopicDirectory topics;
     private final GovernanceReader governance;
     private final Supplier<PublisherEngine> newPublisher;
+    private final DecisionSpread decisionSpread;
     private @Nullable PublisherEngine commands;
 
     AdminEngine(
@@ -66,6 +67,11 @@ public final class AdminEngine {
         this.topics = topics;
         this.governance = topics.governance;
         this.newPublisher = newPublisher;
+        this.decisionSpread = new DecisionSpread(scheduler, routes, governance);
+    }
+
+    public DecisionSpread decisionSpread() {
+        return decisionSpread;
     }
 
     /** The catalog must not be kept, as it goes on changing on the client's thread. */

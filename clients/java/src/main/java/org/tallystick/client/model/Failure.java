@@ -9,6 +9,11 @@ public enum Failure {
     /** A proposal or a vote would have no effect, or has had none. */
     NO_EFFECT,
     /**
+     * The decision is made and stands, but some group has not shown that it has it, and may still go by the old rights and keys. It
+     * applies there as soon as that group hears of it.
+     */
+    NOT_IN_FORCE,
+    /**
      * The governance log shows that the app may not publish to the topic or read it, or that it has been deleted. Messages
      * that were under way when the right was taken may still be logged.
      */

@@ -1,5 +1,8 @@
 package org.tallystick.ledger.roster;
 
+import java.util.ArrayList;
+import java.util.List;
+
 /**
  * How the governance log spreads. Group 0 orders it, and every other group reads it from its parent. So a node has the
  * same few neighbours however many groups there are, and a new group is always a leaf.
@@ -21,6 +24,15 @@ public final class GroupTree {
     /** They are the groups from 1 up to that number. */
     public static int childrenOfRoot(int groups) {
         return Math.min(groups - 1, MAX_CHILDREN);
+    }
+
+    /** Its parent first, and the root last. */
+    public static List<Integer> ancestorsOf(int group) {
+        var ancestors = new ArrayList<Integer>();
+        for (int below = group; below > ROOT; below = parentOf(below)) {
+            ancestors.add(parentOf(below));
+        }
+        return ancestors;
     }
 
     public static boolean isChild(int group, int ofParent) {

@@ -23,7 +23,6 @@ import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.roster.AppId;
-import org.tallystick.ledger.roster.GroupTree;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.Seat;
 import org.tallystick.ledger.trust.LatestRoster;
@@ -258,11 +257,8 @@ final class SimulatedNode implements Platform, PeerSender {
     }
 
     @Override
-    public void askParent(int member, ParentQuestion question, ParentAnswers answers) {
-        SimulatedMachine parent = context.group(GroupTree.parentOf(machine.group()))
-                .network()
-                .machines()
-                .get(member);
+    public void askAncestor(int group, int member, ParentQuestion question, ParentAnswers answers) {
+        SimulatedMachine parent = context.group(group).network().machines().get(member);
         var carried = new HistoryQuery(
                 Purpose.CATCH_UP,
                 question.stamp(),

@@ -337,7 +337,7 @@ final class TimedNode implements Platform, NodeObserver {
     }
 
     @Override
-    public void askParent(int member, ParentQuestion question, ParentAnswers answers) {
+    public void askAncestor(int group, int member, ParentQuestion question, ParentAnswers answers) {
         throw new IllegalStateException("A story has one group, which has no parent");
     }
 

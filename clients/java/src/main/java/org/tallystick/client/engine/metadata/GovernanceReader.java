@@ -519,4 +519,9 @@ public final class GovernanceReader implements RouteUser {
                         "The credential of " + member + "/" + app.name() + " was revoked at governance height " + height
                                 + ", so it can do nothing more. Only " + member + " can issue another.");
     }
+
+    /** As far as it has read. It must not be kept. */
+    public Catalog catalog() {
+        return log.catalog();
+    }
 }
