@@ -1,6 +1,6 @@
 # NEW-CLIENT-42: a denied message can be logged once a recovery has lost its rival
 
-It is open where a member has kept a lock on the message, and no fix is possible there. Where a member has kept only the slice, it is fixed.
+Where a member has kept a lock on the message, it is closed without a fix, since P1 and P4 allow no other answer. Where a member has kept only the slice, it is fixed.
 So is the form in which the publisher knew its number to be taken: see [NEW-CLIENT-50](bug-new-client-50.md).
 
 **How it shows.** A developer found it with random runs of several processes of one ID against scripted members. A process signs a slice for a number that it takes to be free. The message fails with `SEQUENCE_CONFLICT` or `FENCED`, on a true proof that another slice has its place.
@@ -40,7 +40,8 @@ Nobody sends the slice again, so no rule for admitting slices can help.
 **What was built and taken out.** Every slice that a log could have taken failed with `OUTCOME_UNKNOWN` in place of the denial. The answer was then never wrong, but the message was still logged.
 And with no recovery at all, no process was told `FENCED` any more, and a race was never a conflict. Eight tests of those promises failed, such as `RestartTest#theEarlierProcessIsFenced`. That is a weaker promise, and no fix.
 
-**Test.** `LostTopicTest#aReportedLockCannotBringBackASliceThatWasDenied`, which is the history above, and is marked as a known bug.
+**Test.** `LostTopicTest#aReportedLockUndoesADenialOnlyIfNoReportHasTheRival` is the history above. The denial stands if a single member reports the rival. In either case the number holds exactly one of the two slices, though both are sent again.
+It replaces a test that asked for the lock to be dropped, which would lose the acknowledged message of the first history. The threat model names the exception, and the client's guide says what to do.
 
 **In the simulator.** Seed 12200412 with `--groups 2 --losses --expiring-ids --registers` broke `P6_NO_FALSE_FAILURE` on 08957ef8, and is very likely the form with a lock. The trace shows a batch with the message, locked before a recovery that gave it up.
 The new log grew to height 21. A later recovery lost that log and went back to the first branch, and the batch was then certified. The trace does not show the denial. By elimination it was a conflict or a fencing in the log that was lost.

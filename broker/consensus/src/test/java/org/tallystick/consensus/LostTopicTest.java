@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -30,15 +31,19 @@ import org.tallystick.consensus.message.RecoveryBases;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.recovery.NodeReport;
 import org.tallystick.consensus.recovery.RecoveryPlanner;
-import org.tallystick.knownbugs.KnownBug;
+import org.tallystick.consensus.recovery.SuppliedRange;
 import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.PlacementProof;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.SequenceEntry;
 import org.tallystick.ledger.log.SequenceTable;
+import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.Submission;
+import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.InvalidProofException;
 import org.tallystick.ledger.proof.LeafSet;
@@ -200,21 +205,29 @@ class LostTopicTest {
         }
     }
 
-    /** Another slice takes the locked one's number, which proves a conflict to its publisher. Nobody sends it again after the loss. */
-    @Test
-    @KnownBug("NEW-CLIENT-42")
-    void aReportedLockCannotBringBackASliceThatWasDenied() throws InvalidProofException {
+    /** Another slice takes the locked one's number, which proves a conflict to its publisher. One number never holds both. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aReportedLockUndoesADenialOnlyIfNoReportHasTheRival(boolean isRivalReported) throws InvalidProofException {
         LockChain lock = abandonedCreation();
-        witness().submit(group.firstSlices(0, LOG, IntStream.of(1), new CreateTopic("rival", 2).encode()));
+        witness().submit(creationOf("rival"));
         group.runFor(30 * SECOND);
-        if (catalog().topic("rival").isEmpty()) {
-            throw new IllegalStateException("the rival was not logged");
-        }
+        assertThat(catalog().topic("rival")).isPresent();
+        List<CertifiedRange> kept = isRivalReported ? List.copyOf(logOf(LOG)) : List.of();
 
-        recover(planWithOnly(lock), List.of(), lock);
+        recover(planWith(lock, kept), kept, isRivalReported ? null : lock);
+        group.hosts.getFirst().broadcast(lock);
+        group.runFor(30 * SECOND);
+        List.of("early", "rival").forEach(name -> witness().submit(creationOf(name)));
         group.runFor(30 * SECOND);
 
-        assertThat(catalog().topic("early")).isEmpty();
+        assertThat(logOf(LOG).stream()
+                        .flatMap(range -> range.batches().stream())
+                        .flatMap(batch -> batch.slices().stream()))
+                .map(Slice::header)
+                .containsExactly(creationOf(isRivalReported ? "rival" : "early")
+                        .getFirst()
+                        .header());
     }
 
     /** Without a lock, such a slice has to be proposed anew. */
@@ -358,11 +371,29 @@ class LostTopicTest {
 
     /** Member 0 reports that lock, and the others report from empty disks. */
     private RecoveryBases planWithOnly(LockChain lock) throws InvalidProofException {
+        return planWith(lock, List.of());
+    }
+
+    /** All such slices have the same publisher ID and number. */
+    private List<Submission> creationOf(String topic) {
+        return group.firstSlices(0, LOG, IntStream.of(1), new CreateTopic(topic, 2).encode());
+    }
+
+    /** Member 1 also reports and supplies that much of the governance log. */
+    private RecoveryBases planWith(LockChain lock, List<CertifiedRange> kept) throws InvalidProofException {
         var planner = new RecoveryPlanner(group.roster, 0, 1);
         for (int member = 0; member < group.hosts.size(); member++) {
             List<NodeReport.Claim> claims = member == 0 ? List.of(new NodeReport.Claim(LOG, null, lock)) : List.of();
+            if (member == 1 && !kept.isEmpty()) {
+                CertifiedRange last = kept.getLast();
+                claims = List.of(new NodeReport.Claim(
+                        LOG, CertifiedHeader.of(last, last.batches().size() - 1), null));
+            }
             var report = new NodeReport(0, member, 1, 1, claims, RecoveryBases.NONE);
             planner.addReport(member, report.signedBy(group.signingKeyOf(member), group.roster.exchange()));
+        }
+        for (CertifiedRange range : kept) {
+            planner.addSupplied(1, new SuppliedRange(null, range));
         }
         return planner.plan().bases();
     }
@@ -460,12 +491,19 @@ class LostTopicTest {
     private RecoveredPartition stored(List<CertifiedRange> kept, List<Batch> batches, @Nullable LockChain lock) {
         LogSummary summary = LogSummary.empty(ChainHead.genesis(group.roster.exchange(), LOG));
         batches.forEach(summary::add);
+        var rows = new HashMap<PublisherId, SequenceEntry>();
+        batches.stream()
+                .flatMap(batch -> batch.slices().stream())
+                .map(Slice::header)
+                .forEach(slice -> rows.put(
+                        slice.publisher(),
+                        new SequenceEntry(slice.publisher(), slice.session(), slice.nextSequence())));
         return new RecoveredPartition(
                 LOG,
                 0,
                 0,
                 kept.isEmpty() ? null : batches.getLast().head(),
-                new SequenceTable(List.of()),
+                new SequenceTable(List.copyOf(rows.values())),
                 lock == null ? List.of() : lock.batches(),
                 null,
                 null,

@@ -2,12 +2,11 @@ package org.tallystick.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.faults.lies.Lie;
-import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.simulator.world.SimulatedMembers;
 
 /** P6 and P8 hold for every ID that is still valid. The longer lives are the controls. */
@@ -32,10 +31,22 @@ class IdsInTheirLastMinuteTest extends SevenMemberStory {
         assertIsLoggedInTime(secondsToLive);
     }
 
-    @Test
-    @KnownBug("NEW-PROGRESS-7")
-    void norIfTheIdHasOnlySecondsToLive() {
-        oneLeaderThatCensorsKeepsNoMessageOut(5);
+    /** The app has set a deadline that is shorter than the time which any leader must get. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 5})
+    void ifTheIdHasOnlySecondsToLiveTheAppIsToldTrulyAndCanSendItAgain(int secondsToLive) {
+        victimsAre(EAST_BANK);
+        liar(NORTH_PORT, Lie.CENSORSHIP, Lie.REPLAYED_SLICE);
+        long expiryMillis = exchange.context().world().trueDateMillis() + 1000L * secondsToLive;
+        var hasty = new TestPublisher(exchange, teller, PublisherOptions.DEFAULT.withId(6, expiryMillis));
+
+        hasty.send(releases, 0, "too late");
+        exchange.reaches(hasty::isDone, 300 * SECOND);
+        assertThat(hasty.failures.values()).singleElement().matches(error -> error.failure() == Failure.ID_EXPIRED);
+
+        assertIsLoggedInTime(15);
+        exchange.runFor(300 * SECOND);
+        assertThat(readAt(CUSTOMS)).containsExactly("release");
     }
 
     private void assertIsLoggedInTime(int secondsToLive) {
