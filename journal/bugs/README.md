@@ -158,6 +158,9 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-sec-10](bug-sec-10.md) | SEC-10: `tally publish` logged a mangled key, dropped a header, and exited 0 |
 | [bug-sec-11](bug-sec-11.md) | SEC-11: a rival's text could steer the reader's terminal |
 | [bug-sec-12](bug-sec-12.md) | SEC-12: two commands wrote over files, a key or a receipt among them |
+| [bug-frozen-readers](bug-frozen-readers.md) | Frozen readers filled the kernel's memory |
+| [bug-stalled-log-reader](bug-stalled-log-reader.md) | A stalled reader of the log took a node out |
+| [bug-zstd-without-native-code](bug-zstd-without-native-code.md) | One zstd record stopped readers whose temporary folder is noexec |
 
 ## The Java client
 

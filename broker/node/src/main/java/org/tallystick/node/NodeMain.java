@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tallystick.config.ConfigException;
+import org.tallystick.node.logs.LogLimiter;
 import org.tallystick.node.logs.LogLines;
 import org.tallystick.storage.device.StorageException;
 import org.tallystick.transport.Transport;
@@ -78,6 +79,7 @@ public final class NodeMain {
         }
         node.close();
         LOG.info("Stopped cleanly.");
+        LogLimiter.awaitWritten();
     }
 
     private static void onFailure(Thread thread, Throwable failure) {
@@ -96,6 +98,7 @@ public final class NodeMain {
     private static void halt(int exitCode, @Nullable String message, @Nullable Throwable trace) {
         try {
             LOG.error(message, trace);
+            LogLimiter.awaitWritten();
         } finally {
             Runtime.getRuntime().halt(exitCode);
         }

@@ -36,6 +36,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLEngine;
+import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.roster.Address;
 import org.tallystick.transport.TransportException.Reason;
 
@@ -53,6 +54,14 @@ public final class Transport implements AutoCloseable {
 
     /** Room for a failed member's share of clients. A longer queue would only hold callers that have given up. */
     private static final int ACCEPT_BACKLOG = 512;
+
+    /**
+     * What the kernel may hold for a caller that does not read. By itself it takes 4 MiB for each, which no budget sees (P9). What is
+     * on its way does not count, so a distant reader is as fast as before.
+     */
+    private static final long MAX_UNSENT_BYTES = 32 * Limits.KIB;
+    /** NIO can only bound the whole buffer. */
+    private static final int SEND_BUFFER_BYTES = 128 * Limits.KIB;
 
     private final boolean usesEpoll;
     private final EventLoopGroup group;
@@ -190,6 +199,9 @@ public final class Transport implements AutoCloseable {
                         configure(channel);
                         if (usesEpoll) {
                             probeWhenIdle(channel);
+                            channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES);
+                        } else {
+                            channel.config().setSendBufferSize(SEND_BUFFER_BYTES);
                         }
                         var connection = new Connection(
                                 channel, Objects.requireNonNull(loopsByThread.get(channel.eventLoop())), limits);

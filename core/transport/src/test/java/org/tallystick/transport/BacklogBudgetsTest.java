@@ -11,8 +11,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.transport.TestExchange.End;
 import org.tallystick.transport.TestExchange.Server;
@@ -102,31 +105,57 @@ class BacklogBudgetsTest {
                 .isLessThanOrEqualTo(300);
     }
 
+    /** By itself Linux lets each socket's buffer grow to 4 MiB, which no budget sees. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void theKernelTakesLittleForACallerThatDoesNotRead(boolean prefersNative) throws Exception {
+        try (var serving = new Transport("serving", 1, prefersNative)) {
+            var port = new Server(serving, exchange.node(0), LIMITS, 16);
+            Link link = connect(1, port);
+            link.caller.connection().channel.config().setOption(ChannelOption.SO_RCVBUF, 32 * Limits.KIB);
+
+            long sentBytes = fill(link, LARGE);
+
+            assertThat(sentBytes - link.callee.connection().queuedBytes()).isLessThan(512 * Limits.KIB);
+        }
+    }
+
     private Link connect(int member) throws Exception {
+        return connect(member, server);
+    }
+
+    private Link connect(int member, Server server) throws Exception {
         var caller = new End();
         transport.connect(
                 transport.nextLoop(), exchange.node(member), TestExchange.NODE, server.address(), 0, LIMITS, caller);
         return new Link(caller, next(server.accepted));
     }
 
-    /** Sends to a caller that does not read, and only while the connection is writable, until the kernel takes no more. */
     private Link stalled(int member, int frameBytes) throws Exception {
         Link link = connect(member);
+        // The kernel would otherwise find more room now and then.
+        link.callee.connection().channel.config().setOption(ChannelOption.SO_SNDBUF, 16 * Limits.KIB);
+        fill(link, frameBytes);
+        return link;
+    }
+
+    /** Sends to a caller that does not read, and only while the connection is writable, until the kernel takes no more. Returns the bytes sent. */
+    private static long fill(Link link, int frameBytes) throws Exception {
         link.caller.connection().setReading(false);
         Connection sender = link.callee.connection();
-        // The kernel would otherwise find more room now and then.
-        sender.channel.config().setOption(ChannelOption.SO_SNDBUF, 16 * Limits.KIB);
+        var sentBytes = new AtomicLong();
         WireFrame frame = WireFrame.wrapping(new byte[frameBytes]);
         do {
             CompletableFuture.runAsync(
                             () -> {
                                 while (sender.isWritable()) {
                                     sender.send(frame);
+                                    sentBytes.addAndGet(frameBytes);
                                 }
                             },
                             sender.loop())
                     .join();
         } while (link.callee.writable.poll(1, TimeUnit.SECONDS) != null && sender.isOpen());
-        return link;
+        return sentBytes.get();
     }
 }

@@ -1,15 +1,18 @@
 package org.tallystick.node.logs;
 
+import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.spi.LoggingEvent;
 import ch.qos.logback.core.ConsoleAppender;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Marker;
@@ -19,6 +22,8 @@ import org.slf4j.event.KeyValuePair;
 /**
  * Writes only so many lines of each kind in a period, whichever code or library logs them. Each kind has its own ration, so a
  * storm hides nothing else. The last line that was held back follows when the period ends, since it says how things ended.
+ *
+ * <p>A thread of its own does the writing, because whatever reads the log may stall. Lines are then dropped, and no caller waits.
  */
 public final class LogLimiter extends ConsoleAppender<ILoggingEvent> {
     static final int LINES_PER_KIND = 10;
@@ -28,6 +33,15 @@ public final class LogLimiter extends ConsoleAppender<ILoggingEvent> {
 
     /** Messages from one class that begin alike are of one kind. */
     private static final int KIND_CHARS = 20;
+
+    static final int MAX_WAITING_LINES = 1024;
+    private static final Duration LAST_WORDS = Duration.ofSeconds(2);
+    private static final Executor WRITER = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("log").daemon().factory());
+
+    static {
+        Runtime.getRuntime().addShutdownHook(new Thread(LogLimiter::awaitWritten, "last-words"));
+    }
 
     private static final class Ration {
         int linesLeft;
@@ -39,6 +53,8 @@ public final class LogLimiter extends ConsoleAppender<ILoggingEvent> {
 
     private final Map<String, Ration> byKind = new HashMap<>();
     private final Executor afterPeriod;
+    private int waitingLines;
+    private long droppedLines;
 
     public LogLimiter() {
         this(Duration.ofSeconds(10));
@@ -57,8 +73,17 @@ public final class LogLimiter extends ConsoleAppender<ILoggingEvent> {
         return MarkerFactory.getMarker(subject);
     }
 
+    /** Waits a moment for all that has been logged to be written. Call it before a halt, and after logging in a shutdown hook. */
+    public static void awaitWritten() {
+        CompletableFuture.runAsync(() -> {}, WRITER)
+                .completeOnTimeout(null, LAST_WORDS.toNanos(), TimeUnit.NANOSECONDS)
+                .join();
+    }
+
     @Override
     protected synchronized void append(ILoggingEvent event) {
+        // It is written later, from another thread.
+        event.prepareForDeferredProcessing();
         List<Marker> markers = event.getMarkerList();
         boolean isMarked = markers != null && !markers.isEmpty();
         String source = event.getLoggerName() + " " + event.getLevel();
@@ -67,10 +92,8 @@ public final class LogLimiter extends ConsoleAppender<ILoggingEvent> {
         Ration ration = byKind.computeIfAbsent(kind, _ -> beginPeriod(kind, lines));
         if (ration.linesLeft > 0) {
             ration.linesLeft--;
-            super.append(event);
+            writeSoon(event);
         } else {
-            // It may be written later, from another thread.
-            event.prepareForDeferredProcessing();
             ration.held++;
             ration.lastHeld = event;
         }
@@ -95,11 +118,36 @@ public final class LogLimiter extends ConsoleAppender<ILoggingEvent> {
             // The summary is the first line of the next period, so a storm that goes on never gets more than its
             // ration.
             byKind.computeIfAbsent(kind, _ -> beginPeriod(kind, lines)).linesLeft--;
+            writeSoon(summary(ended.lastHeld, ended.held));
+        }
+    }
+
+    private synchronized void writeSoon(ILoggingEvent event) {
+        if (waitingLines == MAX_WAITING_LINES) {
+            droppedLines++;
+            return;
+        }
+        waitingLines++;
+        WRITER.execute(() -> {
             try {
-                writeOut(summary(ended.lastHeld, ended.held));
+                writeOut(event);
             } catch (IOException e) {
                 addError("Cannot write the log", e);
+            } finally {
+                onWritten();
             }
+        });
+    }
+
+    private synchronized void onWritten() {
+        if (--waitingLines == 0 && droppedLines > 0) {
+            var notice = new LoggingEvent();
+            notice.setInstant(Instant.now());
+            notice.setLevel(Level.WARN);
+            notice.setLoggerName(LogLimiter.class.getName());
+            notice.setMessage("This log was not being read. Lines dropped: " + droppedLines + ".");
+            droppedLines = 0;
+            writeSoon(notice);
         }
     }
 

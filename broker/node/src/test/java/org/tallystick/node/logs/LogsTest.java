@@ -9,9 +9,12 @@ import ch.qos.logback.classic.util.LogbackMDCAdapter;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.ByteArrayOutputStream;
+import java.io.FilterOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -108,7 +111,37 @@ class LogsTest {
         assertThat(event.path("trace").asText()).contains("IllegalStateException: why");
     }
 
+    @Test
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aReaderThatStallsHoldsUpNobodyAndIsToldHowMuchItHasMissed() throws InterruptedException {
+        var reading = new CompletableFuture<Void>();
+        Logger log = logger("text", Duration.ofHours(1), new FilterOutputStream(out) {
+            @Override
+            public void flush() {
+                reading.join();
+            }
+        });
+
+        int events = 3 * LogLimiter.MAX_WAITING_LINES;
+        for (int i = 0; i < events; i++) {
+            log.warn(LogLimiter.onceAPeriod("subject " + i), "Something happened.");
+        }
+        reading.complete(null);
+        while (lines().stream().noneMatch(line -> line.contains("not being read"))) {
+            Thread.sleep(20);
+        }
+
+        long written =
+                lines().stream().filter(line -> line.endsWith("happened.")).count();
+        assertThat(written).isLessThan(events);
+        assertThat(lines()).last().asString().endsWith("Lines dropped: " + (events - written) + ".");
+    }
+
     private Logger logger(String format, Duration period) {
+        return logger(format, period, out);
+    }
+
+    private Logger logger(String format, Duration period, OutputStream to) {
         context.setMDCAdapter(new LogbackMDCAdapter());
         var layout = new LogLines();
         layout.setContext(context);
@@ -117,13 +150,14 @@ class LogsTest {
         appender.setContext(context);
         appender.setLayout(layout);
         appender.start();
-        appender.setOutputStream(out);
+        appender.setOutputStream(to);
         Logger logger = context.getLogger("some.Part");
         logger.addAppender(appender);
         return logger;
     }
 
     private List<String> lines() {
+        LogLimiter.awaitWritten();
         return out.toString(UTF_8).lines().toList();
     }
 }

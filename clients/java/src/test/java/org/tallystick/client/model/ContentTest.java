@@ -3,14 +3,22 @@ package org.tallystick.client.model;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdOutputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.log.Limits;
@@ -79,5 +87,55 @@ class ContentTest {
             }
         }
         assertThat(rejected).isGreaterThan(1_000);
+    }
+
+    /** Native code is unpacked into the temporary folder, so it cannot run where that is mounted noexec, or is missing as here. */
+    @ParameterizedTest
+    @EnumSource
+    void readingNeedsNoNativeCode(Compression compression, @TempDir Path folder) throws Exception {
+        Process reader = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-Xmx128m",
+                        "-Djava.io.tmpdir=" + folder.resolve("missing"),
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        LengthPrinter.class.getName(),
+                        HexFormat.of().formatHex(valueOf(new byte[200]).encode(compression)))
+                .redirectError(ProcessBuilder.Redirect.INHERIT)
+                .start();
+
+        assertThat(reader.getInputStream()).hasContent("200");
+        assertThat(reader.waitFor()).isZero();
+    }
+
+    static final class LengthPrinter {
+        private LengthPrinter() {}
+
+        public static void main(String[] arguments) {
+            byte[] value = Content.decode(HexFormat.of().parseHex(arguments[0])).value();
+            System.out.print(Objects.requireNonNull(value).length);
+        }
+    }
+
+    /** A publisher that is written without the library may use any level, and a stream, whose frame states a window and no length. */
+    @ParameterizedTest
+    @ValueSource(ints = {-5, 1, 3, 9, 19})
+    void whatZstdsOwnCodePacksIsUnpacked(int level) throws IOException {
+        var random = new SplittableRandom(level);
+        for (int length : List.of(1, 300, 70_000, Limits.MIB)) {
+            byte[] plain = new byte[length];
+            for (int i = 0; i < length; i++) {
+                plain[i] = i > 50 && random.nextInt(20) > 0 ? plain[i - 50] : (byte) random.nextInt(40);
+            }
+            var streamed = new ByteArrayOutputStream();
+            try (var out = new ZstdOutputStream(streamed, level).setChecksum(true)) {
+                out.write(plain);
+            }
+
+            assertThat(Compression.ZSTD.decompress(Zstd.compress(plain, level), length))
+                    .isEqualTo(plain);
+            assertThat(Compression.ZSTD.decompress(streamed.toByteArray(), length))
+                    .isEqualTo(plain);
+        }
     }
 }
