@@ -337,6 +337,8 @@ class RosterChangesTest {
         for (int group = 0; group < 2; group++) {
             exchange.awaitCurrent(files.nodeNumber(DOWN, group));
         }
+        assertThat(tally("roster status --wait 180").succeeded().out())
+                .contains("in epoch " + proposals + ". That change is complete");
         for (int member : List.of(4, DOWN)) {
             try (TallyClient reader = runtime.connect(files.issue(0, "reader"), OPTIONS.withHome(member))) {
                 trade.requireAllIsReadBy(reader);
@@ -403,8 +405,16 @@ class RosterChangesTest {
         int last = approveAllButOnce();
         assertThat(as(last, "proposal approve " + proposals).succeeded().out()).contains("It has passed");
         tally("roster enact " + proposals).succeeded();
-        assertThat(tally("roster status --wait 180").succeeded().out())
-                .contains("in epoch " + proposals + ". That change is complete");
+        long deadline = System.nanoTime() + PATIENCE.toNanos();
+        TallyProcess.Result status = tally("roster status");
+        while (status.out().contains("a quorum of group") && System.nanoTime() - deadline < 0) {
+            status = tally("roster status");
+        }
+        // A quorum of each group has finished it, and the member that is down has not.
+        assertThat(status.out())
+                .contains("in epoch " + proposals + ". That change is NOT complete yet. It awaits")
+                .contains(files.roster().memberName(DOWN) + " in group 0");
+        assertThat(status.exitCode()).isOne();
         assertThat(tally("roster update latest.json").succeeded().out()).contains("epoch " + proposals);
     }
 

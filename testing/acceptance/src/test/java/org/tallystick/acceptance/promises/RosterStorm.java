@@ -108,6 +108,7 @@ public final class RosterStorm {
             Wait.onAll(
                     first.stream().map(sent -> resender.resend(sent).receipt()).toList());
             recordedExchange.awaitCurrent(down);
+            assertThat(tally("roster status --wait 180 --timeout 180")).contains("That change is complete");
             // The newcomer, the rotated keys and the member that slept through it all must now all vote.
             recordedExchange.during(
                     recordedExchange.begin(Fault.CRASH, honest.get(2), honest.get(3)), load::awaitProgress);
@@ -209,7 +210,12 @@ public final class RosterStorm {
             recordedExchange.begin(Fault.CRASH, ALL).close();
         }
         assertThat(Wait.on(enacted).epoch()).isEqualTo(epoch);
-        assertThat(tally("roster status --wait 180 --timeout 180")).contains("That change is complete");
+        // It cannot be complete before the member that is down is back.
+        Wait.until(
+                "a quorum finished the change",
+                () -> run("roster status --timeout 180")
+                        .out()
+                        .contains("in epoch " + epoch + ". That change is NOT complete yet. It awaits"));
         tally("roster update latest.json --timeout 180");
     }
 
@@ -229,10 +235,11 @@ public final class RosterStorm {
     }
 
     private String tally(String arguments) {
+        return run(arguments).succeeded().out();
+    }
+
+    private TallyProcess.Result run(String arguments) {
         var environment = Map.of("TALLY_PROFILE", files.profileFile().toString(), "TALLY_NO_BUILD", "1");
-        return TallyProcess.tally(folder, environment, arguments)
-                .finish()
-                .succeeded()
-                .out();
+        return TallyProcess.tally(folder, environment, arguments).finish();
     }
 }
