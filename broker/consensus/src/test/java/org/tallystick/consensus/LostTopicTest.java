@@ -346,7 +346,7 @@ class LostTopicTest {
             return !leaderLies || !(message instanceof NewViews || message instanceof Proposal);
         };
         group.runFor(SECOND / 2);
-        group.submit(1, 0, 0, List.of(LOG), new CreateTopic("next", 1).encode());
+        group.submit(1, 0, 1, List.of(LOG), new CreateTopic("next", 1).encode());
         group.runFor(30 * SECOND);
 
         assertThat(liesTold.get() > 0).isEqualTo(leaderLies);
