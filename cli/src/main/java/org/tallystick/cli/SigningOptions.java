@@ -2,9 +2,7 @@ package org.tallystick.cli;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -12,6 +10,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.Governance;
 import org.tallystick.client.TallyClient;
+import org.tallystick.config.SyncedFiles;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.SigningKey;
 import org.tallystick.ledger.governance.Catalog;
@@ -22,6 +21,8 @@ import org.tallystick.ledger.governance.Motion;
 import org.tallystick.ledger.governance.MotionEffect;
 import org.tallystick.ledger.governance.MotionVote;
 import org.tallystick.ledger.governance.OpenMotion;
+import org.tallystick.ledger.governance.SetLevel;
+import org.tallystick.ledger.log.FormatLevel;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -106,6 +107,13 @@ final class SigningOptions {
 
     /** Anybody can enact what a quorum has approved, so this is the last point at which an honest member can wait. */
     private void checkBeforeApproving(Motion motion, GovernanceSource source) {
+        for (Change change : motion.changes()) {
+            if (change instanceof SetLevel raise && raise.target() > FormatLevel.LATEST) {
+                throw new CommandException("Nothing was signed, because this release knows format levels up to "
+                        + FormatLevel.LATEST + ", and its nodes would stop at level " + raise.target()
+                        + ". Upgrade your nodes first, and then use the new release's `tally`.");
+            }
+        }
         if (!SeatChangeBuilder.isAskedBy(motion) || overlaps) {
             return;
         }
@@ -124,7 +132,7 @@ final class SigningOptions {
             return;
         }
         try {
-            Files.write(out, signed.encode(), StandardOpenOption.CREATE_NEW);
+            SyncedFiles.create(out, signed.encode());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
