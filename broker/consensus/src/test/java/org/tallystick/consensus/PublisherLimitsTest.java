@@ -16,6 +16,7 @@ import org.tallystick.ledger.governance.PublisherRules;
 import org.tallystick.ledger.governance.SetPublisherBudget;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.RowRemoval;
@@ -39,7 +40,17 @@ class PublisherLimitsTest {
         assertThat(isPrepared(1, expiringIn(1, 0))).isFalse();
         assertThat(isPrepared(5, expiringIn(5, 1))).isTrue();
         assertThat(isPrepared(9, expiringIn(9, life))).isTrue();
-        assertThat(isPrepared(13, expiringIn(13, life + 1))).isFalse();
+        assertThat(isPrepared(13, expiringIn(13, 24 * life))).isTrue();
+    }
+
+    @Test
+    void atLevelOneAnIdMayExpireOnlyAnHourAhead() {
+        group.createPartitions(1);
+        long life = Limits.MAX_PUBLISHER_ID_LIFE_MILLIS;
+        PublisherId id = expiringIn(1, life).getFirst().header().publisher();
+
+        assertThat(id.isValidAt(group.wallMillis(), FormatLevel.FIRST)).isTrue();
+        assertThat(id.isValidAt(group.wallMillis() - 1, FormatLevel.FIRST)).isFalse();
     }
 
     @Test

@@ -123,7 +123,7 @@ class PublisherClockCorrectedTest extends SevenMemberStory {
         assertThat(readAt(CUSTOMS)).containsExactly("before", "after");
     }
 
-    /** P2 does not rest on the members' clocks. If they vouch for a wrong one, later messages wait until the first can be logged. */
+    /** P2 does not rest on the members' clocks. If they vouch for a wrong one, later messages wait until the first is logged. */
     @Test
     void aSliceThatWasSignedAheadAfterAllKeepsItsPlace() {
         TestPublisher sender = signedAheadWithTheMembersWord(Duration.ofMinutes(50));
@@ -135,16 +135,19 @@ class PublisherClockCorrectedTest extends SevenMemberStory {
         assertThat(readAt(CUSTOMS)).containsExactly("hold", "release");
     }
 
-    /** P8 asks this. But whoever has kept the slice could log it tomorrow, so P2 lets nothing pass it. */
+    /** Whoever has kept the slice could log it tomorrow, so P2 lets nothing pass it. P8 therefore needs it logged today. */
     @Test
-    @KnownBug("NEW-CLIENT-6")
     void aPublisherResumesThoughTheMembersHadVouchedForItsWrongClock() {
         TestPublisher sender = signedAheadWithTheMembersWord(Duration.ofDays(1));
 
         assertThat(exchange.reaches(sender::isDone, 60 * SECOND)).isTrue();
+        sender.send(releases, 0, "release");
+        assertThat(exchange.reaches(sender::isDone, 60 * SECOND)).isTrue();
+        assertThat(sender.failures).isEmpty();
+        assertThat(readAt(CUSTOMS)).containsExactly("hold", "release");
     }
 
-    /** Its clock and the members' are ahead together, and are right again before the slice arrives. */
+    /** Its clock and the members' are ahead together, and are right again before the slice arrives. Its own is put right while it awaits the answer. */
     private TestPublisher signedAheadWithTheMembersWord(Duration error) {
         exchange.machines().forEach(machine -> machine.clock().setDateError(error.toMillis()));
         var sender = new TestPublisher(exchange, exchange.newApp(EAST_BANK, "teller"), PublisherOptions.DEFAULT);
@@ -154,11 +157,12 @@ class PublisherClockCorrectedTest extends SevenMemberStory {
             if (answer instanceof ToClient.ClockReading && readings.add(answer) && readings.size() == 3) {
                 exchange.machines().forEach(machine -> machine.clock().setDateError(0));
             }
-            return false;
+            return answer instanceof ToClient.Logged;
         });
         sender.send(releases, 0, "hold");
         exchange.runFor(5 * SECOND);
         assertThat(sender.receipts).isEmpty();
+        sender.process.loseAnswers(_ -> false);
         sender.process.clock().setDateError(0);
         return sender;
     }

@@ -457,7 +457,7 @@ public final class Requests {
                 && !queue.mayHaveLostToARival()
                 && logged.header()
                         .publisher()
-                        .isValidAt(env.wallMillis() - 2 * env.tuning().clockToleranceMillis())
+                        .isValidAt(env.wallMillis() - 2 * env.tuning().clockToleranceMillis(), levelOf(partition))
                 && queue.first().submission().slice().digest().equals(logged.digest());
         while (!queue.byFirstSequence.isEmpty() && state.hasPassed(queue.first().header())) {
             PublisherQueue.Request request =
@@ -584,9 +584,13 @@ public final class Requests {
     }
 
     /** A chain's time never falls, so a leader whose clock is behind it dates the next batch by the chain. */
-    private static boolean isValidAt(Partition partition, PublisherId publisher, long clockMillis) {
+    private boolean isValidAt(Partition partition, PublisherId publisher, long clockMillis) {
         return publisher.isValidAt(
-                Math.max(clockMillis, partition.chain.certified().timeMillis()));
+                Math.max(clockMillis, partition.chain.certified().timeMillis()), levelOf(partition));
+    }
+
+    private int levelOf(Partition partition) {
+        return partitions.catalog().levelFor(partition.id, partitions.governanceHeightToPropose());
     }
 
     private boolean isFull(Partition partition, PublisherQueue.Request request) {

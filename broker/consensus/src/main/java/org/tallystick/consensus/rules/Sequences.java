@@ -144,7 +144,8 @@ public final class Sequences {
         /** Counts the slice, unless its ID is not valid at the batch's time, or is new and has no room. */
         public boolean admit(SliceHeader slice) {
             // A chain's time never falls, so an ID that has expired here stays refused after its row has gone (P4).
-            if (!slice.publisher().isValidAt(timeMillis) || isBarred(slice)) {
+            if (!slice.publisher().isValidAt(timeMillis, catalog.levelFor(slice.partition(), governanceHeight))
+                    || isBarred(slice)) {
                 return false;
             } else if (slice.firstSequence() != 0) {
                 return true;

@@ -251,9 +251,13 @@ public final class NodeAssembly {
 
         @Override
         public void askAncestor(int group, int member, ParentQuestion question) {
+            int askedIn = inspector.roster().epoch();
             platform.askAncestor(group, member, question, (parent, answer) -> {
                 InspectedMessage inspected = inspector.inspectFromParent(parent, answer);
-                fromParent.add(replica -> replica.onGovernance(group, inspected));
+                // The key may have been retired since the transport checked it.
+                if (inspected.roster().keyEpoch(group, parent) <= askedIn) {
+                    fromParent.add(replica -> replica.onGovernance(group, inspected));
+                }
             });
         }
 

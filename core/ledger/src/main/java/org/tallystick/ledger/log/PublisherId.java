@@ -90,11 +90,15 @@ public final class PublisherId implements Encodable, Comparable<PublisherId> {
         return !isNamed() && timeMillis >= expiresAtMillis;
     }
 
-    /** Whether a batch with this time may hold a slice of it. */
-    public boolean isValidAt(long timeMillis) {
+    /**
+     * Whether a batch with this time and level may hold a slice of it. From level 2 on it may expire however far ahead: a slice that was
+     * signed by a wrong clock cannot be cancelled, and all of its publisher's later ones would wait behind it (P8).
+     */
+    public boolean isValidAt(long timeMillis, int level) {
         return isNamed()
                 || (timeMillis < expiresAtMillis
-                        && expiresAtMillis - timeMillis <= Limits.MAX_PUBLISHER_ID_LIFE_MILLIS);
+                        && (level >= FormatLevel.SECOND
+                                || expiresAtMillis - timeMillis <= Limits.MAX_PUBLISHER_ID_LIFE_MILLIS));
     }
 
     public RowKey rowKey() {
