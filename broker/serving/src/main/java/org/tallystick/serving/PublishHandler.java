@@ -115,8 +115,8 @@ final class PublishHandler {
     }
 
     /**
-     * Publishers renew their IDs, so a connection that lasts would otherwise fill up with expired ones. An ID goes when it cannot be
-     * valid at the same time as the new one, or when there is no room. If it is still in use, its next slice or resend brings it back.
+     * Publishers renew their IDs, so a connection that lasts would otherwise fill up with expired ones. An ID goes when it expires
+     * a whole life before the new one, or when there is no room. If it is still in use, its next slice or resend brings it back.
      * Returns false if there is no room and all IDs are named.
      */
     private boolean makeRoomFor(PublisherId newId) {

@@ -17,7 +17,6 @@ import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.consensus.message.Relay;
 import org.tallystick.faults.lies.Behaviour;
-import org.tallystick.knownbugs.KnownBug;
 import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 import org.tallystick.simulator.app.AppProcess;

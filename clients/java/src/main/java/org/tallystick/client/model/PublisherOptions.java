@@ -80,7 +80,7 @@ public record PublisherOptions(
     }
 
     /**
-     * Publishes under this one expiring ID, and never renews it. The expiry may be at most an hour ahead.
+     * Publishes under this one expiring ID, and never renews it. It takes up its part of the member's budget until it expires.
      *
      * <p>Off by default, because publishing fails once the ID has expired. Turn it on for a short job that must resume
      * after a crash, and leave no ID behind. The gain was not measured. See journal/publisher-ids-that-end.md.

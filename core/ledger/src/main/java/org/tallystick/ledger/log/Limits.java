@@ -24,7 +24,7 @@ public final class Limits {
     /** Enough for the largest roster. A rebuilding replica gets the whole table in one message. */
     public static final int MAX_ROWS_PER_PARTITION = 32 * MAX_ROWS_PER_MEMBER;
 
-    /** How far an ID's expiry may lie beyond the time of a batch that holds it. So time gives every expiring row back soon. */
+    /** How far ahead an ID's expiry should lie, so that time gives its row back soon. Only batches of level 1 are held to it. */
     public static final long MAX_PUBLISHER_ID_LIFE_MILLIS = 60 * 60 * 1000;
 
     /** The longest run of batches that may depend on one certificate. */
