@@ -178,7 +178,7 @@ class PublisherIdsTest extends SevenMemberStory {
     }
 
     @Test
-    void anIdThatExpiresTooFarAheadIsRefusedWithAdviceOnTheClock() {
+    void anIdThatExpiresHoursAheadIsTaken() {
         var sender = new TestPublisher(
                 exchange,
                 teller,
@@ -186,9 +186,8 @@ class PublisherIdsTest extends SevenMemberStory {
                         .withId(7, nowMillis() + 2 * 3_600_000)
                         .withDeliveryTimeout(Duration.ofSeconds(20)));
 
-        assertThat(failureOf(sender.send(releases, 0, "early").await(), "early"))
-                .hasMessageContaining("check this machine's clock");
-        assertThat(logOf(releases)).isEmpty();
+        assertThat(sender.send(releases, 0, "early").await().failures).isEmpty();
+        assertThat(readAt(CUSTOMS)).containsExactly("early");
     }
 
     @Test

@@ -503,8 +503,7 @@ final class Sender implements RouteUser, Sequencer.Listener<PendingMessage> {
             resolverOf(sequencer).askForTime();
             // Any number of members' clocks may be wrong for a while, so their word ends no message.
             results.blame(trusted.memberName(from.member)
-                    + " says that the publisher ID has expired, or expires over"
-                    + " an hour from now. Its expiry is "
+                    + " says that the publisher ID has expired. Its expiry is "
                     + Instant.ofEpochMilli(publisher.expiresAtMillis())
                     + ": check this machine's clock");
         } else if (reason == Refusal.THROTTLED && route.uses(from)) {
