@@ -11,6 +11,7 @@ import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Checkpoint;
+import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.log.RowRemoval;
 import org.tallystick.ledger.log.SequenceTable;
@@ -186,10 +187,12 @@ public final class LogSummary implements Encodable {
             }
             return;
         }
+        boolean agesInStrides = batch.header().level() >= FormatLevel.SECOND;
+        trimPoints.postpone(agesInStrides ? uncountedMillis(time, checkpoint.retention()) : 0);
         if (uncoveredBytes > 0) {
             retained.onMark(trimPoints.lastHeight(), checkpoint.here().height());
             trimPoints.add(time + doubtMillis(time, checkpoint.retention()), checkpoint.here());
-            thinOutMarks(checkpoint.retention());
+            thinOutMarks(checkpoint.retention(), agesInStrides ? Ageing.spareMillis(checkpoint.retention()) : 0);
         }
         lacksMarks = lacksMarks && checkpoint.start().height() < start().height();
         trimPoints.trimTo(checkpoint.start());
@@ -202,6 +205,17 @@ public final class LogSummary implements Encodable {
         lastRemoval = checkpoint.removal().with(RowRemoval.NONE.rows());
         checkpointedUnder = batch.header().governanceHeight();
         checkpointedIn = epoch;
+    }
+
+    /** By how much a next checkpoint with this time puts every mark off. */
+    private long uncountedMillis(long timeMillis, Retention retention) {
+        long gapMillis = timeMillis - lastCheckpointMillis;
+        return gapMillis - Ageing.countedMillis(gapMillis, retention);
+    }
+
+    /** The time by which that checkpoint judges the marks as they stand. */
+    private long trimTimeMillis(long timeMillis, Retention retention) {
+        return timeMillis - uncountedMillis(timeMillis, retention) - doubtMillis(timeMillis, retention);
     }
 
     private void onMarksChanged() {
@@ -231,7 +245,8 @@ public final class LogSummary implements Encodable {
         long doubt = doubtMillis(timeMillis, retention);
         long slack = retention.clockSlackMillis();
         return (uncoveredBytes == 0 || timeMillis + doubt >= clockMillis - slack)
-                && expiredMarks(timeMillis - doubt, retention) <= expiredMarks(clockMillis + slack, retention);
+                && expiredMarks(trimTimeMillis(timeMillis, retention), retention)
+                        <= expiredMarks(clockMillis + slack, retention);
     }
 
     /** A mark that has expired takes those before it along, whatever their times: all their records are older. */
@@ -250,7 +265,7 @@ public final class LogSummary implements Encodable {
      * quorum may shorten the retention to any length (P9), so steps are fine near the head and double with the distance from it.
      * A mark's fate depends only on later ones, so a replica that began at any trim point keeps the same.
      */
-    private void thinOutMarks(Retention retention) {
+    private void thinOutMarks(Retention retention, long spareMillis) {
         long nowMillis = trimPoints.timeMillis(trimPoints.count() - 1);
         long nowBytes = trimPoints.totalBytes(trimPoints.count() - 1);
         for (int mark = trimPoints.count() - 2; mark >= 0; mark--) {
@@ -258,7 +273,7 @@ public final class LogSummary implements Encodable {
             // While trims are put off, expired marks would pile up without end. Otherwise this checkpoint trims them
             // anyway.
             boolean isNextExpired =
-                    nowMillis - trimPoints.timeMillis(next) >= retention.millis() + SURELY_EXPIRED_MILLIS
+                    nowMillis - trimPoints.timeMillis(next) >= retention.millis() + spareMillis + SURELY_EXPIRED_MILLIS
                             || nowBytes - trimPoints.totalBytes(next) >= retention.bytes();
             if (isNextExpired
                     || (shareAStep(
@@ -296,10 +311,19 @@ public final class LogSummary implements Encodable {
     public long markDueAtMillis(Retention retention) {
         long waitMillis =
                 uncoveredBytes >= retention.checkpointIntervalBytes() ? 0 : retention.checkpointIntervalMillis();
-        return uncoveredBytes > 0 ? uncoveredSinceMillis + waitMillis : Long.MAX_VALUE;
+        boolean isAgeing = Ageing.needsWitnesses(retention)
+                && trimPoints.count() > 0
+                && lastCheckpointMillis < expiresAt(trimPoints.timeMillis(trimPoints.count() - 1), retention);
+        return Math.min(
+                uncoveredBytes > 0 ? uncoveredSinceMillis + waitMillis : Long.MAX_VALUE,
+                isAgeing ? lastCheckpointMillis + Ageing.intervalMillis(retention) : Long.MAX_VALUE);
     }
 
-    /** From when there is a mark to trim to. */
+    public boolean hasExpiredMarkAt(long timeMillis, Retention retention) {
+        return timeMillis - uncountedMillis(timeMillis, retention) >= firstExpiryMillis(retention);
+    }
+
+    /** From when there is a mark to trim to, if no checkpoint is late. */
     public long firstExpiryMillis(Retention retention) {
         if (oldestMarkMillis == NO_MARK) {
             return Long.MAX_VALUE;
@@ -312,7 +336,7 @@ public final class LogSummary implements Encodable {
     public Checkpoint checkpointAt(
             long timeMillis, ChainHead head, SequenceTable sequences, Retention retention, RowRemoval removal) {
         var here = new Snapshot(head, totalBytes, history.root(), sequences.size(), sequences.root());
-        int expired = expiredMarks(timeMillis - doubtMillis(timeMillis, retention), retention);
+        int expired = expiredMarks(trimTimeMillis(timeMillis, retention), retention);
         Snapshot trimTo = expired == 0 ? trimPoints.start() : trimPoints.snapshot(expired - 1);
         // With no record left, the checkpoints in between are of no use either.
         // But everybody replays the governance log from its first batch, and recoveries may begin it with checkpoints.
@@ -321,9 +345,9 @@ public final class LogSummary implements Encodable {
         return new Checkpoint(here, isAllGone ? here : trimTo, retention, removal);
     }
 
-    /** A liar may have dated the mark one slack early, and may date the trim one slack late. */
+    /** A liar may have dated the mark one slack early, and may date the trim one slack late. A leap of the clocks may pass for one stride. */
     private static long expiresAt(long markMillis, Retention retention) {
-        return markMillis + retention.millis() + 2 * retention.clockSlackMillis();
+        return markMillis + retention.millis() + 2 * retention.clockSlackMillis() + Ageing.spareMillis(retention);
     }
 
     public static LogSummary read(ByteReader in) {

@@ -79,6 +79,13 @@ final class TrimPoints implements Encodable {
         put(snapshot, placeOf(count++) + Long.BYTES);
     }
 
+    /** Makes every mark so much younger: see {@link Ageing}. */
+    void postpone(long millis) {
+        for (int mark = 0; millis > 0 && mark < count; mark++) {
+            BigEndian.putLong(bytes, placeOf(mark), timeMillis(mark) + millis);
+        }
+    }
+
     void remove(int mark) {
         count--;
         System.arraycopy(bytes, placeOf(mark + 1), bytes, placeOf(mark), (count - mark) * MARK_BYTES);

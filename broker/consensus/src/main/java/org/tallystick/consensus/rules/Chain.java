@@ -173,7 +173,7 @@ public final class Chain {
     }
 
     public boolean hasExpiredMarkAt(long timeMillis) {
-        return timeMillis >= fullest().firstExpiryMillis(retention);
+        return fullest().hasExpiredMarkAt(timeMillis, retention);
     }
 
     public boolean dropsRecords(Checkpoint checkpoint) {

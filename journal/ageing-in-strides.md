@@ -1,0 +1,28 @@
+# Ageing in strides
+
+**The problem.** A record's age was the difference of two checkpoints' times, so it was only as good as a quorum's clocks. Five clocks were two days behind in a new partition, and a message with a day's retention went within three minutes of their correction.
+With all clocks leaping 40 s, a message with a retention of 20 s went after 4.4 s, and after 1.5 s if the nodes restarted.
+
+**Options.**
+
+| Option | Outcome |
+|---|---|
+| A node whose wall clock leaps withholds its votes until an operator confirms it. | Not built. A suspended machine or a corrected clock would stop publishing (P8), and a leap across a restart is not seen. |
+| Each voter refuses a trim until the retention has passed on its monotonic clock. | Not built. It needs a stored history of each node's uptime. Voters would disagree, and with five honest members one corrected clock would veto every checkpoint that trims. |
+| One witness for all partitions, in the governance log. | Not built. That log is kept for ever, and every client replays it. |
+| Count only the time that a partition's own checkpoints witness. | Chosen. It stays a function of the chain, so it needs no veto, no operator and no new stored field, and it survives restarts and lost disks. |
+
+[protocol.md](../docs/reference/protocol.md#retention) has the rule. A late checkpoint counts for a whole stride, since lying leaders could otherwise stop records from ageing by being late each time.
+One that is over 10 minutes late counts for nothing, so thirty leaps of a day each cut nothing short.
+
+**What it costs.** Data is kept a 64th longer. An idle partition that holds records makes up to 64 further checkpoints in a retention, which is two a day by default. A busy one makes none.
+After an outage, a partition keeps its records as much longer, which takes no more room than running would have. A shortened retention does not count the idle time since the last checkpoint.
+
+**What no rule can do.** Clocks that all run fast are time, as far as the exchange can know. And an outage cannot count as age if a leap across a restart must not: the nodes see the same in both.
+Two tests in `MassExpiryTest` let a month pass in one leap, and now pass it in strides.
+
+**What failed.** The first version had no least stride, so that not even a retention of 20 s could be cut short. But honest clocks that are 4 s apart hold a checkpoint up for over 20 s, which then counted for 3.
+A busy topic with a retention of 10 s had trimmed 0 to 20 of 180 messages after three minutes (`ClocksSecondsApartTest`). So a stride is at least 2 minutes. To keep every record that much longer would multiply a retention of seconds,
+so one of under 16 minutes is guarded only against larger leaps. That version also made a deleted topic's records wait, 9 s in place of 6, and they are now exempt.
+
+**Test.** `WrongClocksTrimNothingEarlyTest`.
