@@ -23,7 +23,6 @@ import org.tallystick.ledger.proof.CertifiedCheckpoint;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.CertifiedRange;
 import org.tallystick.ledger.proof.FinalSequenceProof;
-import org.tallystick.ledger.proof.KeptHead;
 import org.tallystick.ledger.proof.SequenceProof;
 import org.tallystick.ledger.proof.SliceProof;
 import org.tallystick.ledger.roster.Roster;
@@ -96,11 +95,11 @@ final class LogReader {
     }
 
     /** If the head may not be shown, the answer has the last header that may, and is marked as possibly stale. */
-    ToClient.HeadProof headProof(ToNode.HeadProofQuery query, SessionReads.Reach reach, @Nullable KeptHead kept) {
+    ToClient.HeadProof headProof(ToNode.HeadProofQuery query, SessionReads.Reach reach, int recovery) {
         int partition = query.partition();
         CertifiedHeader head = headerAtOrAbove(partition, reach.height());
         if (mayShow(head)) {
-            return new ToClient.HeadProof(query.id(), partition, head, kept, reach.possiblyStale());
+            return new ToClient.HeadProof(query.id(), partition, head, recovery, reach.possiblyStale());
         }
         CertifiedHeader shown = null;
         for (long low = history.startHeight(partition), high = reach.height(); high - low > 1; ) {
@@ -113,7 +112,7 @@ final class LogReader {
                 high = middle;
             }
         }
-        return new ToClient.HeadProof(query.id(), partition, shown, kept, true);
+        return new ToClient.HeadProof(query.id(), partition, shown, recovery, true);
     }
 
     boolean mayShow(@Nullable CertifiedHeader proof) {
@@ -146,7 +145,7 @@ final class LogReader {
                 .orElseGet(() -> trimCovering(partition, height).batch());
     }
 
-    ToClient latestCheckpoint(ToNode.CheckpointQuery query, @Nullable KeptHead kept) {
+    ToClient latestCheckpoint(ToNode.CheckpointQuery query, int recovery) {
         int partition = query.partition();
         CertifiedCheckpoint latest = history.checkpoint(partition).orElse(null);
         if (latest != null && !mayShow(latest.batch())) {
@@ -156,7 +155,7 @@ final class LogReader {
         InclusionProof path = query.provenHeight() > 0 && query.provenHeight() <= size
                 ? history.proveHistory(partition, query.provenHeight(), size).orElse(null)
                 : null;
-        return new ToClient.LatestCheckpoint(query.id(), partition, latest, path, kept);
+        return new ToClient.LatestCheckpoint(query.id(), partition, latest, path, recovery);
     }
 
     /** The publisher's latest slice as {@code Logged}, or {@code SliceTrimmed} if all its slices are trimmed. */
@@ -226,6 +225,7 @@ final class LogReader {
                         !publisher.isExpiredAt(proof.checkpoint().removal().removedUpToMillis()))
                 .flatMap(proof -> history.sequencesBefore(partition, height.orElseThrow())
                         .map(table -> new FinalSequenceProof(table.prove(publisher.rowKey()), proof)))
+                .filter(proof -> !proof.rows().showRenewalOf(publisher))
                 .orElse(null);
     }
 

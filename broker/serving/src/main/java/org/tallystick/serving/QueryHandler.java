@@ -94,14 +94,23 @@ final class QueryHandler {
                 partition,
                 () -> false,
                 true,
-                (log, reach) -> log.headProof(query, reach, shard.recovery.keptOf(partition)));
+                (log, reach) ->
+                        log.headProof(query, reach, shard.recovery.enacted().number()));
     }
 
     void answer(ToNode.CheckpointQuery query) {
         answerFromLog(
                 query.id(),
                 query.partition(),
-                (log, _) -> log.latestCheckpoint(query, shard.recovery.keptOf(query.partition())));
+                (log, _) -> log.latestCheckpoint(query, shard.recovery.enacted().number()));
+    }
+
+    void answer(ToNode.RecoveryQuery query) {
+        if (session.isRevoked()) {
+            fail(query.id(), 0, QueryError.FORBIDDEN);
+        } else {
+            session.send(new ToClient.RecoveryProof(query.id(), shard.recovery.signed()));
+        }
     }
 
     void answer(ToNode.Fetch fetch) {
