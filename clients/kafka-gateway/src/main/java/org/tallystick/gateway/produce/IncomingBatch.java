@@ -3,6 +3,7 @@ package org.tallystick.gateway.produce;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -11,7 +12,7 @@ import java.util.Objects;
 import java.util.function.LongConsumer;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.errors.ApiException;
-import org.apache.kafka.common.errors.NotEnoughReplicasException;
+import org.apache.kafka.common.errors.InvalidTimestampException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.record.internal.BaseRecords;
 import org.apache.kafka.common.record.internal.CompressionType;
@@ -49,6 +50,11 @@ record IncomingBatch(
 
     private static final int MAX_RECORDS = 100_000;
     private static final int MAX_HEADERS = 400_000;
+
+    /** Any present time in microseconds or nanoseconds is beyond it. */
+    private static final long MAX_TIMESTAMP_MILLIS =
+            Instant.parse("9999-12-31T23:59:59.999Z").toEpochMilli();
+
     private static final int BYTES_AROUND_A_RECORD = 256;
     private static final int BYTES_AROUND_A_HEADER = 96;
 
@@ -68,14 +74,20 @@ record IncomingBatch(
     }
 
     /** @throws ApiException with the error for the client */
+    static boolean isCompressed(@Nullable BaseRecords records) {
+        return onlyBatchOf(records).isCompressed();
+    }
+
+    /** @throws ApiException with the error for the client */
+    static IncomingBatch refused(@Nullable BaseRecords records, ClientSoftware sender, ApiException why) {
+        return refused(onlyBatchOf(records), sender, why);
+    }
+
+    /** @throws ApiException with the error for the client */
     static IncomingBatch of(@Nullable BaseRecords records, ClientSoftware sender, UnpackingAllowance allowance) {
         try {
             DefaultRecordBatch batch = onlyBatchOf(records);
             int count = Objects.requireNonNull(batch.countOrNull());
-            if (count < 1 || (batch.hasProducerId() && Math.min(batch.baseSequence(), batch.producerEpoch()) < 0)) {
-                throw new InvalidRecordException(
-                        "A batch needs records, and an idempotent one a sequence number and an epoch.");
-            }
             if (count > MAX_RECORDS) {
                 return refused(batch, sender, tooLarge());
             }
@@ -86,12 +98,6 @@ record IncomingBatch(
                     .position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
             if (!batch.isCompressed()) {
                 return read(batch, count, body, sender, _ -> {});
-            }
-            if (!allowance.hasSomeLeft()) {
-                return refused(
-                        batch,
-                        sender,
-                        new NotEnoughReplicasException("This user's batches unpack to over 128 MiB a second."));
             }
             return unpack(batch, count, body, sender, allowance);
         } catch (ApiException e) {
@@ -112,6 +118,11 @@ record IncomingBatch(
         batch.ensureValid();
         if (batch.isTransactional() || batch.isControlBatch()) {
             throw ProduceHandler.noTransactions();
+        }
+        if (Objects.requireNonNull(batch.countOrNull()) < 1
+                || (batch.hasProducerId() && Math.min(batch.baseSequence(), batch.producerEpoch()) < 0)) {
+            throw new InvalidRecordException(
+                    "A batch needs records, and an idempotent one a sequence number and an epoch.");
         }
         return batch;
     }
@@ -147,7 +158,15 @@ record IncomingBatch(
         onGrowth.accept(bytes - body.remaining());
         var contents = new ArrayList<Content>(count);
         for (int i = 0; i < count; i++) {
-            contents.add(contentOf(DefaultRecord.readFrom(body, 0, batch.baseTimestamp(), 0, null)));
+            DefaultRecord record = DefaultRecord.readFrom(body, 0, batch.baseTimestamp(), 0, null);
+            if (record.timestamp() > MAX_TIMESTAMP_MILLIS) {
+                return refused(
+                        batch,
+                        sender,
+                        new InvalidTimestampException("A timestamp is in milliseconds since 1970, and "
+                                + record.timestamp() + " is beyond the year 9999."));
+            }
+            contents.add(contentOf(record));
         }
         if (body.hasRemaining()) {
             throw new InvalidRecordException("A batch has more records than it says.");
