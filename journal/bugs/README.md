@@ -63,7 +63,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-new-core-37](bug-new-core-37.md) | NEW-CORE-37: a following group that came back trimmed under a retention that had been lengthened |
 | [bug-new-core-38](bug-new-core-38.md) | NEW-CORE-38: a following group that came back logged a message of an app that had been revoked meanwhile |
 | [bug-new-core-39](bug-new-core-39.md) | NEW-CORE-39: a following group that could not hear of a longer retention still trimmed under the old one |
-| [bug-new-core-40](bug-new-core-40.md) | NEW-CORE-40: a following group that cannot hear its parent logs the messages of a revoked app (open) |
+| [bug-new-core-40](bug-new-core-40.md) | NEW-CORE-40: a following group that cannot hear its parent logs the messages of a revoked app |
 | [bug-new-core-41](bug-new-core-41.md) | NEW-CORE-41: questions to the parent group piled up, so a following group trimmed late |
 | [bug-new-core-50](bug-new-core-50.md) | NEW-CORE-50: after a power cut, group 0 trimmed under a retention that had been lengthened |
 | [bug-new-core-51](bug-new-core-51.md) | NEW-CORE-51: a following group still trimmed under an old retention after an outage of its network |
@@ -74,7 +74,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-new-core-64](bug-new-core-64.md) | NEW-CORE-64: a restart made a following node forget that its governance log is a lost branch |
 | [bug-new-core-70](bug-new-core-70.md) | NEW-CORE-70: after a recovery that lost nothing, group 0 logged messages of a revoked app |
 | [bug-new-core-71](bug-new-core-71.md) | NEW-CORE-71: a wiped node voted for the messages of an app whose revocation it had attested |
-| [bug-new-core-73](bug-new-core-73.md) | NEW-CORE-73: a node that lacks a decision serves a reader whose right it has ended (open) |
+| [bug-new-core-73](bug-new-core-73.md) | NEW-CORE-73: a node that lacks a decision serves a reader whose right it has ended |
 | [bug-kn-locks](bug-kn-locks.md) | KN-LOCKS: a liar could save up locks without end, and overrun its share of the disks with them |
 
 ## Progress and leaders
@@ -160,6 +160,9 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-sec-10](bug-sec-10.md) | SEC-10: `tally publish` logged a mangled key, dropped a header, and exited 0 |
 | [bug-sec-11](bug-sec-11.md) | SEC-11: a rival's text could steer the reader's terminal |
 | [bug-sec-12](bug-sec-12.md) | SEC-12: two commands wrote over files, a key or a receipt among them |
+| [bug-frozen-readers](bug-frozen-readers.md) | Frozen readers filled the kernel's memory |
+| [bug-stalled-log-reader](bug-stalled-log-reader.md) | A stalled reader of the log took a node out |
+| [bug-zstd-without-native-code](bug-zstd-without-native-code.md) | One zstd record stopped readers whose temporary folder is noexec |
 
 ## The Java client
 

@@ -51,6 +51,7 @@ public final class AdminEngine {
     private final TopicDirectory topics;
     private final GovernanceReader governance;
     private final Supplier<PublisherEngine> newPublisher;
+    private final DecisionSpread decisionSpread;
     private @Nullable PublisherEngine commands;
 
     AdminEngine(
@@ -67,6 +68,11 @@ public final class AdminEngine {
         this.topics = topics;
         this.governance = topics.governance;
         this.newPublisher = newPublisher;
+        this.decisionSpread = new DecisionSpread(scheduler, routes, governance);
+    }
+
+    public DecisionSpread decisionSpread() {
+        return decisionSpread;
     }
 
     /** The catalog must not be kept, as it goes on changing on the client's thread. */
