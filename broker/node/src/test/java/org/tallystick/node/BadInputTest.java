@@ -28,7 +28,10 @@ import org.tallystick.consensus.message.Rejoin;
 import org.tallystick.consensus.message.Relay;
 import org.tallystick.consensus.message.Statement;
 import org.tallystick.consensus.message.ViewQuery;
+import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.crypto.SigningKey;
+import org.tallystick.ledger.log.BatchHeader;
+import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Submission;
 import org.tallystick.ledger.proof.InvalidProofException;
@@ -40,6 +43,7 @@ import org.tallystick.ledger.wire.ToClient;
 import org.tallystick.ledger.wire.ToNode;
 import org.tallystick.node.local.Founding;
 import org.tallystick.node.local.LocalExchange;
+import org.tallystick.transport.LaterRelease;
 import org.tallystick.transport.LocalIdentity;
 import org.tallystick.transport.TransportException.Reason;
 
@@ -154,6 +158,29 @@ class BadInputTest {
             awaitCounter("peers.messages-rejected." + LIAR, before + 6);
         }
         assertThat(counter("peers.messages-rejected")).isEqualTo(counter("peers.messages-rejected." + LIAR));
+    }
+
+    @Test
+    void aBatchOfAnUnknownLevelIsHeldAgainstAPeerOnlyIfItRunsThisRelease() {
+        // A proposal of one entry, in view 0, as far as the end of its batch's header.
+        Encodable proposal =
+                out -> out.u8(1).u32(1).i64(0).u16(0).u8(FormatLevel.LATEST + 1).raw(new byte[BatchHeader.BYTES - 3]);
+        long before = counter("peers.messages-rejected." + LIAR);
+
+        LocalIdentity later = LaterRelease.node(exchange.roster(), LIAR, liarsKey());
+        try (var link = new RawLink(later, TARGET, target().peerAddress(), Lane.PROPOSALS.ordinal())) {
+            link.send(proposal);
+            exchange.await(
+                    TARGET,
+                    "aware of the later release",
+                    _ -> exchange.node(TARGET).log().contains("which runs a later release"));
+        }
+        assertThat(counter("peers.messages-rejected." + LIAR)).isEqualTo(before);
+
+        try (RawLink liar = asLiar(Lane.PROPOSALS)) {
+            liar.send(proposal);
+            awaitCounter("peers.messages-rejected." + LIAR, before + 1);
+        }
     }
 
     /** It comes last, because the liar is ignored for a while afterwards, and the other attacks must reach the replica. */

@@ -10,12 +10,14 @@ import org.tallystick.ledger.trust.LatestRoster;
 
 /** Who this end is, and the roster by which it judges the other end. Make one for each app or node, and keep it. */
 public final class LocalIdentity {
+    private final LevelRange levels;
     private final LatestRoster rosters;
     private final RemoteIdentity self;
     private final SigningKey key;
     private @Nullable X509Certificate certificate;
 
-    private LocalIdentity(LatestRoster rosters, RemoteIdentity self, SigningKey key) {
+    LocalIdentity(LevelRange levels, LatestRoster rosters, RemoteIdentity self, SigningKey key) {
+        this.levels = levels;
         this.rosters = rosters;
         this.self = self;
         this.key = key;
@@ -27,7 +29,7 @@ public final class LocalIdentity {
 
     /** Its connections tell {@code rosters} of each change that they hear of. */
     public static LocalIdentity ofNode(LatestRoster rosters, int group, int member, SigningKey key) {
-        return new LocalIdentity(rosters, new RemoteIdentity.Node(group, member), key);
+        return new LocalIdentity(LevelRange.OWN, rosters, new RemoteIdentity.Node(group, member), key);
     }
 
     public static LocalIdentity of(ClientProfile profile) {
@@ -35,7 +37,7 @@ public final class LocalIdentity {
     }
 
     public static LocalIdentity ofApp(Roster roster, Credential credential, SigningKey key) {
-        return new LocalIdentity(new LatestRoster(roster), new RemoteIdentity.App(credential), key);
+        return new LocalIdentity(LevelRange.OWN, new LatestRoster(roster), new RemoteIdentity.App(credential), key);
     }
 
     public Roster roster() {
@@ -53,7 +55,7 @@ public final class LocalIdentity {
 
     synchronized X509Certificate certificate() {
         if (certificate == null) {
-            certificate = TlsKey.certify(IdentityClaim.sign(LevelRange.OWN, roster(), self, key, TlsKey.publicKey()));
+            certificate = TlsKey.certify(IdentityClaim.sign(levels, roster(), self, key, TlsKey.publicKey()));
         }
         return certificate;
     }

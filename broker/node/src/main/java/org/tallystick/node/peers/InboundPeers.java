@@ -264,7 +264,7 @@ public final class InboundPeers implements Acceptor {
     private void passOver(int member, MalformedException problem) {
         countWaste(member);
         LOG.warn(
-                LogLimiter.onceAPeriod("member " + member),
+                LogLimiter.onceAPeriod("later member " + member),
                 "Cannot read a message from {}, which runs a later release: {}. If the members have voted that level in, upgrade this node.",
                 inspector.roster().memberName(member),
                 problem.getMessage());

@@ -70,18 +70,21 @@ class FormatHashesTest {
                 .isEmpty();
     }
 
-    /** Those of the data folder have a version of their own, and FolderFormatTest. */
+    /** FolderFormatTest has the store's own, and the summaries that only a log can make. */
     private static List<Class<?>> formats() {
         return new ClassFileImporter()
                         .importPackages(
                                 "org.tallystick.ledger",
                                 "org.tallystick.transport",
                                 "org.tallystick.client.model",
+                                "org.tallystick.consensus.durable",
                                 "org.tallystick.consensus.message",
                                 "org.tallystick.consensus.recovery")
                         .stream()
                         .filter(type -> type.isAssignableTo(Encodable.class)
                                 && !type.getModifiers().contains(JavaModifier.ABSTRACT))
+                        .filter(type ->
+                                type.isRecord() || !type.getPackageName().endsWith(".durable"))
                         .<Class<?>>map(JavaClass::reflect)
                         .toList();
     }
