@@ -1,5 +1,8 @@
 package org.tallystick.cli;
 
+import org.tallystick.client.model.PositionWarning;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.HashMap;
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -32,8 +35,6 @@ final class SubscribeCommand implements Callable<Integer> {
     /** The name is stored with a length of 16 bits, at up to three bytes a character. */
     private static final int MAX_GROUP_CHARACTERS = 10_000;
 
-    private static final Duration RENEWAL = Duration.ofDays(1);
-
     @Parameters(paramLabel = "TOPIC")
     private String topicName = "";
 
@@ -65,6 +66,8 @@ final class SubscribeCommand implements Callable<Integer> {
 
     /** The partitions in which the group has a position, or this run has come to one. */
     private final Set<TopicPartition> begun = new HashSet<>();
+
+    private final Set<TopicPartition> warnedOf = ConcurrentHashMap.newKeySet();
 
     private @Nullable Gap firstMissed;
 
@@ -103,11 +106,10 @@ final class SubscribeCommand implements Callable<Integer> {
         Start start = start();
         try (TallyClient client = profile.connect();
                 Subscriber subscriber = client.newSubscriber();
-                SavedPositions saved = group == null ? null : client.savedPositions(group)) {
+                SavedPositions saved = group == null ? null : client.savedPositions(group, this::onWarning)) {
             Topic topic = TopicArguments.find(client, topicName, partition);
             if (saved != null) {
-                begun.addAll(saved.load().join().byPartition().keySet());
-                saved.resume(subscriber, topic, start).join();
+                resume(saved, subscriber, topic, start);
             } else if (partition == null) {
                 subscriber.subscribe(topicName, start).join();
             } else {
@@ -159,11 +161,7 @@ final class SubscribeCommand implements Callable<Integer> {
         OutputStream out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 64 * 1024);
         boolean isTerminal = Terminal.showsOutput();
         long printed = 0;
-        long renewedAtNanos = renew(saved);
         while (printed < max) {
-            if (System.nanoTime() - renewedAtNanos > RENEWAL.toNanos()) {
-                renewedAtNanos = renew(saved);
-            }
             List<Message> messages = poll(subscriber, saved);
             // A partition whose position is contradicted is silent until its error comes, and is not idle.
             if (messages.isEmpty() && idle != null && !subscriber.isHeldUp().join()) {
@@ -185,12 +183,20 @@ final class SubscribeCommand implements Callable<Integer> {
         }
     }
 
-    /** Positions expire 30 days after their last save. A group of a quiet topic would then start at the end, and skip. */
-    private static long renew(@Nullable SavedPositions saved) {
-        if (saved != null) {
-            saved.save(List.of()).join();
-        }
-        return System.nanoTime();
+    private void resume(SavedPositions saved, Subscriber subscriber, Topic topic, Start start) {
+        var positions = new HashMap<>(saved.load().join().byPartition());
+        begun.addAll(positions.keySet());
+        saved.resume(subscriber, topic, start).join();
+        // Where a position has expired, so may messages that the group never read.
+        begun.addAll(warnedOf);
+        // The save fences an earlier reader, and makes the reported positions this key's own, so that they are reported once.
+        positions.keySet().retainAll(warnedOf);
+        saved.save(positions).join();
+    }
+
+    private void onWarning(PositionWarning warning) {
+        System.err.println("Warning: " + warning);
+        warnedOf.addAll(warning.partitions());
     }
 
     private void write(Message message, OutputStream out, boolean isTerminal) throws IOException {

@@ -119,7 +119,7 @@ final class LogReader {
                 .flatMap(height -> lastMatch(
                         partition,
                         height,
-                        slice -> slice.publisher().equals(publisher) && slice.firstSequence() <= sequence));
+                        slice -> slice.publisher().sharesRowWith(publisher) && slice.firstSequence() <= sequence));
         Optional<ToClient.Logged> latest = latestSlice(partition, publisher);
 
         var found = new ArrayList<ToClient>(2);
@@ -138,7 +138,7 @@ final class LogReader {
     private Optional<ToClient.Logged> latestSlice(int partition, PublisherId publisher) {
         return history.heightOfLatest(partition, publisher)
                 .flatMap(height ->
-                        lastMatch(partition, height, slice -> slice.publisher().equals(publisher)));
+                        lastMatch(partition, height, slice -> slice.publisher().sharesRowWith(publisher)));
     }
 
     /** Where the publisher stood at the trim point, if it had published by then. */

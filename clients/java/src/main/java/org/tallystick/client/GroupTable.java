@@ -1,109 +1,229 @@
 package org.tallystick.client;
 
+import java.nio.charset.StandardCharsets;
+import org.tallystick.ledger.crypto.MerkleTree;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
+import java.util.TreeSet;
 import org.tallystick.client.model.Bookmarks;
+import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
-import org.tallystick.ledger.codec.Encodable;
-import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.log.Limits;
-import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.roster.Names;
 
 /**
- * What some of an app's Kafka consumer groups have committed, as the value of one {@link Register}. The app's gateway writes
- * it, and {@link SavedPositions} reads it too.
+ * The positions of some of an app's groups, as one {@link PositionStore} holds them. Immutable.
  *
- * <p>A register keeps a publisher ID for good, and groups come in any number. So they share {@link #COUNT} registers, and a
- * group's row is dropped 30 days after its last commit.
+ * <p>A store keeps a publisher ID for good, and Kafka's consumer groups come in any number. So they share {@link #COUNT} tables. A
+ * group that is not in use stays in its table until the room is needed.
  */
-public final class GroupTable implements Encodable {
+public final class GroupTable {
     public static final int COUNT = 8;
 
-    /** A message's value may have no more. */
-    private static final int MAX_BYTES = Limits.MIB;
+    static final GroupTable EMPTY = new GroupTable(Map.of(), 0);
 
-    /** A write learns its certified time too late to hold it, so the next write fills that in. */
-    private static final long TIME_OF_THIS_WRITE = 0;
+    /** What is stored of a table is packed, and then always fits a message. */
+    static final int MAX_BYTES = Limits.MIB;
 
-    private record Row(long committedAtMillis, byte[] bookmarks) {
-        void write(String group, ByteWriter out) {
-            out.string(group).i64(committedAtMillis).bytes(bookmarks);
+    static final int MAX_UNPACKED_BYTES = 32 * Limits.MIB;
+
+    /** Use is dated by the write before it, which may be a day old. So this is a day more than is promised. */
+    private static final long LEAST_IDLE_MILLIS = Duration.ofDays(31).toMillis();
+
+    private static final int MAX_FORMER_KEYS = 32;
+    private static final Comparator<TopicPartition> ORDER =
+            Comparator.comparing(TopicPartition::topic).thenComparingInt(TopicPartition::partition);
+
+    /**
+     * @param formerKeys for each position, the other keys that have written the table since the app's present key last saved it
+     * @param bytes the size of the bookmarks
+     */
+    record Row(long usedAtMillis, Bookmarks bookmarks, Map<TopicPartition, List<Long>> formerKeys, int bytes) {
+        static final Row NONE = new Row(0, Bookmarks.NONE, Map.of());
+
+        Row(long usedAtMillis, Bookmarks bookmarks, Map<TopicPartition, List<Long>> formerKeys) {
+            this(usedAtMillis, bookmarks, Map.copyOf(formerKeys), bookmarks.plain().encode().length);
         }
 
-        int bytes(String group) {
-            var out = new ByteWriter();
-            write(group, out);
-            return out.size();
+        List<Long> formerKeysOf(TopicPartition partition) {
+            return formerKeys.getOrDefault(partition, List.of());
+        }
+
+        private boolean agreesWith(Row other, TopicPartition in) {
+            return Objects.equals(bookmarks.byPartition().get(in), other.bookmarks.byPartition().get(in))
+                    && Objects.equals(bookmarks.savedBy().get(in), other.bookmarks.savedBy().get(in))
+                    && formerKeysOf(in).equals(other.formerKeysOf(in));
+        }
+
+        private void writeChangesSince(Row earlier, ByteWriter out) {
+            var changed = new HashMap<>(bookmarks.byPartition());
+            changed.keySet().removeIf(partition -> agreesWith(earlier, partition));
+            var savedBy = new HashMap<>(bookmarks.savedBy());
+            savedBy.keySet().retainAll(changed.keySet());
+            out.i64(usedAtMillis).bytes(new Bookmarks(changed, bookmarks.nativeSaves(), savedBy).encode());
+            changed.keySet().stream().sorted(ORDER).map(this::formerKeysOf).forEach(keys -> {
+                out.u8(keys.size());
+                keys.forEach(out::i64);
+            });
+            List<TopicPartition> cleared = earlier.bookmarks.byPartition().keySet().stream()
+                    .filter(partition -> !bookmarks.byPartition().containsKey(partition))
+                    .sorted(ORDER)
+                    .toList();
+            out.u32(cleared.size());
+            cleared.forEach(partition -> out.string(partition.topic()).u32(partition.partition()));
+        }
+
+        private Row withChanges(ByteReader in) {
+            long usedAt = in.u64();
+            Bookmarks changed = Bookmarks.decode(in.bytes(MAX_UNPACKED_BYTES));
+            var all = new HashMap<>(bookmarks.byPartition());
+            var savedBy = new HashMap<>(bookmarks.savedBy());
+            var keys = new HashMap<>(formerKeys);
+            all.putAll(changed.byPartition());
+            savedBy.keySet().removeAll(changed.byPartition().keySet());
+            savedBy.putAll(changed.savedBy());
+            changed.byPartition().keySet().stream()
+                    .sorted(ORDER)
+                    .forEach(partition -> keys.put(partition, in.repeat(in.u8(), ByteReader::i64)));
+            in.list(MAX_BYTES, one -> new TopicPartition(one.string(Names.MAX_LENGTH), one.u32())).forEach(all::remove);
+            savedBy.keySet().retainAll(all.keySet());
+            keys.entrySet().removeIf(entry -> entry.getValue().isEmpty() || !all.containsKey(entry.getKey()));
+            return new Row(usedAt, new Bookmarks(all, changed.nativeSaves(), savedBy), keys);
         }
     }
 
-    private final Map<String, Row> rows = new TreeMap<>();
-    private int bytes = Integer.BYTES;
+    private final Map<String, Row> rows;
+    private final long lostAtMillis;
 
-    private GroupTable() {}
+    /** @param lostAtMillis when positions were last found to have expired, or 0 */
+    GroupTable(Map<String, Row> rows, long lostAtMillis) {
+        this.rows = rows;
+        this.lostAtMillis = lostAtMillis;
+    }
 
-    /** Which of the tables holds the group. */
+    /** Which of the tables holds a Kafka consumer group. */
     public static int indexOf(String group) {
         return Math.floorMod(MerkleTree.leafHash(out -> out.string(group)).a(), COUNT);
     }
 
-    public static String registerName(int index) {
-        return "groups/" + index;
-    }
-
-    /** @param value null if the register has none */
-    public static GroupTable decode(byte @Nullable [] value) {
-        var table = new GroupTable();
-        if (value != null) {
-            ByteReader.decode(
-                            value,
-                            in -> in.list(
-                                    MAX_BYTES,
-                                    row -> Map.entry(row.string(Limits.KIB), new Row(row.u64(), row.bytes(MAX_BYTES)))))
-                    .forEach(row -> table.rows.put(row.getKey(), row.getValue()));
-            table.bytes = value.length;
-        }
-        return table;
-    }
-
-    /** What the next write starts from. Rows expire by certified time, so a gateway with a wrong clock drops none early. */
-    public static GroupTable following(Register.Version last) {
-        GroupTable table = decode(last.value());
-        table.rows.replaceAll((group, row) ->
-                row.committedAtMillis == TIME_OF_THIS_WRITE ? new Row(last.timeMillis(), row.bookmarks) : row);
-        table.rows.values().removeIf(row -> last.timeMillis() - row.committedAtMillis > Retention.DEFAULT.millis());
-        table.bytes = table.encode().length;
-        return table;
-    }
-
     public Set<String> groups() {
-        return Set.copyOf(rows.keySet());
+        var groups = new TreeSet<>(rows.keySet());
+        groups.removeIf(group -> get(group).byPartition().isEmpty());
+        return groups;
     }
 
     public Bookmarks get(String group) {
-        Row row = rows.get(group);
-        return row == null ? Bookmarks.NONE : Bookmarks.decode(row.bookmarks);
+        return row(group).bookmarks;
     }
 
-    /** Returns false, and changes nothing, if the table has no room for them. No other group ever makes way. */
-    public boolean put(String group, Bookmarks bookmarks) {
-        var row = new Row(TIME_OF_THIS_WRITE, bookmarks.plain().encode());
-        Row before = rows.get(group);
-        int growth = row.bytes(group) - (before == null ? 0 : before.bytes(group));
-        if (growth > MAX_BYTES - bytes) {
-            return false;
+    Row row(String group) {
+        return rows.getOrDefault(group, Row.NONE);
+    }
+
+    /** Also if all its positions have been cleared. */
+    boolean hasRowOf(String group) {
+        return rows.containsKey(group);
+    }
+
+    long lostAtMillis() {
+        return lostAtMillis;
+    }
+
+    GroupTable withLossAt(long timeMillis) {
+        return new GroupTable(rows, timeMillis);
+    }
+
+    /**
+     * Empty if there is no room, even without the groups that have been idle for 30 days. No other group ever makes way. If nothing
+     * changes, it is this very table.
+     */
+    Optional<GroupTable> with(String group, Row row) {
+        Row before = row(group);
+        if (row.bookmarks.equals(before.bookmarks) && row.formerKeys.equals(before.formerKeys)) {
+            return Optional.of(this);
         }
-        rows.put(group, row);
-        bytes += growth;
-        return true;
+        var next = new TreeMap<>(rows);
+        next.put(group, row);
+        if ((hasRowOf(group) && row.bytes <= before.bytes) || bytesOf(next) <= MAX_BYTES) {
+            return Optional.of(new GroupTable(next, lostAtMillis));
+        }
+        next.values().removeIf(other -> row.usedAtMillis - other.usedAtMillis > LEAST_IDLE_MILLIS);
+        return bytesOf(next) <= MAX_BYTES ? Optional.of(new GroupTable(next, row.usedAtMillis)) : Optional.empty();
     }
 
-    @Override
-    public void write(ByteWriter out) {
-        out.u32(rows.size());
-        rows.forEach((group, row) -> row.write(group, out));
+    private static long bytesOf(Map<String, Row> rows) {
+        long bytes = 0;
+        for (Map.Entry<String, Row> row : rows.entrySet()) {
+            bytes += row.getKey().getBytes(StandardCharsets.UTF_8).length
+                    + Short.BYTES + Long.BYTES + Integer.BYTES + row.getValue().bytes;
+        }
+        return bytes;
+    }
+
+    /** Notes that these groups are in use, though their positions stand still. */
+    public GroupTable withUseOf(Set<String> groups, long timeMillis) {
+        var next = new TreeMap<>(rows);
+        groups.forEach(group -> next.computeIfPresent(
+                group, (any, row) -> new Row(timeMillis, row.bookmarks, row.formerKeys, row.bytes)));
+        return new GroupTable(next, lostAtMillis);
+    }
+
+    /** Whoever wrote a table could put anything in it, so these keys count for every position, whatever the table says of that. */
+    GroupTable writtenUnder(List<Long> keys) {
+        if (keys.isEmpty()) {
+            return this;
+        }
+        var next = new TreeMap<>(rows);
+        next.replaceAll((group, row) -> {
+            var formerKeys = new HashMap<TopicPartition, List<Long>>();
+            for (TopicPartition partition : row.bookmarks.byPartition().keySet()) {
+                var all = new ArrayList<>(row.formerKeysOf(partition));
+                all.removeAll(keys);
+                all.addAll(keys);
+                formerKeys.put(partition, List.copyOf(all.subList(Math.max(0, all.size() - MAX_FORMER_KEYS), all.size())));
+            }
+            return new Row(row.usedAtMillis, row.bookmarks, formerKeys, row.bytes);
+        });
+        return new GroupTable(next, lostAtMillis);
+    }
+
+    /** Its size depends on what differs, and not on what the tables hold. */
+    byte[] changesSince(GroupTable earlier) {
+        var changed = new TreeSet<>(rows.keySet());
+        changed.addAll(earlier.rows.keySet());
+        changed.removeIf(group -> Objects.equals(rows.get(group), earlier.rows.get(group)));
+        var out = new ByteWriter().i64(lostAtMillis).u32(changed.size());
+        for (String group : changed) {
+            out.string(group).bool(hasRowOf(group));
+            if (hasRowOf(group)) {
+                row(group).writeChangesSince(earlier.row(group), out);
+            }
+        }
+        return out.toArray();
+    }
+
+    GroupTable withChanges(byte[] changes) {
+        return ByteReader.decode(changes, in -> {
+            long lostAt = in.u64();
+            var next = new TreeMap<>(rows);
+            for (int count = in.u32(); count > 0; count--) {
+                String group = in.string(Limits.KIB);
+                if (in.bool()) {
+                    next.put(group, row(group).withChanges(in));
+                } else {
+                    next.remove(group);
+                }
+            }
+            return new GroupTable(next, lostAt);
+        });
     }
 }

@@ -1,5 +1,7 @@
 package org.tallystick.client;
 
+import org.tallystick.ledger.roster.Credential;
+import org.tallystick.ledger.log.PublisherId;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -53,6 +55,7 @@ public final class Register implements AutoCloseable {
     private final String name;
     private final byte[] key;
     private final long hash;
+    private final PublisherId id;
     private final List<CompletableFuture<Void>> awaitingNext = new ArrayList<>();
     private @Nullable Publisher publisher;
     private byte @Nullable [] next;
@@ -67,15 +70,25 @@ public final class Register implements AutoCloseable {
     /** Counts under way. After a loss, one can make the publisher follow another's write of the same number. */
     private final AtomicInteger counting = new AtomicInteger();
 
-    Register(TallyClient client, String member, String app, String name, boolean isBrief) {
+    enum Kind {
+        OF_THE_KEYS,
+        BRIEF,
+        APP_WIDE
+    }
+
+    Register(TallyClient client, String name, Kind kind) {
         this.client = client;
-        this.member = member;
-        this.topic = isBrief ? briefTopicOf(member) : topicOf(member);
-        this.retention = isBrief ? BRIEF : Retention.DEFAULT;
+        this.member = client.roster().memberName(client.app().member());
+        this.topic = kind == Kind.BRIEF ? briefTopicOf(member) : topicOf(member);
+        this.retention = kind == Kind.BRIEF ? BRIEF : Retention.DEFAULT;
         this.name = name;
         this.key = name.getBytes(StandardCharsets.UTF_8);
         // With the app's name, or every app's register of one name would draw on one partition's budget of IDs.
-        this.hash = MerkleTree.leafHash(out -> out.string(app).raw(key)).a();
+        this.hash = MerkleTree.leafHash(out -> out.string(client.app().name()).raw(key)).a();
+        this.id = new PublisherId(
+                client.app(),
+                FIRST_INSTANCE | (hash & (FIRST_INSTANCE - 1)),
+                kind == Kind.APP_WIDE ? PublisherId.APP_WIDE : PublisherId.NO_EXPIRY);
     }
 
     /** Holds the registers of a member's apps. The first write creates it, for that member's apps only. */
@@ -94,13 +107,9 @@ public final class Register implements AutoCloseable {
                 .thenApply(TopicCreation::topic);
     }
 
-    private static boolean isMissing(Throwable error) {
+    static boolean isMissing(Throwable error) {
         Throwable cause = error instanceof CompletionException ? error.getCause() : error;
         return cause instanceof ClientException known && known.failure() == Failure.NO_SUCH_TOPIC;
-    }
-
-    private int instance() {
-        return FIRST_INSTANCE | (int) (hash & (FIRST_INSTANCE - 1));
     }
 
     private int partitionIn(Topic found) {
@@ -109,12 +118,31 @@ public final class Register implements AutoCloseable {
 
     /** The value that was last written, as a quorum of members can prove it. */
     public CompletableFuture<Optional<byte[]>> read() {
+        return peek().thenApply(version -> Optional.ofNullable(version.value()));
+    }
+
+    /** Like {@link #latest}, for a process that is not about to write. It creates no topic. */
+    CompletableFuture<Version> peek() {
+        return ifTopicExists(
+                partition -> client.lastWriteOf(partition, id).thenApply(last -> versionOf(last, this::versionOf)),
+                Version.withoutValue(0));
+    }
+
+    /** Like {@link #countWrites}, but it creates no topic, and costs a {@link #replace} that follows nothing. */
+    CompletableFuture<Long> peekAtWrites() {
+        return ifTopicExists(partition -> client.nextSequenceOf(partition, id), 0L);
+    }
+
+    private <T> CompletableFuture<T> ifTopicExists(Function<TopicPartition, CompletableFuture<T>> question, T otherwise) {
         return client.topic(topic)
-                .thenCompose(found -> client.lastOf(new TopicPartition(topic, partitionIn(found)), instance()))
+                .thenCompose(found -> question.apply(new TopicPartition(topic, partitionIn(found))))
                 .exceptionallyCompose(error -> isMissing(error)
-                        ? CompletableFuture.completedFuture(Optional.empty())
-                        : CompletableFuture.failedFuture(error))
-                .thenApply(last -> last.map(this::valueOf));
+                        ? CompletableFuture.completedFuture(otherwise)
+                        : CompletableFuture.failedFuture(error));
+    }
+
+    String topic() {
+        return topic;
     }
 
     /** Like {@link #read}, but no earlier process can write after it, at the price of a write. A process that goes on from the value calls this before its own writes. */
@@ -127,13 +155,13 @@ public final class Register implements AutoCloseable {
     }
 
     /** From then on the log takes this publisher's writes only for as long as no other process has written. */
-    CompletableFuture<Optional<byte[]>> takeOver(Publisher writer) {
+    private CompletableFuture<Optional<byte[]>> takeOver(Publisher writer) {
         return partition()
                 .thenCompose(partition -> writer.takeOver(partition, new Content(key, null, List.of(), null)))
                 .thenApply(last -> last.map(this::valueOf));
     }
 
-    CompletableFuture<Receipt> send(Publisher writer, byte[] value) {
+    private CompletableFuture<Receipt> send(Publisher writer, byte[] value) {
         return partition()
                 .thenCompose(partition -> writer.send(
                         OutgoingMessage.of(topic, value).withKey(key).withPartition(partition.partition())));
@@ -213,14 +241,24 @@ public final class Register implements AutoCloseable {
      * @param timeMillis the certified time of the write that holds the value
      * @param recovery the last that its group had had by that write
      * @param value null if it has never been written, or has expired
+     * @param writer the credential under which the value was written, if there is a value
      */
-    public record Version(long writes, long offset, long timeMillis, long recovery, byte @Nullable [] value) {}
+    public record Version(long writes, long offset, long timeMillis, long recovery, byte @Nullable [] value, @Nullable Credential writer) {
+        /** One whose writer is not known. */
+        public Version(long writes, long offset, long timeMillis, long recovery, byte @Nullable [] value) {
+            this(writes, offset, timeMillis, recovery, value, null);
+        }
+
+        static Version withoutValue(long writes) {
+            return new Version(writes, -1, 0, 0, null);
+        }
+    }
 
     /** As a quorum can prove it. It creates the topic if there is none. */
     public CompletableFuture<Version> latest() {
         return latest(
                         countWrites(),
-                        () -> partition().thenCompose(partition -> client.lastWriteOf(partition, instance())),
+                        () -> partition().thenCompose(partition -> client.lastWriteOf(partition, id)),
                         this::versionOf)
                 .thenApply(this::follow);
     }
@@ -239,9 +277,11 @@ public final class Register implements AutoCloseable {
             Supplier<CompletableFuture<LastWrite>> lastWrite,
             Function<Receipt, Version> versionOf) {
         return counted.thenCompose(writes -> lastWrite.get())
-                .thenApply(last -> last.message()
-                        .map(versionOf)
-                        .orElseGet(() -> new Version(last.nextSequence(), -1, 0, 0, null)));
+                .thenApply(last -> versionOf(last, versionOf));
+    }
+
+    private static Version versionOf(LastWrite last, Function<Receipt, Version> versionOf) {
+        return last.message().map(versionOf).orElseGet(() -> Version.withoutValue(last.nextSequence()));
     }
 
     /** The cheapest way to see whether there is a later version. */
@@ -311,13 +351,14 @@ public final class Register implements AutoCloseable {
                 receipt.offset(),
                 receipt.timeMillis(),
                 receipt.proof().batch().recovery(),
-                valueOf(receipt));
+                valueOf(receipt),
+                new Credential(receipt.publisher().app(), receipt.proof().authorship().issuerSignature()));
     }
 
     synchronized Publisher publisher() {
         if (publisher == null) {
             publisher = client.newPublisher(
-                    PublisherOptions.DEFAULT.withInstance(instance()).withCompression(Compression.LZ4));
+                    PublisherOptions.DEFAULT.withId(id.instance(), id.expiresAtMillis()).withCompression(Compression.LZ4));
         }
         return publisher;
     }

@@ -1,5 +1,12 @@
 package org.tallystick.client;
 
+import org.tallystick.ledger.log.Retention;
+import org.tallystick.client.model.PositionWarning;
+import org.tallystick.client.PositionStore.StoredTable;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executor;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -24,82 +31,82 @@ import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.governance.Topic;
 
 /**
- * Where a named reader of this app goes on, kept in the exchange. A Kafka consumer group of that name, through a gateway with
- * the same credential, has the same ones. One process at a time should save them. Thread-safe.
+ * Where a named reader of this app goes on, kept in the exchange. The positions belong to the member's and the app's names, and the
+ * app's Kafka consumer group of that name has the same ones. One process at a time should save them. Thread-safe.
  *
- * <p>They are saved in a register of their own, while the gateway commits to a {@link GroupTable}. Both read both, and go on
- * from the one that was written last in each partition.
+ * <p>From {@link #resume} or a save until it is closed, it keeps them from expiring.
  */
 public final class SavedPositions implements AutoCloseable {
+    private static final Executor AFTER_A_SECOND = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
+
     private final TallyClient client;
     private final String group;
-    private final Register register;
-    private final Register table;
+    private final Consumer<PositionWarning> onWarning;
+    private final PositionStore own;
+    private final PositionStore commits;
 
     private final Map<TopicPartition, Bookmark> unsaved = new HashMap<>();
     /** They count only where nothing has been saved, because a handler may have saved a later position meanwhile. */
     private final Map<TopicPartition, Bookmark> unsavedStarts = new HashMap<>();
 
     private final List<CompletableFuture<Void>> awaitingNext = new ArrayList<>();
-    /** Null before the first save, and after one that failed. The next save then takes the register over. */
-    private @Nullable Held held;
+    /** Null before the first save, and after one that failed. The next save then takes the positions over. */
+    private @Nullable StoredTable held;
 
-    /** By topic, what the Kafka consumer group had committed when reading resumed, until the next save takes the register over. */
+    /** The write that expires first, of those that hold the positions. Null while they are not in use. */
+    private @Nullable StoredTable oldest;
+
+    /** Who had saved last when reading resumed. A renewal takes the positions over from nobody else. */
+    private long processAtResume;
+
+    /** What a renewal has met with. The next save fails with it, as it would have without the renewal. */
+    private @Nullable Throwable unreportedFence;
+
+    /** By topic, what the Kafka consumer group had committed when reading resumed, until the next save takes the positions over. */
     private final Map<String, Bookmarks> committedAtResume = new HashMap<>();
 
     private boolean isSaving;
+    private boolean hasTimer;
+    private boolean isClosed;
 
-    /**
-     * All partitions' bookmarks, and the publisher that wrote them. Only that one may write on from them: it is fenced if another
-     * process has saved since, whereas a new publisher would take the register back and erase what the other has saved.
-     */
-    private record Held(Publisher publisher, Bookmarks bookmarks) {}
+    /** What the gateway and the reader have stored. */
+    private record BothTables(StoredTable committed, StoredTable saved) {
+        GroupPositions of(String group) {
+            return new GroupPositions(group, committed.table(), saved.table());
+        }
+    }
 
-    SavedPositions(TallyClient client, String group) {
+    SavedPositions(TallyClient client, String group, Consumer<PositionWarning> onWarning) {
         this.client = client;
         this.group = group;
-        this.register = client.register("group/" + group);
-        this.table = client.register(GroupTable.registerName(GroupTable.indexOf(group)));
+        this.onWarning = onWarning;
+        this.own = PositionStore.ofReader(client, group);
+        this.commits = PositionStore.ofKafkaGroups(client, GroupTable.indexOf(group));
     }
 
     public CompletableFuture<Bookmarks> load() {
-        return load(committed());
+        return readBoth().thenApply(tables -> tables.of(group).bookmarks());
     }
 
-    private CompletableFuture<Bookmarks> load(CompletableFuture<Bookmarks> committed) {
-        return committed.thenCombine(loadOwn(), Bookmarks::unlessFollowedBy).thenApply(Bookmarks::plain);
+    private CompletableFuture<BothTables> readBoth() {
+        return commits.read().thenCombine(own.read(), BothTables::new);
     }
 
-    /** Leaves out what a Kafka consumer group has committed since. It is for the gateway, which knows that. */
-    public CompletableFuture<Bookmarks> loadOwn() {
-        return register.read().thenApply(SavedPositions::bookmarksIn);
-    }
-
-    /** Like {@link #loadOwn}, but never stale, and the next save of the process that saved them fails. */
-    public CompletableFuture<Bookmarks> takeOverOwn() {
-        return register.takeOver().thenApply(SavedPositions::bookmarksIn);
-    }
-
-    private CompletableFuture<Held> takeOver() {
-        Publisher publisher = register.publisher();
-        return groupTable().thenCombine(register.takeOver(publisher), (commits, own) -> {
-            requireNoCommitSinceResume(commits);
-            return new Held(publisher, commits.get(group).unlessFollowedBy(bookmarksIn(own)));
-        });
-    }
-
-    private synchronized Bookmarks noteCommitted(Topic topic, Bookmarks committed) {
+    private synchronized void noteResumed(Topic topic, BothTables tables) {
+        isClosed = false;
+        unreportedFence = null;
         if (held == null && !isSaving) {
-            committedAtResume.put(topic.name(), committed);
+            committedAtResume.put(topic.name(), tables.committed.table().get(group));
+            processAtResume = tables.saved.process();
+            keepFromExpiring(tables.of(group).isWithANativeReader() ? tables.saved : tables.committed);
         }
-        return committed;
     }
 
     /** A gateway fences only a reader that has saved. One that has merely resumed would undo the commit with its first save. */
-    private synchronized void requireNoCommitSinceResume(GroupTable commits) {
-        boolean isUnchanged = committedAtResume.values().stream().allMatch(commits.get(group)::equals);
+    private synchronized void requireNoCommitSinceResume(GroupTable committed) {
+        boolean isUnchanged = committedAtResume.values().stream().allMatch(committed.get(group)::equals);
         committedAtResume.clear();
-        if (!isUnchanged && commits.groups().contains(group)) {
+        if (!isUnchanged && committed.hasRowOf(group)) {
             throw new ClientException(
                     Failure.FENCED,
                     "The Kafka consumer group '" + group + "' has committed since this reader resumed, so nothing was"
@@ -107,39 +114,83 @@ public final class SavedPositions implements AutoCloseable {
         }
     }
 
-    private CompletableFuture<Bookmarks> committed() {
-        return groupTable().thenApply(commits -> commits.get(group));
-    }
-
-    private CompletableFuture<GroupTable> groupTable() {
-        return table.read().thenApply(value -> GroupTable.decode(value.orElse(null)));
-    }
-
-    private static Bookmarks bookmarksIn(Optional<byte[]> saved) {
-        return saved.map(Bookmarks::decode).orElse(Bookmarks.NONE);
-    }
-
     /**
      * Reads every partition of a topic from where it was saved, or else from {@code otherwise}, and saves that start. If it did not,
      * a partition that stays quiet would start at a later end next time, and skip what came between.
+     *
+     * <p>It fails with {@link Failure#POSITION_EXPIRED} if this reader's positions have expired, and {@code otherwise} is the end or the
+     * latest checkpoint. Any other start is then taken, with a {@link PositionWarning}.
      */
     public CompletableFuture<Void> resume(Subscriber subscriber, Topic topic, Start otherwise) {
         List<TopicPartition> partitions = IntStream.range(0, topic.partitionCount())
                 .mapToObj(index -> new TopicPartition(topic.name(), index))
                 .toList();
-        return load(committed().thenApply(committed -> noteCommitted(topic, committed)))
-                .thenCompose(saved -> forAll(partitions, partition -> {
-                            Bookmark bookmark = saved.byPartition().get(partition);
-                            return subscriber.seek(
-                                    partition, bookmark == null ? otherwise : bookmark.startIn(partition));
-                        })
-                        .thenCompose(sought -> saveStarts(
-                                subscriber,
-                                partitions.stream()
-                                        .filter(partition ->
-                                                !saved.byPartition().containsKey(partition))
-                                        .collect(Collectors.toSet()),
-                                otherwise)));
+        return readBoth().thenCompose(tables -> {
+            GroupPositions positions = tables.of(group);
+            Map<TopicPartition, Bookmark> saved = positions.bookmarks().byPartition();
+            List<TopicPartition> fresh = positions.withoutPosition(partitions);
+            requireNoSkip(tables.saved.table(), fresh, otherwise);
+            return positions.warningsAbout(partitions, client)
+                    .thenCompose(warnings -> {
+                        warnings.forEach(onWarning);
+                        noteResumed(topic, tables);
+                        return forAll(partitions, partition -> {
+                            Bookmark bookmark = saved.get(partition);
+                            return subscriber.seek(partition, bookmark == null ? otherwise : bookmark.startIn(partition));
+                        });
+                    })
+                    .thenCompose(sought -> saveStarts(subscriber, Set.copyOf(fresh), otherwise))
+                    // A short job may end before the timer first runs.
+                    .thenCompose(started -> renewIfDue());
+        });
+    }
+
+    /** The loss counts for as long as positions last, so that it is also met with in the reader's other topics. */
+    private static void requireNoSkip(GroupTable saved, List<TopicPartition> fresh, Start otherwise) {
+        boolean isLost = saved.lostAtMillis() > System.currentTimeMillis() - Retention.DEFAULT.millis();
+        if (isLost && !fresh.isEmpty() && (otherwise == Start.Landmark.END || otherwise == Start.Landmark.LATEST_CHECKPOINT)) {
+            throw new ClientException(
+                    Failure.POSITION_EXPIRED,
+                    new PositionWarning(PositionWarning.Reason.EXPIRED, fresh) + " So nothing was read. Start at the earliest"
+                            + " message or at a time: for `tally subscribe`, with --from-beginning or --since.");
+        }
+    }
+
+    private synchronized void keepFromExpiring(StoredTable stored) {
+        oldest = isClosed ? null : stored;
+        if (!hasTimer) {
+            hasTimer = true;
+            AFTER_A_SECOND.execute(this::onTimer);
+        }
+    }
+
+    private void onTimer() {
+        synchronized (this) {
+            hasTimer = oldest != null && !client.isClosing();
+            if (!hasTimer) {
+                return;
+            }
+        }
+        renewIfDue().thenRun(() -> AFTER_A_SECOND.execute(this::onTimer));
+    }
+
+    /** Never fails. Unless it is fenced, the timer tries again. */
+    private CompletableFuture<Void> renewIfDue() {
+        synchronized (this) {
+            if (isSaving || oldest == null || !(own.isDueForRenewal(oldest) || commits.isDueForRenewal(oldest))) {
+                return CompletableFuture.completedFuture(null);
+            }
+            isSaving = true;
+        }
+        return write(Map.of(), Map.of(), true).handle((written, error) -> {
+            if (error != null && PositionStore.isOvertaken(error)) {
+                synchronized (this) {
+                    unreportedFence = error;
+                }
+            }
+            saveNext();
+            return null;
+        });
     }
 
     private CompletableFuture<Void> saveStarts(Subscriber subscriber, Set<TopicPartition> partitions, Start start) {
@@ -177,7 +228,7 @@ public final class SavedPositions implements AutoCloseable {
 
     /**
      * Completes once they, or later ones, are certified. Other partitions keep theirs. If a save fails, so do those that have piled
-     * up behind it. The next one takes the register back from any other process, and keeps what that has saved.
+     * up behind it. The next one takes the positions back from any other process, and keeps what that has saved.
      */
     public CompletableFuture<Void> save(Collection<Position> positions) {
         return save(bookmarksAt(positions));
@@ -199,6 +250,7 @@ public final class SavedPositions implements AutoCloseable {
         requireReadable(newer);
         var saved = new CompletableFuture<Void>();
         synchronized (this) {
+            isClosed = false;
             pile.putAll(newer);
             awaitingNext.add(saved);
             if (isSaving) {
@@ -225,47 +277,70 @@ public final class SavedPositions implements AutoCloseable {
         Map<TopicPartition, Bookmark> newer;
         Map<TopicPartition, Bookmark> starts;
         List<CompletableFuture<Void>> waiting;
-        Optional<Held> before;
+        Throwable fence;
         synchronized (this) {
             newer = Map.copyOf(unsaved);
             starts = Map.copyOf(unsavedStarts);
             waiting = takePiledUp();
-            before = Optional.ofNullable(held);
             isSaving = !waiting.isEmpty();
+            if (waiting.isEmpty()) {
+                return;
+            }
+            fence = unreportedFence;
+            unreportedFence = null;
         }
-        if (waiting.isEmpty()) {
-            return;
-        }
-        CompletableFuture.completedFuture(before)
-                .thenCompose(
-                        known -> known.map(CompletableFuture::completedFuture).orElseGet(this::takeOver))
-                .thenCompose(known -> write(known, starts, newer))
-                .whenComplete((written, error) -> {
-                    synchronized (this) {
-                        held = written;
-                    }
-                    if (error == null) {
-                        waiting.forEach(saved -> saved.complete(null));
-                    } else {
-                        // Saving what has piled up would take the register back before the caller has heard of the
-                        // other process.
-                        register.close();
-                        List<CompletableFuture<Void>> piledUp = takePiledUp();
-                        waiting.forEach(saved -> saved.completeExceptionally(error));
-                        piledUp.forEach(saved -> saved.completeExceptionally(error));
-                    }
-                    saveNext();
-                });
+        (fence == null ? write(starts, newer, false) : CompletableFuture.failedFuture(fence)).whenComplete((written, error) -> {
+            if (error == null) {
+                waiting.forEach(saved -> saved.complete(null));
+            } else {
+                // Saving what has piled up would take the positions back before the caller has heard of the other process.
+                List<CompletableFuture<Void>> piledUp = takePiledUp();
+                waiting.forEach(saved -> saved.completeExceptionally(error));
+                piledUp.forEach(saved -> saved.completeExceptionally(error));
+            }
+            saveNext();
+        });
     }
 
-    private CompletableFuture<Held> write(
-            Held known, Map<TopicPartition, Bookmark> starts, Map<TopicPartition, Bookmark> newer) {
-        Bookmarks all = known.bookmarks
-                .with(starts)
-                .with(known.bookmarks.byPartition())
-                .asNextNativeSave()
-                .withSaved(newer);
-        return register.send(known.publisher, all.encode()).thenApply(receipt -> new Held(known.publisher, all));
+    private CompletableFuture<StoredTable> write(
+            Map<TopicPartition, Bookmark> starts, Map<TopicPartition, Bookmark> newer, boolean isRenewal) {
+        BiFunction<GroupTable, StoredTable, GroupTable> change = (committed, saved) -> new GroupPositions(group, committed, saved.table())
+                .afterSave(starts, newer)
+                .orElseThrow(() -> new ClientException(
+                        Failure.TOO_LARGE, "A reader's positions and their notes may take 1 MiB. Nothing was saved."));
+        Optional<StoredTable> before;
+        synchronized (this) {
+            before = Optional.ofNullable(held);
+        }
+        return CompletableFuture.completedFuture(before)
+                .thenCompose(known -> known.map(last -> own.write(last, change.apply(GroupTable.EMPTY, last)))
+                        .orElseGet(() -> takeOver(change, isRenewal)))
+                .whenComplete(this::onWritten);
+    }
+
+    private CompletableFuture<StoredTable> takeOver(BiFunction<GroupTable, StoredTable, GroupTable> change, boolean isRenewal) {
+        return commits.readPositions().thenCompose(committed -> {
+            requireNoCommitSinceResume(committed);
+            return own.takeOver(saved -> {
+                if (isRenewal && !isKnown(saved.process())) {
+                    throw own.fenced();
+                }
+                return change.apply(committed, saved);
+            });
+        });
+    }
+
+    private synchronized boolean isKnown(long process) {
+        return process == own.process || process == processAtResume;
+    }
+
+    private synchronized void onWritten(@Nullable StoredTable written, @Nullable Throwable error) {
+        held = isClosed ? null : written;
+        if (written != null) {
+            keepFromExpiring(written);
+        } else if (error != null && PositionStore.isOvertaken(error)) {
+            oldest = null;
+        }
     }
 
     private synchronized List<CompletableFuture<Void>> takePiledUp() {
@@ -281,7 +356,9 @@ public final class SavedPositions implements AutoCloseable {
     public void close() {
         synchronized (this) {
             held = null;
+            oldest = null;
+            isClosed = true;
         }
-        register.close();
+        own.close();
     }
 }

@@ -1,5 +1,8 @@
 package org.tallystick.client;
 
+import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.client.model.PositionWarning;
+import java.util.function.Consumer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -46,6 +49,8 @@ public final class TallyClient implements AutoCloseable {
 
     /** Its publishers and subscribers, to be told when it closes. */
     private final Set<Runnable> closers = ConcurrentHashMap.newKeySet(2);
+
+    final FirstLevelPositions firstLevelPositions = new FirstLevelPositions(this);
 
     private final CompletableFuture<Void> closed = new CompletableFuture<>();
     private volatile boolean isClosing;
@@ -140,36 +145,46 @@ public final class TallyClient implements AutoCloseable {
         return call(() -> driver.engine.queries().offsetAt(partition, timeMillis));
     }
 
-    CompletableFuture<Optional<Receipt>> lastOf(TopicPartition partition, long instance) {
-        return call(() -> driver.engine.queries().lastOf(partition, instance));
+    CompletableFuture<LogQueries.LastWrite> lastWriteOf(TopicPartition partition, PublisherId publisher) {
+        return call(() -> driver.engine.queries().lastWriteOf(partition, publisher));
     }
 
-    CompletableFuture<LogQueries.LastWrite> lastWriteOf(TopicPartition partition, long instance) {
-        return call(() -> driver.engine.queries().lastWriteOf(partition, instance));
+    CompletableFuture<Long> nextSequenceOf(TopicPartition partition, PublisherId publisher) {
+        return call(() -> driver.engine.queries().nextSequenceOf(partition, publisher));
     }
 
     CompletableFuture<Optional<Receipt>> receiptOfLogged(TopicPartition partition, long offset) {
         return call(() -> driver.engine.queries().receiptOfLogged(partition, offset));
     }
 
-    /** A value of this app's own, kept in the exchange. */
+    /** A value that is kept in the exchange, and that only this credential's keys can write. */
     public Register register(String name) {
-        return register(name, false);
+        return new Register(this, name, Register.Kind.OF_THE_KEYS);
     }
 
-    /** One that expires half an hour after its last write, so that frequent writes do not fill the member's share of the disks. */
+    /** One that expires half an hour after its last write, so that frequent writes take little room on the disks. */
     public Register briefRegister(String name) {
-        return register(name, true);
+        return new Register(this, name, Register.Kind.BRIEF);
     }
 
-    private Register register(String name, boolean isBrief) {
-        AppId app = identity.credential().app();
-        return new Register(this, roster().memberName(app.member()), app.name(), name, isBrief);
+    /** One that belongs to the member's and the app's names, and so outlives a change of the app's keys. */
+    public Register appWideRegister(String name) {
+        return new Register(this, name, Register.Kind.APP_WIDE);
     }
 
-    /** Where a reader, or the Kafka consumer group, of this name goes on. */
+    /** Where a reader, or the Kafka consumer group, of this name goes on. Warnings about its positions are logged. */
     public SavedPositions savedPositions(String group) {
-        return new SavedPositions(this, group);
+        return savedPositions(group, warning -> System.getLogger(SavedPositions.class.getName())
+                .log(System.Logger.Level.WARNING, warning.toString()));
+    }
+
+    /** @param onWarning hears, before {@link SavedPositions#resume} starts to read, which positions are in doubt. It must not block. If it throws, nothing is read */
+    public SavedPositions savedPositions(String group, Consumer<PositionWarning> onWarning) {
+        return new SavedPositions(this, group, onWarning);
+    }
+
+    AppId app() {
+        return identity.credential().app();
     }
 
     /** Ties a receipt to the latest checkpoint, and so to the present keys. Its batch must not have been trimmed. */

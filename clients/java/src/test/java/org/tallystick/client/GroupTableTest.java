@@ -3,55 +3,88 @@ package org.tallystick.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.log.Limits;
 
 class GroupTableTest {
-    private GroupTable table = GroupTable.decode(null);
+    private static final TopicPartition ORDERS = new TopicPartition("orders", 0);
+    private static final String NOTE = "n".repeat(1000);
 
-    private static Bookmarks at(long offset) {
-        return Bookmarks.NONE.with(Map.of(new TopicPartition("orders", 0), new Bookmark(offset, null, "")));
+    private GroupTable table = GroupTable.EMPTY;
+
+    private static long day(int day) {
+        return Duration.ofDays(day).toMillis();
     }
 
-    private void certifyOnDay(int day) {
-        table = GroupTable.following(
-                new Register.Version(1, 0, Duration.ofDays(day).toMillis(), 0, table.encode()));
+    private boolean commit(String group, TopicPartition partition, long offset, int day) {
+        Optional<GroupTable> after = new GroupPositions(group, table, GroupTable.EMPTY)
+                .afterCommit(Map.of(partition, Optional.of(new Bookmark(offset, null, NOTE))), day(day));
+        table = after.orElse(table);
+        return after.isPresent();
+    }
+
+    private int fillOn(int day) {
+        int runs = 0;
+        while (runs < Limits.MIB && commit("run-" + runs, ORDERS, 1, day)) {
+            runs++;
+        }
+        return runs;
     }
 
     @Test
-    void aGroupIsKeptForThirtyDaysAfterItsOwnLastCommit() {
-        table.put("throwaway", at(1));
-        table.put("billing", at(1));
-        certifyOnDay(100);
-        table.put("billing", at(2));
-        certifyOnDay(130);
-        assertThat(table.get("throwaway")).isEqualTo(at(1));
+    void anIdleGroupIsKeptWhileThereIsRoom() {
+        commit("quarterly", ORDERS, 1, 100);
+        commit("billing", ORDERS, 2, 200);
 
-        certifyOnDay(131);
-
-        assertThat(table.groups()).containsExactly("billing");
-        assertThat(table.get("billing")).isEqualTo(at(2));
+        assertThat(table.get("quarterly").byPartition()).containsEntry(ORDERS, new Bookmark(1, null, NOTE));
+        assertThat(table.lostAtMillis()).isZero();
     }
 
     @Test
     void aFullTableKeepsItsGroupsAndRefusesNewOnesUntilTimeMakesRoom() {
-        table.put("billing", at(1));
-        int runs = 0;
-        while (runs < Limits.MIB && table.put("run-" + runs, at(1))) {
-            runs++;
-        }
-        assertThat(table.encode().length).isBetween(Limits.MIB - 100, Limits.MIB);
-        certifyOnDay(100);
+        commit("billing", ORDERS, 1, 100);
+        commit("quiet", ORDERS, 1, 100);
+        int runs = fillOn(100);
+        assertThat(runs).isBetween(Limits.MIB / 1100, Limits.MIB / 1000);
 
-        assertThat(table.put("run-" + runs, at(1))).isFalse();
-        assertThat(table.put("billing", at(2))).isTrue();
-        assertThat(table.groups()).hasSize(runs + 1);
+        assertThat(commit("run-" + runs, ORDERS, 1, 131)).isFalse();
+        assertThat(commit("billing", ORDERS, 2, 131)).isTrue();
+        assertThat(table.groups()).hasSize(runs + 2);
 
-        certifyOnDay(131);
-        assertThat(table.put("run-" + runs, at(1))).isTrue();
+        table = table.withUseOf(Set.of("quiet"), day(131));
+        assertThat(commit("run-" + runs, ORDERS, 1, 132)).isTrue();
+        assertThat(table.groups()).containsExactly("billing", "quiet", "run-" + runs);
+        assertThat(table.lostAtMillis()).as("the loss is noted").isEqualTo(day(132));
+    }
+
+    @Test
+    void aCommitThatChangesNothingLeavesTheVeryTable() {
+        commit("billing", ORDERS, 1, 100);
+        GroupTable before = table;
+
+        commit("billing", ORDERS, 1, 101);
+
+        assertThat(table).isSameAs(before);
+    }
+
+    @Test
+    void aPositionNamesEveryKeyThatHasHeldItUntilThePresentOneSavesIt() {
+        var other = new TopicPartition("orders", 1);
+        commit("billing", ORDERS, 1, 100);
+        commit("billing", other, 1, 100);
+        table = table.writtenUnder(List.of(7L));
+        commit("billing", other, 1, 100);
+        table = table.writtenUnder(List.of(8L));
+
+        GroupTable.Row stored = GroupTable.EMPTY.withChanges(table.changesSince(GroupTable.EMPTY)).row("billing");
+
+        assertThat(stored.formerKeysOf(ORDERS)).containsExactly(7L, 8L);
+        assertThat(stored.formerKeysOf(other)).containsExactly(8L);
     }
 }

@@ -1,5 +1,6 @@
 package org.tallystick.consensus.core;
 
+import org.tallystick.ledger.governance.TopicCreationRules;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -152,6 +153,9 @@ public final class Partition {
         this.placedAt = placedAt;
         ChainHead genesis = ChainHead.genesis(shared.seat.roster().exchange(), id);
         LogSummary summary = Objects.requireNonNullElse(stored.summary(), LogSummary.empty(genesis));
+        if (topic != null && TopicCreationRules.holdsRegisters(topic.latest())) {
+            shared.holdings.countAsRegisters(id);
+        }
         chain = new Chain(
                 shared.holdings,
                 retentionAt(Long.MAX_VALUE),

@@ -7,6 +7,7 @@ import org.tallystick.ledger.log.PublisherId;
 
 /** One partition's slices that wait to be certified, and its places on the lists of work that they cause. */
 public final class Backlog {
+    /** By {@link PublisherId#rowOwner}. */
     final LinkedHashMap<PublisherId, PublisherQueue> queues = new LinkedHashMap<>();
 
     /** The chain's {@link Chain#rewinds} when this leader last proposed all that it could, or -1 if a slice has come since or was held back. */

@@ -1,5 +1,6 @@
 package org.tallystick.consensus.intake;
 
+import org.tallystick.ledger.log.FormatLevel;
 import java.util.List;
 import org.tallystick.consensus.core.Rounds;
 import org.tallystick.consensus.rules.Holdings;
@@ -17,6 +18,9 @@ import org.tallystick.ledger.log.SliceHeader;
  * <p>The sums follow from the certified logs, so they survive restarts, and replicas differ only by what is under way. To allow for
  * that, each role stops at a level of its own: homes at the limit, leaders a little above it, and voters well above that. So a
  * vote is withheld only from a lying leader. Governance and checkpoints are never held back, and trimming gives the share back.
+ *
+ * <p>Registers hold consumers' positions, so a member that could not write them could not read on. They have an {@linkplain
+ * #registerAllowanceBytes allowance} of their own.
  */
 public final class DiskShares {
     private static final int LEADER_MARGIN_DIVISOR = 32;
@@ -24,7 +28,13 @@ public final class DiskShares {
     /** More than all the honest leaders of seven have under way: see {@link Rounds#MAX_BYTES_TO_PROPOSE}. */
     private static final long VOTER_MARGIN_BYTES = 128L * Limits.MIB;
 
+    /** Twice the leaders' margin, so that room is left when ordinary messages have gone as far as they can. */
+    private static final int RESERVE_DIVISOR = 16;
+
+    private static final long LEAST_RESERVE_BYTES = 32L * Limits.MIB;
+
     private final long[] limitBytes;
+    private boolean hasRegisterAllowance;
 
     private final Holdings holdings;
 
@@ -34,7 +44,18 @@ public final class DiskShares {
         limitBytes = new long[members];
     }
 
+    /**
+     * How much a member may hold in registers. However full its share is, they have a reserve beyond it. And they may take only half of
+     * the share, so that commits alone never stop its publishers.
+     */
+    public static long registerAllowanceBytes(Holdings holdings, int member, long shareBytes) {
+        long reserve = Math.max(LEAST_RESERVE_BYTES, shareBytes / RESERVE_DIVISOR);
+        long unusedByOthers = shareBytes - (holdings.retainedBytes(member) - holdings.registerBytes(member));
+        return Math.max(reserve, Math.min(shareBytes / 2, unusedByOthers + reserve));
+    }
+
     public void onGovernance(Catalog catalog) {
+        hasRegisterAllowance = catalog.level() >= FormatLevel.SECOND;
         for (int member = 0; member < limitBytes.length; member++) {
             limitBytes[member] =
                     catalog.rules().limit(Limit.RETAINED_BYTES, catalog.roster().memberName(member));
@@ -48,7 +69,7 @@ public final class DiskShares {
 
     boolean isAnyFull() {
         for (int member = 0; member < limitBytes.length; member++) {
-            if (holdings.retainedBytes(member) >= limitBytes[member]) {
+            if (holdings.retainedBytes(member) >= limitBytes[member] || excessOfRegisters(member) >= 0) {
                 return true;
             }
         }
@@ -75,9 +96,16 @@ public final class DiskShares {
     }
 
     private long excessBytes(SliceHeader slice) {
+        if (hasRegisterAllowance && holdings.holdsRegisters(slice.partition())) {
+            return excessOfRegisters(memberOf(slice));
+        }
         return slice.partition() == Catalog.GOVERNANCE_PARTITION
                 ? Long.MIN_VALUE
                 : holdings.retainedBytes(memberOf(slice)) - limitBytes[memberOf(slice)];
+    }
+
+    private long excessOfRegisters(int member) {
+        return holdings.registerBytes(member) - registerAllowanceBytes(holdings, member, limitBytes[member]);
     }
 
     private static int memberOf(SliceHeader slice) {

@@ -260,7 +260,7 @@ public final class Proposer {
                                 || chosen.size() == Limits.MAX_BATCH_SLICES
                                 || mustBeApart(chosen.getFirst(), next.submission()))) {
                     chosen.forEach(
-                            served -> sendToBack(partition, served.header().publisher()));
+                            served -> sendToBack(partition, served.header().publisher().rowOwner()));
                     return chosen;
                 }
                 chosen.add(next.submission());

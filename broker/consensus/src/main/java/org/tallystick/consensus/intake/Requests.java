@@ -150,7 +150,7 @@ public final class Requests {
 
     private void queue(Partition partition, PublisherQueue.Request request) {
         SliceHeader header = request.header();
-        PublisherQueue queue = backlogs.of(partition).queues.get(header.publisher());
+        PublisherQueue queue = backlogs.of(partition).queues.get(header.publisher().rowOwner());
         PublisherQueue.Request rival = queue == null ? null : queue.byFirstSequence.get(header.firstSequence());
         // A rival that has ceased to fit gives way, or the others would time this leader for a slice that it never
         // took.
@@ -179,7 +179,7 @@ public final class Requests {
         boolean beginsTurn = queue == null || (rival == null && isNext);
         if (queue == null) {
             queue = new PublisherQueue(partition);
-            backlogs.of(partition).queues.put(header.publisher(), queue);
+            backlogs.of(partition).queues.put(header.publisher().rowOwner(), queue);
         } else if (rival != null) {
             release(rival);
         }
@@ -407,7 +407,7 @@ public final class Requests {
         for (int i = 0; i < batches.size() && !backlogs.of(partition).queues.isEmpty(); i++) {
             for (Slice slice : batches.get(i).slices()) {
                 PublisherQueue queue =
-                        backlogs.of(partition).queues.get(slice.header().publisher());
+                        backlogs.of(partition).queues.get(slice.header().publisher().rowOwner());
                 if (queue != null) {
                     dropPassed(partition, queue, slice);
                 }
@@ -434,7 +434,7 @@ public final class Requests {
                 }
             }
             if (queue.byFirstSequence.isEmpty()) {
-                backlogs.of(partition).queues.remove(publisher);
+                backlogs.of(partition).queues.remove(publisher.rowOwner());
                 waiting.remove(queue);
                 continue;
             }
@@ -468,7 +468,7 @@ public final class Requests {
             }
         }
         if (queue.byFirstSequence.isEmpty()) {
-            backlogs.of(partition).queues.remove(logged.header().publisher());
+            backlogs.of(partition).queues.remove(logged.header().publisher().rowOwner());
         } else if (!isLocal(queue.first())) {
             passOn(queue);
         }

@@ -1,5 +1,6 @@
 package org.tallystick.consensus.rules;
 
+import org.agrona.collections.IntHashSet;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
 import org.tallystick.consensus.durable.LogSummary;
@@ -17,12 +18,15 @@ public final class Holdings {
 
     private final long[] uncertifiedBytes;
     private final long[] retainedBytes;
+    private final long[] registerBytes;
+    private final IntHashSet ofRegisters = new IntHashSet();
     private final ObjIntConsumer<Batch> onAbandoned;
 
     public Holdings(int members, ObjIntConsumer<Batch> onAbandoned) {
         this.onAbandoned = onAbandoned;
         uncertifiedBytes = new long[members];
         retainedBytes = new long[members];
+        registerBytes = new long[members];
     }
 
     /** Of the batches that are held on this member's word. */
@@ -33,6 +37,20 @@ public final class Holdings {
     /** Of what this member's apps have in the certified logs, above the trim points. */
     public long retainedBytes(int member) {
         return retainedBytes[member];
+    }
+
+    /** The part of {@link #retainedBytes} that lies in the topics of registers. */
+    public long registerBytes(int member) {
+        return registerBytes[member];
+    }
+
+    /** Call it before the partition is first charged. */
+    public void countAsRegisters(int partition) {
+        ofRegisters.add(partition);
+    }
+
+    public boolean holdsRegisters(int partition) {
+        return ofRegisters.contains(partition);
     }
 
     public void charge(int member, Batch batch) {
@@ -55,11 +73,18 @@ public final class Holdings {
     }
 
     public void charge(LogSummary partition) {
-        partition.addRetainedTo(retainedBytes, 1);
+        count(partition, 1);
     }
 
     public void release(LogSummary partition) {
-        partition.addRetainedTo(retainedBytes, -1);
+        count(partition, -1);
+    }
+
+    private void count(LogSummary partition, int sign) {
+        partition.addRetainedTo(retainedBytes, sign);
+        if (holdsRegisters(partition.start().head().partition())) {
+            partition.addRetainedTo(registerBytes, sign);
+        }
     }
 
     /** Adds a certified batch to its partition's summary, and follows what that does to the sums. */
@@ -72,10 +97,13 @@ public final class Holdings {
         }
         long tableBytes = partition.tableBytesPerSlice(batch);
         partition.add(batch);
+        boolean isOfRegisters = holdsRegisters(batch.partition());
         List<Slice> slices = batch.slices();
         for (int i = 0; i < slices.size(); i++) {
-            retainedBytes[slices.get(i).header().publisher().app().member()] +=
-                    RetainedBytes.costOf(slices.get(i)) + tableBytes;
+            int member = slices.get(i).header().publisher().app().member();
+            long bytes = RetainedBytes.costOf(slices.get(i)) + tableBytes;
+            retainedBytes[member] += bytes;
+            registerBytes[member] += isOfRegisters ? bytes : 0;
         }
     }
 }

@@ -64,7 +64,7 @@ public final class PublishRights {
             return false;
         }
         String member = catalog.roster().memberName(app.member());
-        return catalog.publisherRules().endedAt(slice.header().publisher().rowKey()) > height
+        return catalog.publisherRules().endedAt(slice.header().publisher()) > height
                 && (restricted == null
                         || restricted.at(height).access().publishers().includes(member, app.name()));
     }

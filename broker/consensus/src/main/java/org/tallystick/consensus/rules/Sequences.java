@@ -167,7 +167,7 @@ public final class Sequences {
         for (int i = 0; i < slices.size(); i++) {
             SliceHeader header = slices.get(i).header();
             SequenceState before =
-                    earlier == null ? null : earlier.put(header.publisher(), SequenceState.after(header));
+                    earlier == null ? null : earlier.put(header.publisher().rowOwner(), SequenceState.after(header));
             if (!(before != null ? before : atTip(header.publisher())).isFollowedBy(header) || !trial.admit(header)) {
                 return false;
             }

@@ -36,6 +36,7 @@ public final class ShareGauges {
         this.inbox = inbox;
         this.meters = meters;
         showBytes("disk", SharesInUse::disk);
+        showBytes("registers", SharesInUse::registers);
         showBytes("governance-apps", SharesInUse::governanceByApps);
         showBytes("governance-authority", SharesInUse::governanceByAuthority);
         show("publisher-ids.used", () -> ids, PublisherIdsInUse::rows);

@@ -215,7 +215,13 @@ public final class LogQueries {
         return lastWriteOf(name, new PublisherId(app, instance));
     }
 
-    private CompletableFuture<LastWrite> lastWriteOf(TopicPartition name, PublisherId publisher) {
+    /** The sequence number that the log expects next from one of this app's IDs. */
+    public CompletableFuture<Long> nextSequenceOf(TopicPartition name, PublisherId publisher) {
+        return in(name, place -> lastSlice(place, publisher, scheduler.now() + ClientTimings.MAX_PATIENCE_MICROS))
+                .thenApply(ProvenLastSlice::nextSequence);
+    }
+
+    public CompletableFuture<LastWrite> lastWriteOf(TopicPartition name, PublisherId publisher) {
         return in(
                 name,
                 place -> lastSlice(place, publisher, scheduler.now() + ClientTimings.MAX_PATIENCE_MICROS)
@@ -255,7 +261,7 @@ public final class LogQueries {
     }
 
     private static boolean isNumber(long sequence, PublisherId publisher, Receipt message) {
-        return message.sequence() == sequence && message.publisher().equals(publisher);
+        return message.sequence() == sequence && message.publisher().sharesRowWith(publisher);
     }
 
     /** For an offset that the log is known to have reached. Empty if it has been trimmed. */

@@ -58,7 +58,7 @@ public enum Failure {
     DIVERGED,
     /** Messages expired before they were read. The exception carries the {@link Gap}, and reading goes on after it. */
     GAP,
-    /** The batch that a position pins has expired, so nothing can be proved about it. */
+    /** The batch that a position pins has expired, so nothing can be proved about it. Or a reader's saved positions have. */
     POSITION_EXPIRED,
     /** The partition's latest checkpoint is older than the position. */
     NO_CHECKPOINT_YET,

@@ -1,5 +1,6 @@
 package org.tallystick.gateway.claim;
 
+import org.tallystick.ledger.codec.MalformedException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -243,6 +244,30 @@ public final class HandoverLog {
         waiting.add(noted);
         unwritten.forEach(entry -> waiting.add(entry.written));
         waiting.forEach(written -> written.completeExceptionally(error));
+    }
+
+    /**
+     * Goes on from a holder with other keys, whose entries and stamps are of no use here. That key may have been stolen, so notes that make
+     * no sense are left out. Returns whether any entry may still have been needed.
+     */
+    boolean restoreNotes(byte[] bytes) {
+        pages.clear();
+        newest.clear();
+        inherited.clear();
+        notes = noNotes();
+        Contents last;
+        try {
+            last = Contents.of(bytes);
+            Stream.of(Note.RECOVERY, Note.RECOVERY_OF_MARKS, Note.LOST_TAKEOVER)
+                    .forEach(note -> LostRuns.decode(last.notes.get(note.ordinal())));
+        } catch (MalformedException e) {
+            return true;
+        }
+        notes = new ArrayList<>(last.notes);
+        notes.set(Note.STAMPS.ordinal(), new byte[0]);
+        long now = System.currentTimeMillis();
+        return last.pages.stream().anyMatch(page -> page.keepUntilMillis >= now)
+                || last.newest.stream().anyMatch(entry -> entry.keepUntilMillis >= now);
     }
 
     /** Goes on from what the last holder wrote. */

@@ -1,5 +1,7 @@
 package org.tallystick.gateway.claim;
 
+import org.tallystick.ledger.codec.MalformedException;
+import org.tallystick.ledger.log.RowKey;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Arrays;
@@ -27,7 +29,7 @@ import org.tallystick.ledger.log.Limits;
 /**
  * Makes this gateway the only one that serves an app's groups and idempotent producers.
  *
- * <p>A register names the holder, and every write to it is a compare-and-set. A newcomer asks by writing it again as a question.
+ * <p>A register names the holder. It is app-wide, so gateways with different keys of one app exclude each other too, and every write to it is a compare-and-set. A newcomer asks by writing it again as a question.
  * The holder looks every second, and answers with a write of its own, which refuses the newcomer. If it does not answer within
  * {@link #ANSWER_WAIT}, the newcomer takes over. The holder serves only for {@link #VALIDITY} after it last saw no question,
  * which is shorter, so a gateway that wakes from a freeze looks before it serves.
@@ -48,6 +50,13 @@ public final class ServingClaim {
     /** A holder that is busy writing makes a newcomer's question fail. So can a dead one's last write, but not this often. */
     private static final int MAX_TRIES = 5;
 
+    private static final String REGISTER = "gateway";
+
+    /** Above every term of format level 1, where each pair of keys counted its own. */
+    private static final long FIRST_TERM = 1L << 39;
+
+    private static final Duration RENEWAL = Duration.ofDays(1);
+
     private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
     private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -56,25 +65,35 @@ public final class ServingClaim {
      *
      * @param process drawn at random when the holder started
      * @param socket the holder's host and port. Whoever listens there now knows that the holder is dead, and need not ask
+     * @param key the short hash of the holder's signing key, which the publisher IDs in its handover belong to
      */
-    private record Holder(long process, String socket, byte[] handover, boolean isQuestion) {
-        /** Stands in for a value that has expired, because its holder had nothing to write for a month. */
-        static final Holder UNKNOWN = new Holder(0, "an unknown address", new byte[0], false);
+    private record Holder(long process, String socket, long key, byte[] handover, boolean isQuestion) {
+        /** Stands in for a value that has expired, or that a stolen key has spoilt. */
+        static final Holder UNKNOWN = new Holder(0, "an unknown address", 0, new byte[0], false);
 
         static Holder of(Version version) {
             byte[] value = version.value();
-            return value == null ? UNKNOWN : decode(value);
+            try {
+                return value == null ? UNKNOWN : decode(value);
+            } catch (MalformedException e) {
+                return UNKNOWN;
+            }
         }
 
         static Holder decode(byte[] value) {
             return ByteReader.decode(value, in -> {
                 in.skip(Long.BYTES);
-                return new Holder(in.i64(), in.string(Limits.KIB), in.bytes(Limits.MIB), in.bool());
+                long process = in.i64();
+                String socket = in.string(Limits.KIB);
+                byte[] handover = in.bytes(Limits.MIB);
+                boolean isQuestion = in.bool();
+                // A value of format level 1 ends here.
+                return new Holder(process, socket, in.remaining() > 0 ? in.i64() : 0, handover, isQuestion);
             });
         }
 
         Holder asQuestion() {
-            return new Holder(process, socket, handover, true);
+            return new Holder(process, socket, key, handover, true);
         }
 
         /** The random mark keeps another process's write of the same value from passing for this one. */
@@ -85,6 +104,7 @@ public final class ServingClaim {
                     .string(socket)
                     .bytes(handover)
                     .bool(isQuestion)
+                    .i64(key)
                     .toArray();
         }
     }
@@ -96,6 +116,7 @@ public final class ServingClaim {
     private final Register register;
     private final ScheduledExecutorService thread;
     private final String socket;
+    private final long key;
     private final long process = RANDOM.nextLong(1, Long.MAX_VALUE);
     private final ProducerIds producerIds = new ProducerIds(process, RANDOM.nextLong());
     private final HandoverLog handover;
@@ -106,6 +127,7 @@ public final class ServingClaim {
     /** Its last write. Null until it holds the claim. */
     private @Nullable Version own;
 
+    private long writtenAtMillis;
     private long term;
     private Moment heldSince = new Moment(0, 0);
 
@@ -124,9 +146,10 @@ public final class ServingClaim {
     /** It does nothing until {@link #confirmed} is first called. */
     public ServingClaim(GatewayApp app, ScheduledExecutorService thread, String socket) {
         this.app = app;
-        this.register = app.client().register("gateway");
+        this.register = app.client().appWideRegister(REGISTER);
         this.thread = thread;
         this.socket = socket;
+        this.key = RowKey.signerOf(app.id().keys().signing());
         this.handover = new HandoverLog(
                 offset ->
                         register.valueAt(offset).thenApply(found -> found.map(value -> Holder.decode(value).handover)),
@@ -284,7 +307,7 @@ public final class ServingClaim {
     }
 
     private CompletableFuture<Void> takeOver(Version last) {
-        return handover.restore(Holder.of(last).handover, thread)
+        return inherit(last)
                 .thenComposeAsync(
                         _ -> {
                             List.of(Note.RECOVERY, Note.RECOVERY_OF_MARKS, Note.LOST_TAKEOVER)
@@ -292,6 +315,25 @@ public final class ServingClaim {
                             return write(last);
                         },
                         thread);
+    }
+
+    private CompletableFuture<Void> inherit(Version last) {
+        if (last.writes() == 0) {
+            // At format level 1 the register belonged to the keys. Its writes lie in the same partition.
+            return app.client().register(REGISTER).read().thenCompose(value ->
+                    handover.restore(value.map(Holder::decode).orElse(Holder.UNKNOWN).handover, thread));
+        }
+        Holder holder = Holder.of(last);
+        if (holder.key == key) {
+            return handover.restore(holder.handover, thread);
+        }
+        return DONE.thenRunAsync(() -> {
+            // P4: this key can neither ask about another key's publisher IDs nor fence them, so their runs are as good as lost.
+            if (handover.restoreNotes(holder.handover)) {
+                List.of(Note.RECOVERY, Note.RECOVERY_OF_MARKS)
+                        .forEach(note -> doubt(note, LostRuns.decode(handover.note(note)).recovery(), now()));
+            }
+        }, thread);
     }
 
     private void spareOwnProducers(Note note) {
@@ -335,7 +377,7 @@ public final class ServingClaim {
     }
 
     private CompletableFuture<Void> writeOrLook(Version held) {
-        if (handover.hasUnwritten()) {
+        if (handover.hasUnwritten() || System.currentTimeMillis() - writtenAtMillis > RENEWAL.toMillis()) {
             return write(held);
         }
         long startNanos = System.nanoTime();
@@ -383,17 +425,18 @@ public final class ServingClaim {
 
     private CompletableFuture<Void> write(Version last) {
         long startNanos = System.nanoTime();
-        return register.replace(last, new Holder(process, socket, handover.encode(), false).encode())
+        return register.replace(last, new Holder(process, socket, key, handover.encode(), false).encode())
                 .thenAcceptAsync(
                         written -> {
                             Version before = own;
                             if (before == null) {
-                                term = written.writes();
+                                term = FIRST_TERM + written.writes();
                                 heldSince = now();
                             }
                             onLooked(startNanos);
                             lapsedBeforeWrite = lapsedUntil;
                             own = written;
+                            writtenAtMillis = System.currentTimeMillis();
                             mustReread = false;
                             if (before != null && written.recovery() > before.recovery()) {
                                 doubtSinceTheLapse(Note.LOST_TAKEOVER);

@@ -61,6 +61,7 @@ public final class GroupCoordinator {
     private static final int MAX_GROUPS = 2000;
     private static final int MAX_NAME_LENGTH = 255;
     private static final long TICK_MILLIS = 100;
+    private static final int TICKS_PER_RENEWAL_CHECK = 10;
     private static final int MAX_TRACES = Note.CONSUMERS.maxBytes / ConsumerTrace.BYTES;
 
     /** Who sent a request. */
@@ -84,6 +85,7 @@ public final class GroupCoordinator {
     private final OffsetStore offsetStore;
     private final Future<?> ticks;
     private boolean hasInherited;
+    private long tickCount;
 
     /** @param thread the claim's */
     public GroupCoordinator(GatewayApp app, ServingClaim claim, ScheduledExecutorService thread) {
@@ -115,13 +117,17 @@ public final class GroupCoordinator {
         groups.values().forEach(group -> group.onTime(now()));
         groups.values().removeIf(group -> group.state() == ConsumerGroup.State.EMPTY);
         var _ = storeConsumers();
+        if (++tickCount % TICKS_PER_RENEWAL_CHECK == 0 && claim.isValid()) {
+            groups.keySet().forEach(offsetStore::noteUseOf);
+            offsetStore.renewIfDue();
+        }
     }
 
     /** Call it once this gateway has held the claim. */
     private void inherit() {
         if (!hasInherited) {
             hasInherited = true;
-            for (var in = new ByteReader(claim.handover().note(Note.CONSUMERS)); in.remaining() > 0; ) {
+            for (var in = new ByteReader(claim.handover().note(Note.CONSUMERS)); in.remaining() >= ConsumerTrace.BYTES; ) {
                 ConsumerTrace trace = ConsumerTrace.read(in);
                 awaited.computeIfAbsent(trace.group(), _ -> new AwaitedConsumers())
                         .add(trace, now());
@@ -262,7 +268,7 @@ public final class GroupCoordinator {
         return Futures.forEach(
                         request.groups(),
                         asked -> offsetStore
-                                .read(asked.groupId())
+                                .resume(asked.groupId(), OffsetMessages.partitionsIn(asked))
                                 .thenApply(saved -> OffsetMessages.answerTo(asked, saved)))
                 .thenApply(answers -> new OffsetFetchResponse.Builder(answers)
                         .build(request.version())
@@ -278,7 +284,7 @@ public final class GroupCoordinator {
                 : offsetStore
                         .read(name)
                         .thenApply(
-                                saved -> saved.byPartition().isEmpty() ? described.setGroupState("Dead") : described);
+                                saved -> saved.bookmarks().byPartition().isEmpty() ? described.setGroupState("Dead") : described);
     }
 
     private CompletableFuture<ListGroupsResponseData> list(ListGroupsRequestData filter) {

@@ -1,5 +1,11 @@
 package org.tallystick.gateway.groups;
 
+import org.tallystick.client.PositionStore.StoredTable;
+import org.tallystick.client.PositionStore;
+import org.tallystick.client.GroupPositions;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.util.function.Function;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +34,8 @@ import org.tallystick.gateway.wire.KafkaErrors;
 
 /** Keeps what an app's groups commit in the exchange, in its {@link GroupTable}s. Only the coordinator's thread calls it. */
 final class OffsetStore {
+    private static final Logger LOG = LoggerFactory.getLogger(OffsetStore.class);
+
     /** Below the time for which Kafka's consumers wait. */
     private static final long TIMEOUT_SECONDS = 5;
 
@@ -50,23 +58,52 @@ final class OffsetStore {
      * It waits for the commits that came before it. A partition's last owner may commit and join again without waiting for the
      * answer, and the next owner must not resume before a commit that is then confirmed.
      */
-    CompletableFuture<Bookmarks> read(String group) {
+    CompletableFuture<GroupPositions> read(String group) {
         CompletableFuture<?> underWay = committing.get(group);
         return forConsumers(
                 underWay == null ? readStored(group) : underWay.thenComposeAsync(_ -> readStored(group), thread));
     }
 
     /** A native reader of the same name may have saved at any time, since it needs no claim for that. */
-    private CompletableFuture<Bookmarks> readStored(String group) {
+    private CompletableFuture<GroupPositions> readStored(String group) {
         return tableOf(group)
                 .readKept()
                 .thenCombine(
-                        app.client().savedPositions(group).loadOwn(),
-                        (table, saved) -> table.get(group).unlessFollowedBy(saved));
+                        PositionStore.ofReader(app.client(), group).read(),
+                        (committed, saved) -> new GroupPositions(group, committed, saved.table()));
     }
 
+    /** Like {@link #read}, for a consumer that goes on in these partitions. Kafka's answer has no room for a warning, so that is logged. */
+    CompletableFuture<Bookmarks> resume(String group, List<TopicPartition> partitions) {
+        return read(group).thenApplyAsync(positions -> {
+            noteUseOf(group);
+            positions.warningsAbout(partitions, app.client()).whenComplete((warnings, error) -> {
+                if (error == null) {
+                    warnings.forEach(warning -> LOG.warn("The group {} of {}: {}", group, app.name(), warning));
+                } else {
+                    LOG.warn("The group {} of {} goes on from another key's offsets, and it is not known whether that key is revoked: {}",
+                            group, app.name(), KafkaErrors.causeOf(error).getMessage());
+                }
+            });
+            return positions.bookmarks();
+        }, thread);
+    }
+
+    void noteUseOf(String group) {
+        tableOf(group).noteUseOf(group);
+    }
+
+    void renewIfDue() {
+        tables.forEach(TableWriter::renewIfDue);
+    }
+
+    /** An empty bookmark clears its partition. */
     CompletableFuture<Void> commit(String group, Map<TopicPartition, Optional<Bookmark>> bookmarks) {
-        CompletableFuture<Void> stored = tableOf(group).commit(group, takeOverFromNativeReader(group), bookmarks);
+        return change(group, _ -> bookmarks);
+    }
+
+    private CompletableFuture<Void> change(String group, Function<Bookmarks, Map<TopicPartition, Optional<Bookmark>>> changes) {
+        CompletableFuture<Void> stored = tableOf(group).commit(group, takeOverFromNativeReader(group), changes);
         CompletableFuture<?> ended = CompletableFuture.allOf(stored, committing.getOrDefault(group, stored))
                 .exceptionally(_ -> null);
         committing.put(group, ended);
@@ -75,7 +112,7 @@ final class OffsetStore {
     }
 
     CompletableFuture<List<String>> names() {
-        return forConsumers(Futures.forEach(tables, table -> table.readKept().thenApply(GroupTable::groups))
+        return forConsumers(Futures.forEach(tables, TableWriter::groups)
                 .thenApply(each -> each.stream().flatMap(Set::stream).toList()));
     }
 
@@ -87,16 +124,15 @@ final class OffsetStore {
      * Fences a native reader that has saved since the group last committed, or its next save would undo this commit. Its
      * register exists then, so this takes no further ID.
      */
-    private CompletableFuture<Bookmarks> takeOverFromNativeReader(String group) {
-        SavedPositions reader = app.client().savedPositions(group);
+    private CompletableFuture<GroupTable> takeOverFromNativeReader(String group) {
+        PositionStore reader = PositionStore.ofReader(app.client(), group);
+        CompletableFuture<GroupTable> saved = reader.readPositions();
         return tableOf(group)
                 .read()
-                .thenCombine(
-                        reader.loadOwn(),
-                        (table, saved) -> saved.nativeSaves() > table.get(group).nativeSaves())
-                .thenCompose(hasSaved -> hasSaved
-                        ? reader.takeOverOwn().whenComplete((_, _) -> reader.close())
-                        : CompletableFuture.completedFuture(Bookmarks.NONE));
+                .thenCombine(saved, (committed, its) -> new GroupPositions(group, committed, its))
+                .thenCompose(positions -> positions.isWithANativeReader()
+                        ? reader.takeOver(StoredTable::table).thenApply(StoredTable::table).whenComplete((_, _) -> reader.close())
+                        : saved);
     }
 
     /** Bounds the wait, and turns a failure into one that consumers know in answer to any request about groups. */

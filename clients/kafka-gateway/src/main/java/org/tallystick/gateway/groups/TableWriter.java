@@ -1,5 +1,11 @@
 package org.tallystick.gateway.groups;
 
+import org.tallystick.client.PositionStore.StoredTable;
+import org.tallystick.client.PositionStore;
+import org.tallystick.client.GroupPositions;
+import java.util.function.Function;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -29,43 +35,44 @@ import org.tallystick.gateway.wire.KafkaErrors;
 /**
  * Reads and writes one {@link GroupTable} for the gateway that holds the claim. Its thread does all the work.
  *
- * <p>Every write is a compare-and-set. Before it relies on the table, a gateway writes it back as it is. That proves that it has
- * read the latest one, and makes any write fail that an earlier gateway still has under way. From then on it keeps the table in memory.
- * One write is under way at a time, and the next holds all the commits that have come meanwhile.
+ * <p>Before it relies on the table, a gateway takes it over, and from then on keeps it in memory. One write is under way at a time, and
+ * the next holds all the commits that have come meanwhile.
  */
 final class TableWriter {
     private static final Logger LOG = LoggerFactory.getLogger(TableWriter.class);
 
-    /** The last write, which is certified. Nothing changes its table. */
-    private record Held(Version version, GroupTable table) {
-        Held(Version version) {
-            this(version, GroupTable.decode(version.value()));
-        }
-    }
-
+    /** @param changes by what the group has so far. An empty bookmark clears its partition */
     private record Commit(
             String group,
-            CompletableFuture<Bookmarks> savedNatively,
-            Map<TopicPartition, Optional<Bookmark>> bookmarks,
+            CompletableFuture<GroupTable> savedNatively,
+            Function<Bookmarks, Map<TopicPartition, Optional<Bookmark>>> changes,
             CompletableFuture<Void> done) {}
 
     private final String app;
-    private final Register register;
+    private final PositionStore store;
     private final ServingClaim claim;
     private final Executor thread;
     private final List<Commit> waiting = new ArrayList<>();
-    private @Nullable CompletableFuture<Held> held;
+
+    /** The table's groups that have been in use since its last renewal. */
+    private final Set<String> used = new HashSet<>();
+
+    private @Nullable CompletableFuture<StoredTable> held;
+
+    /** The table as it was last seen while this gateway did not hold it. */
+    private @Nullable CompletableFuture<StoredTable> seen;
+
     private boolean isWriting;
 
     TableWriter(GatewayApp app, int index, ServingClaim claim, Executor thread) {
         this.app = app.name();
-        this.register = app.client().register(GroupTable.registerName(index));
+        this.store = PositionStore.ofKafkaGroups(app.client(), index);
         this.claim = claim;
         this.thread = thread;
     }
 
     CompletableFuture<GroupTable> read() {
-        return held().thenApply(Held::table);
+        return held().thenApply(StoredTable::table);
     }
 
     /**
@@ -73,15 +80,14 @@ final class TableWriter {
      * messages that it had passed, and a group that resumed from it would skip those that have taken their offsets.
      */
     CompletableFuture<GroupTable> readKept() {
-        CompletableFuture<Held> known = held();
-        if (!known.isDone() || known.isCompletedExceptionally()) {
-            return known.thenApply(Held::table);
+        StoredTable known = resultOf(held());
+        if (known == null) {
+            return read();
         }
-        long certified = known.resultNow().version.writes();
-        return register.countWrites()
+        return store.countWrites()
                 .thenComposeAsync(
                         writes -> {
-                            if (writes < certified && isAt(certified)) {
+                            if (writes < known.writes() && known.equals(resultOf(held))) {
                                 held = null;
                             }
                             return read();
@@ -89,26 +95,49 @@ final class TableWriter {
                         thread);
     }
 
-    private boolean isAt(long writes) {
-        return held != null
-                && held.state() == Future.State.SUCCESS
-                && held.resultNow().version.writes() == writes;
+    /** It takes no table over, as that would cost the app a publisher ID for each of them. */
+    CompletableFuture<Set<String>> groups() {
+        return (held == null ? store.readPositions() : readKept()).thenApply(GroupTable::groups);
     }
 
-    private CompletableFuture<Held> held() {
+    private static @Nullable StoredTable resultOf(@Nullable CompletableFuture<StoredTable> table) {
+        return table != null && table.state() == Future.State.SUCCESS ? table.resultNow() : null;
+    }
+
+    void noteUseOf(String group) {
+        StoredTable known = resultOf(held);
+        if (known != null && !known.table().get(group).byPartition().isEmpty()) {
+            used.add(group);
+        }
+    }
+
+    /** Keeps the table from expiring, even if nobody asks for it: a consumer that assigns itself partitions may be silent for ever. */
+    void renewIfDue() {
+        if (held != null && !held.isCompletedExceptionally()) {
+            writeWaiting();
+        } else if (seen == null || seen.isCompletedExceptionally()) {
+            seen = store.read();
+        } else if (isDue(resultOf(seen))) {
+            var _ = held();
+        }
+    }
+
+    private boolean isDue(@Nullable StoredTable known) {
+        return known != null && store.isDueForRenewal(known) && (known.writes() > 0 || !known.table().groups().isEmpty());
+    }
+
+    private CompletableFuture<StoredTable> held() {
         if (held == null || held.isCompletedExceptionally()) {
+            seen = null;
             held = takeOver();
         }
         return held;
     }
 
     /** A gateway that was frozen may have been replaced just before it took the table over, so it looks again after that. */
-    private CompletableFuture<Held> takeOver() {
-        register.close();
-        return Futures.attempt(register::latest)
-                .thenCompose(found ->
-                        register.replace(found, GroupTable.following(found).encode()))
-                .thenCompose(own -> claim.confirmed().thenApply(_ -> new Held(own)))
+    private CompletableFuture<StoredTable> takeOver() {
+        return Futures.attempt(() -> store.takeOver(StoredTable::table))
+                .thenCompose(own -> claim.confirmed().thenApply(_ -> own))
                 .whenComplete((_, error) -> {
                     if (error != null
                             && KafkaErrors.causeOf(error) instanceof ClientException refusal
@@ -122,26 +151,26 @@ final class TableWriter {
                 });
     }
 
-    /** Completes once it is certified. Commits take effect in the order of the calls. An empty bookmark clears its partition. */
+    /** Completes once it is certified. Commits take effect in the order of the calls. */
     CompletableFuture<Void> commit(
             String group,
-            CompletableFuture<Bookmarks> savedNatively,
-            Map<TopicPartition, Optional<Bookmark>> bookmarks) {
-        var commit = new Commit(group, savedNatively, bookmarks, new CompletableFuture<>());
+            CompletableFuture<GroupTable> savedNatively,
+            Function<Bookmarks, Map<TopicPartition, Optional<Bookmark>>> changes) {
+        var commit = new Commit(group, savedNatively, changes, new CompletableFuture<>());
         waiting.add(commit);
         writeWaiting();
         return commit.done;
     }
 
     private void writeWaiting() {
-        if (isWriting || waiting.isEmpty()) {
+        if (isWriting || (waiting.isEmpty() && !isDue(resultOf(held)))) {
             return;
         }
         isWriting = true;
         List<Commit> commits = List.copyOf(waiting);
         waiting.clear();
-        Futures.forEach(commits, commit -> commit.savedNatively.exceptionally(_ -> Bookmarks.NONE))
-                .thenCombine(held(), (_, last) -> last.version)
+        Futures.forEach(commits, commit -> commit.savedNatively.handle((_, _) -> commit))
+                .thenCombine(held(), (_, last) -> last)
                 .thenComposeAsync(last -> write(last, commits), thread)
                 .whenCompleteAsync(
                         (_, error) -> {
@@ -156,11 +185,16 @@ final class TableWriter {
                         thread);
     }
 
-    /** It writes even if no commit fits, since only a write moves on the time by which rows expire. */
-    private CompletableFuture<Void> write(Version last, List<Commit> commits) {
-        GroupTable table = GroupTable.following(last);
-        commits.forEach(commit -> putOrFail(commit, table));
-        return register.replace(last, table.encode())
+    private CompletableFuture<Void> write(StoredTable last, List<Commit> commits) {
+        GroupTable table = last.table();
+        if (isDue(last)) {
+            table = table.withUseOf(used, last.timeMillis());
+            used.clear();
+        }
+        for (Commit commit : commits) {
+            table = afterOrFail(commit, table, last.timeMillis());
+        }
+        return (table.equals(last.table()) ? confirm(last) : store.write(last, table))
                 .handleAsync(
                         (written, error) -> {
                             if (error != null) {
@@ -169,28 +203,39 @@ final class TableWriter {
                                 throw new CoordinatorNotAvailableException(
                                         KafkaErrors.causeOf(error).getMessage());
                             }
-                            held = CompletableFuture.completedFuture(new Held(written));
+                            held = CompletableFuture.completedFuture(written);
                             return null;
                         },
                         thread);
     }
 
-    private void putOrFail(Commit commit, GroupTable table) {
+    /** Idle consumers commit the same offsets every few seconds. That takes no write, if a quorum shows that the last one stands. */
+    private CompletableFuture<StoredTable> confirm(StoredTable last) {
+        return store.countWrites().thenApply(writes -> {
+            if (writes != last.writes()) {
+                throw new CoordinatorNotAvailableException("The offsets have changed since this gateway stored them.");
+            }
+            return last;
+        });
+    }
+
+    private GroupTable afterOrFail(Commit commit, GroupTable table, long timeMillis) {
         if (commit.savedNatively.isCompletedExceptionally()) {
             commit.done.completeExceptionally(commit.savedNatively.exceptionNow());
-            return;
+            return table;
         }
-        Bookmarks before = table.get(commit.group).unlessFollowedBy(commit.savedNatively.resultNow());
-        var after = new HashMap<>(before.byPartition());
-        commit.bookmarks.forEach((partition, bookmark) -> after.compute(partition, (_, _) -> bookmark.orElse(null)));
-        if (!table.put(commit.group, new Bookmarks(after, before.nativeSaves()))) {
+        noteUseOf(commit.group);
+        var before = new GroupPositions(commit.group, table, commit.savedNatively.resultNow());
+        Optional<GroupTable> after = before.afterCommit(commit.changes.apply(before.bookmarks()), timeMillis);
+        if (after.isEmpty()) {
             LOG.warn(
                     "The group {} of {} cannot commit: its offsets do not fit in the 1 MiB that it shares with an eighth of"
-                            + " the app's groups. Commit less metadata, or use another app's credential. A group's"
-                            + " room comes back 30 days after its last commit.",
+                            + " the app's groups. Commit less metadata, delete unused groups, or use another app's"
+                            + " credential. A group makes way by itself once it has been idle for 30 days.",
                     commit.group,
                     app);
             commit.done.completeExceptionally(new InvalidCommitOffsetSizeException("The group's table is full."));
         }
+        return after.orElse(table);
     }
 }

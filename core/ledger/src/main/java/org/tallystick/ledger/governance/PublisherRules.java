@@ -1,5 +1,6 @@
 package org.tallystick.ledger.governance;
 
+import org.tallystick.ledger.log.PublisherId;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -93,6 +94,20 @@ public final class PublisherRules {
         }
         Endings ofName = byName.get(key.name());
         return Math.min(bySeat[key.member()].heightOf(key), ofName == null ? NEVER : ofName.heightOf(key));
+    }
+
+    /** The same for a slice's own ID. Revoking one key ends an app-wide ID for that key, and leaves its row to the app's others. */
+    public long endedAt(PublisherId publisher) {
+        RowKey key = publisher.rowKey();
+        return publisher.isAppWide()
+                ? Math.min(endedAt(key), revokedAt(key.name(), RowKey.signerOf(publisher.app().keys().signing())))
+                : endedAt(key);
+    }
+
+    /** The height at which this one key was revoked, or {@link #NEVER}. The name and the signer are as in a {@link RowKey}. */
+    public long revokedAt(long name, long signer) {
+        Endings ofName = byName.get(name);
+        return ofName == null ? NEVER : ofName.bySigner.getOrDefault(signer, NEVER);
     }
 
     /** The last height that ended any of the seat's IDs, or 0. */

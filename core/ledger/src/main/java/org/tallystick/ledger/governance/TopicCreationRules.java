@@ -28,6 +28,11 @@ public final class TopicCreationRules {
         return member + BRIEF_REGISTERS;
     }
 
+    /** Whether the topic is one of those two. */
+    public static boolean holdsRegisters(Topic topic) {
+        return topic.name().endsWith(REGISTERS) || topic.name().endsWith(BRIEF_REGISTERS);
+    }
+
     /** The member in whose namespace a name lies: the one with the longest name that is followed there by a dot. */
     public static Optional<String> namespaceOf(String topic, Roster roster) {
         return roster.memberNames().stream()

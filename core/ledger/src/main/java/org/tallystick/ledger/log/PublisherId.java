@@ -1,5 +1,6 @@
 package org.tallystick.ledger.log;
 
+import org.tallystick.ledger.crypto.PublicKeys;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
@@ -19,12 +20,18 @@ import org.tallystick.ledger.roster.AppId;
  * it. The expiry is part of the ID, so it is signed with every slice, and another expiry makes another ID. A <b>named</b> ID has
  * none: the app chooses its instance, and uses it again after a restart.
  *
+ * <p>An <b>app-wide</b> ID is a named one whose numbers belong to the app's name: all the keys that its member has issued under that
+ * name share them. So what an app keeps under it outlives a change of its keys. Each slice still names, and is signed by, one key.
+ *
  * <p>Every slice carries one and is looked up by it several times, so reading the same bytes again usually gives the same
  * object, whose hash is known.
  */
 public final class PublisherId implements Encodable, Comparable<PublisherId> {
     /** The expiry of a named ID. */
     public static final long NO_EXPIRY = 0;
+
+    /** The expiry of an app-wide ID. As a time it lies before every batch, so level 1 never logged one. */
+    public static final long APP_WIDE = 1;
 
     /** Instances are below this. */
     public static final long INSTANCES = 1L << 62;
@@ -35,12 +42,16 @@ public final class PublisherId implements Encodable, Comparable<PublisherId> {
     private static final long MIXER = 0x9e3779b97f4a7c15L;
     private static final int BYTES_BESIDE_NAME = 3 + VerifyingKey.BYTES + AgreementKey.BYTES + 2 * Long.BYTES;
 
+    private static final PublicKeys NO_KEYS = new PublicKeys(
+            new VerifyingKey(new byte[VerifyingKey.BYTES]), new AgreementKey(new byte[AgreementKey.BYTES]));
+
     private final AppId app;
     private final long instance;
     private final long expiresAtMillis;
     private final byte[] encoded;
     private final long fingerprint;
     private final RowKey rowKey;
+    private final PublisherId rowOwner;
 
     /** A named ID. */
     public PublisherId(AppId app, long instance) {
@@ -61,10 +72,12 @@ public final class PublisherId implements Encodable, Comparable<PublisherId> {
                 .array();
         Digest hash = Sha256.hash(Sha256.Domain.TREE_LEAF, encoded, 0, encoded.length);
         fingerprint = hash.a();
-        rowKey = new RowKey(
+        boolean isOwnRow = expiresAtMillis != APP_WIDE || app.keys().equals(NO_KEYS);
+        rowOwner = isOwnRow ? this : new PublisherId(new AppId(app.member(), app.name(), NO_KEYS), instance, APP_WIDE);
+        rowKey = !isOwnRow ? rowOwner.rowKey : new RowKey(
                 RowKey.nameOf(app.member(), app.name()),
                 RowKey.signerOf(app.keys().signing()),
-                expiresAtMillis == NO_EXPIRY ? ~instance : expiresAtMillis,
+                expiresAtMillis <= APP_WIDE ? ~instance : expiresAtMillis,
                 hash.a(),
                 hash.b());
     }
@@ -77,13 +90,26 @@ public final class PublisherId implements Encodable, Comparable<PublisherId> {
         return instance;
     }
 
-    /** {@link #NO_EXPIRY} for a named ID. */
+    /** {@link #NO_EXPIRY} or {@link #APP_WIDE} for a named ID. */
     public long expiresAtMillis() {
         return expiresAtMillis;
     }
 
     public boolean isNamed() {
-        return expiresAtMillis == NO_EXPIRY;
+        return expiresAtMillis <= APP_WIDE;
+    }
+
+    public boolean isAppWide() {
+        return expiresAtMillis == APP_WIDE;
+    }
+
+    /** Equal for just those IDs that share their sequence numbers. It is the ID itself, or an app-wide one without its keys. */
+    public PublisherId rowOwner() {
+        return rowOwner;
+    }
+
+    public boolean sharesRowWith(PublisherId other) {
+        return rowOwner.equals(other.rowOwner);
     }
 
     public boolean isExpiredAt(long timeMillis) {

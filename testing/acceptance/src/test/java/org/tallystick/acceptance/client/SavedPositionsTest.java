@@ -1,5 +1,9 @@
 package org.tallystick.acceptance.client;
 
+import org.tallystick.client.PositionStore;
+import org.tallystick.client.GroupPositions;
+import java.util.Optional;
+import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -254,11 +258,15 @@ class SavedPositionsTest {
     }
 
     private static void commitAsAGateway(TallyClient client, String group, UnaryOperator<Bookmarks> change) {
-        try (Register register = client.register(GroupTable.registerName(GroupTable.indexOf(group)))) {
-            Register.Version last = register.latest().join();
-            GroupTable table = GroupTable.following(last);
-            table.put(group, change.apply(table.get(group)));
-            register.replace(last, table.encode()).join();
+        try (PositionStore store = PositionStore.ofKafkaGroups(client, GroupTable.indexOf(group))) {
+            GroupTable saved = PositionStore.ofReader(client, group).readPositions().join();
+            store.takeOver(last -> {
+                var positions = new GroupPositions(group, last.table(), saved);
+                var changes = new HashMap<TopicPartition, Optional<Bookmark>>();
+                positions.bookmarks().byPartition().keySet().forEach(partition -> changes.put(partition, Optional.empty()));
+                change.apply(positions.bookmarks()).byPartition().forEach((partition, at) -> changes.put(partition, Optional.of(at)));
+                return positions.afterCommit(changes, last.timeMillis()).orElseThrow();
+            }).join();
         }
     }
 }

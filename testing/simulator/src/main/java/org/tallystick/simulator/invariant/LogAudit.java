@@ -106,7 +106,7 @@ final class LogAudit {
         latest.keySet().removeIf(lane -> lane.partition == partition);
         messageRecord.log(partition).stream()
                 .flatMap(batch -> batch.slices().stream())
-                .forEach(slice -> latest.put(new Lane(slice.header().publisher(), partition), slice.header()));
+                .forEach(slice -> latest.put(new Lane(slice.header().publisher().rowOwner(), partition), slice.header()));
     }
 
     private static boolean follows(@Nullable Batch parent, BatchHeader next) {
@@ -153,7 +153,7 @@ final class LogAudit {
             Invariant.P6_NO_FORGERY.require(
                     messageRecord.authenticatorOf(slice).isPresent(),
                     () -> TraceFormat.slice(header) + " was never sent");
-            SliceHeader before = latest.put(new Lane(header.publisher(), header.partition()), header);
+            SliceHeader before = latest.put(new Lane(header.publisher().rowOwner(), header.partition()), header);
             long expected = before == null ? 0 : before.firstSequence() + before.count();
             Invariant.P4_EXACTLY_ONCE.require(
                     header.firstSequence() >= expected, () -> TraceFormat.slice(header) + " is in the log twice");

@@ -116,7 +116,7 @@ public final class DenialChecker {
         if (right == null) {
             return topic == null ? lost(question.partition()) : null;
         }
-        if (publisher != null && catalog.publisherRules().endedAt(publisher.rowKey()) != PublisherRules.NEVER) {
+        if (publisher != null && catalog.publisherRules().endedAt(publisher) != PublisherRules.NEVER) {
             ClientException revoked = governance.revocation(catalog);
             return revoked != null
                     ? revoked

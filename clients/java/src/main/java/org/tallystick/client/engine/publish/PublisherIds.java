@@ -1,5 +1,6 @@
 package org.tallystick.client.engine.publish;
 
+import org.tallystick.ledger.log.SliceHeader;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.random.RandomGenerator;
@@ -170,9 +171,10 @@ final class PublisherIds implements Sequencer.Ids {
                 : null;
     }
 
-    /** With a random step, so that two processes that overtake the same one do not end up equal. */
+    /** With a random step, so that two processes that overtake the same one do not end up equal. A stolen key may have left an app-wide ID at the
+     * highest session, and the app's next key then goes on in that. */
     @Override
     public long sessionAbove(long logged) {
-        return logged + 1 + scheduler.random().nextInt(SESSIONS_PER_MILLI);
+        return Math.min(SliceHeader.NO_SESSION, logged + 1 + scheduler.random().nextInt(SESSIONS_PER_MILLI));
     }
 }

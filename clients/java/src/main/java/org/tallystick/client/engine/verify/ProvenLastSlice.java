@@ -55,7 +55,7 @@ public final class ProvenLastSlice implements Inquiry {
     }
 
     boolean isOf(PublisherId asker, int askersPartition) {
-        return asker.equals(publisher) && askersPartition == partition;
+        return asker.sharesRowWith(publisher) && askersPartition == partition;
     }
 
     /** True if that recovery may have given the last slice up. */

@@ -445,7 +445,7 @@ public final class Sequencer<M extends OutgoingRecord> {
     }
 
     private boolean isOwn(SliceHeader header) {
-        return header.partition() == partition && header.publisher().equals(publisher);
+        return header.partition() == partition && header.publisher().sharesRowWith(publisher);
     }
 
     private boolean isOwn(SequenceProof proof) {

@@ -1,0 +1,120 @@
+package org.tallystick.client;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.tallystick.client.model.Bookmarks;
+import org.tallystick.client.model.Bookmarks.Bookmark;
+import org.tallystick.client.model.PositionWarning;
+import org.tallystick.client.model.PositionWarning.Reason;
+import org.tallystick.client.model.TopicPartition;
+
+/**
+ * Where one group stands. Its Kafka consumers commit to a table that only the gateway writes, and its native reader saves to one of its
+ * own, so that neither can starve the other. In each partition, the one that wrote last counts.
+ */
+public final class GroupPositions {
+    /** A native reader's table has one row, and its register's name says whose. */
+    private static final String READER = "";
+
+    private final String group;
+    private final GroupTable committed;
+    private final GroupTable saved;
+    private final Bookmarks bookmarks;
+
+    /**
+     * @param committed from {@link PositionStore#ofKafkaGroups}
+     * @param saved from {@link PositionStore#ofReader}
+     */
+    public GroupPositions(String group, GroupTable committed, GroupTable saved) {
+        this.group = group;
+        this.committed = committed;
+        this.saved = saved;
+        this.bookmarks = committed.get(group).unlessFollowedBy(saved.get(READER));
+    }
+
+    static GroupTable tableOfReader(GroupTable.Row row) {
+        return new GroupTable(Map.of(READER, row), 0);
+    }
+
+    public Bookmarks bookmarks() {
+        return bookmarks.plain();
+    }
+
+    /** Whether a native reader has saved since the last commit. */
+    public boolean isWithANativeReader() {
+        return saved.get(READER).nativeSaves() > committed.get(group).nativeSaves();
+    }
+
+    /**
+     * The gateway's table after a commit, or that very table if it changes nothing. Empty if the table has no room.
+     *
+     * @param changes an empty one clears its partition
+     * @param timeMillis a certified time, so that a gateway with a wrong clock drops no group early
+     */
+    public Optional<GroupTable> afterCommit(Map<TopicPartition, Optional<Bookmark>> changes, long timeMillis) {
+        var after = new HashMap<>(bookmarks.byPartition());
+        changes.forEach((partition, bookmark) -> after.compute(partition, (any, before) -> bookmark.orElse(null)));
+        return committed.with(group, rowOf(new Bookmarks(after, bookmarks.nativeSaves()), changes.keySet(), timeMillis));
+    }
+
+    /**
+     * The native reader's table after a save. Empty if it has no room.
+     *
+     * @param starts count only where there is no position
+     */
+    Optional<GroupTable> afterSave(Map<TopicPartition, Bookmark> starts, Map<TopicPartition, Bookmark> newer) {
+        Bookmarks all = bookmarks.with(starts).with(bookmarks.byPartition()).asNextNativeSave().withSaved(newer);
+        return saved.with(READER, rowOf(all, newer.keySet(), 0));
+    }
+
+    private GroupTable.Row rowOf(Bookmarks all, Set<TopicPartition> ownNow, long timeMillis) {
+        var formerKeys = new HashMap<TopicPartition, List<Long>>();
+        for (TopicPartition partition : bookmarks.byPartition().keySet()) {
+            List<Long> keys = formerKeysOf(partition);
+            if (!keys.isEmpty() && !ownNow.contains(partition)) {
+                formerKeys.put(partition, keys);
+            }
+        }
+        return new GroupTable.Row(timeMillis, all, formerKeys);
+    }
+
+    /** If both tables have the position, the app's present key need only have saved it in one. */
+    private List<Long> formerKeysOf(TopicPartition partition) {
+        Bookmark bookmark = bookmarks.byPartition().get(partition);
+        List<Long> keys = null;
+        for (GroupTable.Row row : List.of(committed.row(group), saved.row(READER))) {
+            if (bookmark != null && bookmark.equals(row.bookmarks().byPartition().get(partition))
+                    && (keys == null || row.formerKeysOf(partition).isEmpty())) {
+                keys = row.formerKeysOf(partition);
+            }
+        }
+        return keys == null ? List.of() : keys;
+    }
+
+    List<TopicPartition> withoutPosition(Collection<TopicPartition> partitions) {
+        return partitions.stream().filter(partition -> !bookmarks.byPartition().containsKey(partition)).toList();
+    }
+
+    /** What is to be told to whoever goes on in these partitions. It asks the members only if other keys have had a hand in them. */
+    public CompletableFuture<List<PositionWarning>> warningsAbout(Collection<TopicPartition> partitions, TallyClient client) {
+        Set<Long> keys = partitions.stream().flatMap(partition -> formerKeysOf(partition).stream()).collect(Collectors.toSet());
+        return FormerKeys.revokedAmong(keys, client).thenApply(revoked -> {
+            var warnings = new ArrayList<PositionWarning>();
+            if (committed.lostAtMillis() > 0 || saved.lostAtMillis() > 0) {
+                warnings.add(new PositionWarning(Reason.EXPIRED, withoutPosition(partitions)));
+            }
+            warnings.add(new PositionWarning(Reason.REVOKED_KEY, partitions.stream()
+                    .filter(partition -> formerKeysOf(partition).stream().anyMatch(revoked::contains))
+                    .toList()));
+            warnings.removeIf(warning -> warning.partitions().isEmpty());
+            return warnings;
+        });
+    }
+}

@@ -1,0 +1,33 @@
+package org.tallystick.client.model;
+
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** Says that a reader, or a Kafka consumer group, may not go on where it left off in some partitions. */
+public record PositionWarning(Reason reason, List<TopicPartition> partitions) {
+    private static final int MOST_NAMED = 5;
+
+    public enum Reason {
+        /** They have no position, and any that they had has expired. */
+        EXPIRED,
+        /** A key that has since been revoked saved their positions last, or could have changed them afterwards. */
+        REVOKED_KEY
+    }
+
+    public PositionWarning {
+        partitions = List.copyOf(partitions);
+    }
+
+    @Override
+    public String toString() {
+        String names = partitions.stream().limit(MOST_NAMED).map(TopicPartition::toString).collect(Collectors.joining(", "))
+                + (partitions.size() > MOST_NAMED ? " and " + (partitions.size() - MOST_NAMED) + " more" : "");
+        return switch (reason) {
+            case EXPIRED -> "No position is saved in " + names + ". Any that the group had there has expired, because it was"
+                    + " not used for too long. A start at the end skips what has been published since.";
+            case REVOKED_KEY -> "The position in " + names + " was last saved under a key that has since been revoked. If that"
+                    + " key was stolen, the thief may have moved it past unread messages. Compare it with what the app has"
+                    + " processed.";
+        };
+    }
+}
