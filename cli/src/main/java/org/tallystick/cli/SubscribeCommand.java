@@ -1,8 +1,5 @@
 package org.tallystick.cli;
 
-import org.tallystick.client.model.PositionWarning;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.HashMap;
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -10,11 +7,13 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.client.SavedPositions;
 import org.tallystick.client.Subscriber;
@@ -22,6 +21,7 @@ import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Gap;
 import org.tallystick.client.model.Message;
+import org.tallystick.client.model.PositionWarning;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.governance.Topic;
@@ -189,7 +189,8 @@ final class SubscribeCommand implements Callable<Integer> {
         saved.resume(subscriber, topic, start).join();
         // Where a position has expired, so may messages that the group never read.
         begun.addAll(warnedOf);
-        // The save fences an earlier reader, and makes the reported positions this key's own, so that they are reported once.
+        // The save fences an earlier reader, and makes the reported positions this key's own, so that they are reported
+        // once.
         positions.keySet().retainAll(warnedOf);
         saved.save(positions).join();
     }

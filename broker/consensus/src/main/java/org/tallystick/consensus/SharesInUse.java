@@ -1,7 +1,7 @@
 package org.tallystick.consensus;
 
-import org.tallystick.consensus.intake.DiskShares;
 import org.tallystick.consensus.core.Core;
+import org.tallystick.consensus.intake.DiskShares;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.GovernanceShares;
 import org.tallystick.ledger.governance.Limit;
@@ -17,7 +17,9 @@ public record SharesInUse(Share disk, Share registers, Share governanceByApps, S
         long diskBytes = catalog.rules().limit(Limit.RETAINED_BYTES, name);
         return new SharesInUse(
                 new Share(core.holdings().retainedBytes(member), diskBytes),
-                new Share(core.holdings().registerBytes(member), DiskShares.registerAllowanceBytes(core.holdings(), member, diskBytes)),
+                new Share(
+                        core.holdings().registerBytes(member),
+                        DiskShares.registerAllowanceBytes(core.holdings(), member, diskBytes)),
                 new Share(log.usedBytes(name, false, wallMillis), log.shareBytes(name, false)),
                 new Share(log.usedBytes(name, true, wallMillis), log.shareBytes(name, true)));
     }

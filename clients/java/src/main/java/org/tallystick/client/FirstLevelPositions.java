@@ -68,14 +68,17 @@ final class FirstLevelPositions {
         return lowest().thenApply(all -> {
             var rows = new TreeMap<>(all.byGroup);
             rows.keySet().removeIf(group -> !all.kafkaGroups.contains(group) || GroupTable.indexOf(group) != index);
-            return all.registers.contains(TABLE_PREFIX + index) ? Optional.of(new GroupTable(rows, 0)) : Optional.empty();
+            return all.registers.contains(TABLE_PREFIX + index)
+                    ? Optional.of(new GroupTable(rows, 0))
+                    : Optional.empty();
         });
     }
 
     private synchronized CompletableFuture<Lowest> lowest() {
         if (lowest == null || lowest.isCompletedExceptionally()) {
             var values = new ConcurrentHashMap<RegisterOfKeys, LastValue>();
-            lowest = client.topic(Register.topicOf(client.roster().memberName(client.app().member())))
+            lowest = client.topic(Register.topicOf(
+                            client.roster().memberName(client.app().member())))
                     .thenCompose(topic -> CompletableFuture.allOf(IntStream.range(0, topic.partitionCount())
                             .mapToObj(index -> collect(new TopicPartition(topic.name(), index), values))
                             .toArray(CompletableFuture<?>[]::new)))
@@ -92,18 +95,22 @@ final class FirstLevelPositions {
             if (span.possiblyStale()) {
                 throw new ClientException(
                         Failure.UNAVAILABLE,
-                        "Too few members answered to be sure of what " + partition + " holds. Check their status, then try again.");
+                        "Too few members answered to be sure of what " + partition
+                                + " holds. Check their status, then try again.");
             }
             long first = span.start().nextOffset();
             return !span.holds(first)
                     ? CompletableFuture.completedFuture(null)
-                    : client.receiptOfLogged(partition, first).thenCompose(oldest -> oldest.isPresent() && oldest.get().publisher().isAppWide()
-                            ? CompletableFuture.completedFuture(null)
-                            : scan(partition, span, values));
+                    : client.receiptOfLogged(partition, first)
+                            .thenCompose(oldest -> oldest.isPresent()
+                                            && oldest.get().publisher().isAppWide()
+                                    ? CompletableFuture.completedFuture(null)
+                                    : scan(partition, span, values));
         });
     }
 
-    private CompletableFuture<Void> scan(TopicPartition partition, LogSpan span, Map<RegisterOfKeys, LastValue> values) {
+    private CompletableFuture<Void> scan(
+            TopicPartition partition, LogSpan span, Map<RegisterOfKeys, LastValue> values) {
         var done = new CompletableFuture<Void>();
         long end = span.end().nextOffset();
         Subscriber subscriber = client.newSubscriber(new MessageHandler() {
@@ -129,7 +136,8 @@ final class FirstLevelPositions {
                 done.completeExceptionally(error);
             }
         });
-        return subscriber.seek(partition, Start.offset(span.start().nextOffset()))
+        return subscriber
+                .seek(partition, Start.offset(span.start().nextOffset()))
                 .thenCompose(sought -> client.call(() -> done))
                 .whenComplete((any, error) -> subscriber.close());
     }
@@ -145,7 +153,9 @@ final class FirstLevelPositions {
         byte[] value = message.value();
         String name = key == null ? "" : new String(key, StandardCharsets.UTF_8);
         if (name.startsWith(READER_PREFIX) || name.startsWith(TABLE_PREFIX)) {
-            values.put(new RegisterOfKeys(writer, name), new LastValue(value == null ? new byte[0] : value, message.timeMillis()));
+            values.put(
+                    new RegisterOfKeys(writer, name),
+                    new LastValue(value == null ? new byte[0] : value, message.timeMillis()));
         }
     }
 
@@ -157,31 +167,40 @@ final class FirstLevelPositions {
             all.registers.add(register.name);
             try {
                 if (register.name.startsWith(READER_PREFIX)) {
-                    saved.put(new GroupOfKeys(register.app, register.name.substring(READER_PREFIX.length())), Bookmarks.decode(value.bytes));
+                    saved.put(
+                            new GroupOfKeys(register.app, register.name.substring(READER_PREFIX.length())),
+                            Bookmarks.decode(value.bytes));
                 } else {
-                    groupsIn(value.bytes).forEach(row -> committed.put(new GroupOfKeys(register.app, row.getKey()), row.getValue()));
+                    groupsIn(value.bytes)
+                            .forEach(row -> committed.put(new GroupOfKeys(register.app, row.getKey()), row.getValue()));
                 }
             } catch (MalformedException | IllegalArgumentException noPositions) {
                 // A takeover before the first save wrote no value, and a stolen key may have written anything.
             }
         });
-        long timeMillis = values.values().stream().mapToLong(LastValue::timeMillis).max().orElse(0);
+        long timeMillis =
+                values.values().stream().mapToLong(LastValue::timeMillis).max().orElse(0);
         var groups = new HashSet<>(committed.keySet());
         groups.forEach(one -> all.kafkaGroups.add(one.group));
         groups.addAll(saved.keySet());
         for (GroupOfKeys one : groups) {
-            Bookmarks its = committed.getOrDefault(one, Bookmarks.NONE).unlessFollowedBy(saved.getOrDefault(one, Bookmarks.NONE));
-            all.byGroup.put(one.group, lowerOf(all.byGroup.getOrDefault(one.group, Row.NONE), its, one.app, timeMillis));
+            Bookmarks its = committed
+                    .getOrDefault(one, Bookmarks.NONE)
+                    .unlessFollowedBy(saved.getOrDefault(one, Bookmarks.NONE));
+            all.byGroup.put(
+                    one.group, lowerOf(all.byGroup.getOrDefault(one.group, Row.NONE), its, one.app, timeMillis));
         }
         return all;
     }
 
     private static List<Map.Entry<String, Bookmarks>> groupsIn(byte[] table) {
-        return ByteReader.decode(table, in -> in.list(Limits.MIB, row -> {
-            String group = row.string(Limits.KIB);
-            row.skip(Long.BYTES);
-            return Map.entry(group, Bookmarks.decode(row.bytes(Limits.MIB)));
-        }));
+        return ByteReader.decode(
+                table,
+                in -> in.list(Limits.MIB, row -> {
+                    String group = row.string(Limits.KIB);
+                    row.skip(Long.BYTES);
+                    return Map.entry(group, Bookmarks.decode(row.bytes(Limits.MIB)));
+                }));
     }
 
     /** The result counts as one native save, both in the reader's table and in the gateway's. So whichever is written next prevails. */
@@ -191,9 +210,15 @@ final class FirstLevelPositions {
         boolean isOwn = writer.equals(client.app());
         other.byPartition().forEach((partition, bookmark) -> {
             Bookmark rival = positions.get(partition);
-            if (rival == null || bookmark.nextOffset() < rival.nextOffset() || (isOwn && bookmark.nextOffset() == rival.nextOffset())) {
+            if (rival == null
+                    || bookmark.nextOffset() < rival.nextOffset()
+                    || (isOwn && bookmark.nextOffset() == rival.nextOffset())) {
                 positions.put(partition, bookmark);
-                formerKeys.compute(partition, (any, keys) -> isOwn ? null : List.of(RowKey.signerOf(writer.keys().signing())));
+                formerKeys.compute(
+                        partition,
+                        (any, keys) -> isOwn
+                                ? null
+                                : List.of(RowKey.signerOf(writer.keys().signing())));
             }
         });
         return new Row(timeMillis, new Bookmarks(positions, 1), formerKeys);

@@ -24,7 +24,9 @@ final class FormerKeys {
     static List<Long> of(@Nullable Credential writer, TallyClient client) {
         return writer == null || writer.app().equals(client.app())
                 ? List.of()
-                : Stream.of(writer.issuerIn(client.roster()), writer.app().keys().signing())
+                : Stream.of(
+                                writer.issuerIn(client.roster()),
+                                writer.app().keys().signing())
                         .filter(Objects::nonNull)
                         .map(RowKey::signerOf)
                         .toList();
@@ -33,7 +35,9 @@ final class FormerKeys {
     static CompletableFuture<Set<Long>> revokedAmong(Set<Long> keys, TallyClient client) {
         return keys.isEmpty()
                 ? CompletableFuture.completedFuture(Set.of())
-                : client.governance().read(catalog -> revokedAmong(keys, client.app(), catalog)).thenApply(QueryResult::value);
+                : client.governance()
+                        .read(catalog -> revokedAmong(keys, client.app(), catalog))
+                        .thenApply(QueryResult::value);
     }
 
     private static Set<Long> revokedAmong(Set<Long> keys, AppId app, Catalog catalog) {
@@ -43,7 +47,8 @@ final class FormerKeys {
         seats.issuersOf(app.member()).forEach(key -> voidIssuers.remove(RowKey.signerOf(key)));
         long name = RowKey.nameOf(app.member(), app.name());
         return keys.stream()
-                .filter(key -> voidIssuers.contains(key) || catalog.publisherRules().revokedAt(name, key) != PublisherRules.NEVER)
+                .filter(key -> voidIssuers.contains(key)
+                        || catalog.publisherRules().revokedAt(name, key) != PublisherRules.NEVER)
                 .collect(Collectors.toSet());
     }
 }

@@ -61,7 +61,8 @@ public final class GroupPositions {
     public Optional<GroupTable> afterCommit(Map<TopicPartition, Optional<Bookmark>> changes, long timeMillis) {
         var after = new HashMap<>(bookmarks.byPartition());
         changes.forEach((partition, bookmark) -> after.compute(partition, (any, before) -> bookmark.orElse(null)));
-        return committed.with(group, rowOf(new Bookmarks(after, bookmarks.nativeSaves()), changes.keySet(), timeMillis));
+        return committed.with(
+                group, rowOf(new Bookmarks(after, bookmarks.nativeSaves()), changes.keySet(), timeMillis));
     }
 
     /**
@@ -70,7 +71,11 @@ public final class GroupPositions {
      * @param starts count only where there is no position
      */
     Optional<GroupTable> afterSave(Map<TopicPartition, Bookmark> starts, Map<TopicPartition, Bookmark> newer) {
-        Bookmarks all = bookmarks.with(starts).with(bookmarks.byPartition()).asNextNativeSave().withSaved(newer);
+        Bookmarks all = bookmarks
+                .with(starts)
+                .with(bookmarks.byPartition())
+                .asNextNativeSave()
+                .withSaved(newer);
         return saved.with(READER, rowOf(all, newer.keySet(), 0));
     }
 
@@ -90,7 +95,8 @@ public final class GroupPositions {
         Bookmark bookmark = bookmarks.byPartition().get(partition);
         List<Long> keys = null;
         for (GroupTable.Row row : List.of(committed.row(group), saved.row(READER))) {
-            if (bookmark != null && bookmark.equals(row.bookmarks().byPartition().get(partition))
+            if (bookmark != null
+                    && bookmark.equals(row.bookmarks().byPartition().get(partition))
                     && (keys == null || row.formerKeysOf(partition).isEmpty())) {
                 keys = row.formerKeysOf(partition);
             }
@@ -99,20 +105,28 @@ public final class GroupPositions {
     }
 
     List<TopicPartition> withoutPosition(Collection<TopicPartition> partitions) {
-        return partitions.stream().filter(partition -> !bookmarks.byPartition().containsKey(partition)).toList();
+        return partitions.stream()
+                .filter(partition -> !bookmarks.byPartition().containsKey(partition))
+                .toList();
     }
 
     /** What is to be told to whoever goes on in these partitions. It asks the members only if other keys have had a hand in them. */
-    public CompletableFuture<List<PositionWarning>> warningsAbout(Collection<TopicPartition> partitions, TallyClient client) {
-        Set<Long> keys = partitions.stream().flatMap(partition -> formerKeysOf(partition).stream()).collect(Collectors.toSet());
+    public CompletableFuture<List<PositionWarning>> warningsAbout(
+            Collection<TopicPartition> partitions, TallyClient client) {
+        Set<Long> keys = partitions.stream()
+                .flatMap(partition -> formerKeysOf(partition).stream())
+                .collect(Collectors.toSet());
         return FormerKeys.revokedAmong(keys, client).thenApply(revoked -> {
             var warnings = new ArrayList<PositionWarning>();
             if (committed.lostAtMillis() > 0 || saved.lostAtMillis() > 0) {
                 warnings.add(new PositionWarning(Reason.EXPIRED, withoutPosition(partitions)));
             }
-            warnings.add(new PositionWarning(Reason.REVOKED_KEY, partitions.stream()
-                    .filter(partition -> formerKeysOf(partition).stream().anyMatch(revoked::contains))
-                    .toList()));
+            warnings.add(new PositionWarning(
+                    Reason.REVOKED_KEY,
+                    partitions.stream()
+                            .filter(partition ->
+                                    formerKeysOf(partition).stream().anyMatch(revoked::contains))
+                            .toList()));
             warnings.removeIf(warning -> warning.partitions().isEmpty());
             return warnings;
         });

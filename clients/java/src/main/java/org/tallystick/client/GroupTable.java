@@ -1,7 +1,6 @@
 package org.tallystick.client;
 
 import java.nio.charset.StandardCharsets;
-import org.tallystick.ledger.crypto.MerkleTree;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -17,6 +16,7 @@ import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.crypto.MerkleTree;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.roster.Names;
 
@@ -51,7 +51,11 @@ public final class GroupTable {
         static final Row NONE = new Row(0, Bookmarks.NONE, Map.of());
 
         Row(long usedAtMillis, Bookmarks bookmarks, Map<TopicPartition, List<Long>> formerKeys) {
-            this(usedAtMillis, bookmarks, Map.copyOf(formerKeys), bookmarks.plain().encode().length);
+            this(
+                    usedAtMillis,
+                    bookmarks,
+                    Map.copyOf(formerKeys),
+                    bookmarks.plain().encode().length);
         }
 
         List<Long> formerKeysOf(TopicPartition partition) {
@@ -59,8 +63,12 @@ public final class GroupTable {
         }
 
         private boolean agreesWith(Row other, TopicPartition in) {
-            return Objects.equals(bookmarks.byPartition().get(in), other.bookmarks.byPartition().get(in))
-                    && Objects.equals(bookmarks.savedBy().get(in), other.bookmarks.savedBy().get(in))
+            return Objects.equals(
+                            bookmarks.byPartition().get(in),
+                            other.bookmarks.byPartition().get(in))
+                    && Objects.equals(
+                            bookmarks.savedBy().get(in),
+                            other.bookmarks.savedBy().get(in))
                     && formerKeysOf(in).equals(other.formerKeysOf(in));
         }
 
@@ -94,7 +102,8 @@ public final class GroupTable {
             changed.byPartition().keySet().stream()
                     .sorted(ORDER)
                     .forEach(partition -> keys.put(partition, in.repeat(in.u8(), ByteReader::i64)));
-            in.list(MAX_BYTES, one -> new TopicPartition(one.string(Names.MAX_LENGTH), one.u32())).forEach(all::remove);
+            in.list(MAX_BYTES, one -> new TopicPartition(one.string(Names.MAX_LENGTH), one.u32()))
+                    .forEach(all::remove);
             savedBy.keySet().retainAll(all.keySet());
             keys.entrySet().removeIf(entry -> entry.getValue().isEmpty() || !all.containsKey(entry.getKey()));
             return new Row(usedAt, new Bookmarks(all, changed.nativeSaves(), savedBy), keys);
@@ -164,7 +173,10 @@ public final class GroupTable {
         long bytes = 0;
         for (Map.Entry<String, Row> row : rows.entrySet()) {
             bytes += row.getKey().getBytes(StandardCharsets.UTF_8).length
-                    + Short.BYTES + Long.BYTES + Integer.BYTES + row.getValue().bytes;
+                    + Short.BYTES
+                    + Long.BYTES
+                    + Integer.BYTES
+                    + row.getValue().bytes;
         }
         return bytes;
     }
@@ -189,7 +201,8 @@ public final class GroupTable {
                 var all = new ArrayList<>(row.formerKeysOf(partition));
                 all.removeAll(keys);
                 all.addAll(keys);
-                formerKeys.put(partition, List.copyOf(all.subList(Math.max(0, all.size() - MAX_FORMER_KEYS), all.size())));
+                formerKeys.put(
+                        partition, List.copyOf(all.subList(Math.max(0, all.size() - MAX_FORMER_KEYS), all.size())));
             }
             return new Row(row.usedAtMillis, row.bookmarks, formerKeys, row.bytes);
         });

@@ -69,7 +69,8 @@ public final class PositionStore implements AutoCloseable {
     private final Supplier<CompletableFuture<Optional<GroupTable>>> ofFirstLevel;
     private volatile long renewalMillis = Retention.DEFAULT.millis() / RENEWALS_PER_RETENTION;
 
-    private PositionStore(TallyClient client, String name, Supplier<CompletableFuture<Optional<GroupTable>>> ofFirstLevel) {
+    private PositionStore(
+            TallyClient client, String name, Supplier<CompletableFuture<Optional<GroupTable>>> ofFirstLevel) {
         this.client = client;
         this.name = name;
         this.register = client.appWideRegister(name);
@@ -78,12 +79,16 @@ public final class PositionStore implements AutoCloseable {
 
     /** Where the native reader of that name saves. */
     public static PositionStore ofReader(TallyClient client, String group) {
-        return new PositionStore(client, FirstLevelPositions.READER_PREFIX + group, () -> client.firstLevelPositions.ofReader(group));
+        return new PositionStore(
+                client, FirstLevelPositions.READER_PREFIX + group, () -> client.firstLevelPositions.ofReader(group));
     }
 
     /** Where the Kafka consumer groups with that {@link GroupTable#indexOf index} commit. */
     public static PositionStore ofKafkaGroups(TallyClient client, int index) {
-        return new PositionStore(client, FirstLevelPositions.TABLE_PREFIX + index, () -> client.firstLevelPositions.ofKafkaGroups(index));
+        return new PositionStore(
+                client,
+                FirstLevelPositions.TABLE_PREFIX + index,
+                () -> client.firstLevelPositions.ofKafkaGroups(index));
     }
 
     /** As a quorum can prove it. */
@@ -128,7 +133,8 @@ public final class PositionStore implements AutoCloseable {
         return CompletableFuture.completedFuture(value)
                 .thenCompose(bytes -> TableLayers.read(bytes, version, this::earlierWrite, System.currentTimeMillis()))
                 .thenApply(found -> new Found(found.table().writtenUnder(keys), found.process(), found.baseMillis()))
-                .exceptionallyCompose(error -> causeOf(error) instanceof MalformedException || causeOf(error) instanceof IllegalArgumentException
+                .exceptionallyCompose(error -> causeOf(error) instanceof MalformedException
+                                || causeOf(error) instanceof IllegalArgumentException
                         ? FormerKeys.revokedAmong(Set.copyOf(keys), client).thenApply(revoked -> {
                             if (revoked.isEmpty()) {
                                 throw unreadable(causeOf(error));
@@ -141,15 +147,17 @@ public final class PositionStore implements AutoCloseable {
     private ClientException unreadable(Throwable cause) {
         return new ClientException(
                 Failure.BAD_DATA,
-                "The positions in '" + name + "' cannot be read: " + cause.getMessage() + ". Nothing was changed. Use the"
+                "The positions in '" + name + "' cannot be read: " + cause.getMessage()
+                        + ". Nothing was changed. Use the"
                         + " release that wrote them. If a stolen key did, revoke it.");
     }
 
     /** A conflict says that another register's write lies at that offset. */
     private CompletableFuture<Optional<byte[]>> earlierWrite(long offset) {
-        return register.valueAt(offset).exceptionallyCompose(error -> isOvertaken(error)
-                ? CompletableFuture.completedFuture(Optional.empty())
-                : CompletableFuture.failedFuture(error));
+        return register.valueAt(offset)
+                .exceptionallyCompose(error -> isOvertaken(error)
+                        ? CompletableFuture.completedFuture(Optional.empty())
+                        : CompletableFuture.failedFuture(error));
     }
 
     /**
@@ -163,13 +171,16 @@ public final class PositionStore implements AutoCloseable {
     private CompletableFuture<StoredTable> takeOver(Function<StoredTable, GroupTable> change, int attemptsLeft) {
         if (attemptsLeft == 0) {
             throw new ClientException(
-                    Failure.UNAVAILABLE, "Another process keeps saving the positions in '" + name + "'. Stop it, then try again.");
+                    Failure.UNAVAILABLE,
+                    "Another process keeps saving the positions in '" + name + "'. Stop it, then try again.");
         }
         register.close();
         return register.latest()
                 .thenCompose(version -> open(version, true))
                 .thenCompose(last -> renew(last, change.apply(last))
-                        .exceptionallyCompose(error -> isOvertaken(error) ? takeOver(change, attemptsLeft - 1) : CompletableFuture.failedFuture(error)));
+                        .exceptionallyCompose(error -> isOvertaken(error)
+                                ? takeOver(change, attemptsLeft - 1)
+                                : CompletableFuture.failedFuture(error)));
     }
 
     /**
@@ -182,7 +193,9 @@ public final class PositionStore implements AutoCloseable {
 
     private CompletableFuture<StoredTable> renew(StoredTable last, GroupTable table) {
         // Nothing waits for this, as the governance log may be in a group that is down.
-        client.governance().read(catalog -> catalog.everCreated(register.topic())).thenAccept(topic -> topic.value().ifPresent(this::follow));
+        client.governance()
+                .read(catalog -> catalog.everCreated(register.topic()))
+                .thenAccept(topic -> topic.value().ifPresent(this::follow));
         return write(last, TableLayers.NONE, table);
     }
 
@@ -210,8 +223,8 @@ public final class PositionStore implements AutoCloseable {
     ClientException fenced() {
         return new ClientException(
                 Failure.FENCED,
-                "Another process has taken over the positions in '" + name + "', so nothing was saved. Let one reader at a time"
-                        + " use a group's name.");
+                "Another process has taken over the positions in '" + name
+                        + "', so nothing was saved. Let one reader at a time" + " use a group's name.");
     }
 
     static boolean isOvertaken(Throwable error) {

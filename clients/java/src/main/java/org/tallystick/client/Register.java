@@ -1,7 +1,5 @@
 package org.tallystick.client;
 
-import org.tallystick.ledger.roster.Credential;
-import org.tallystick.ledger.log.PublisherId;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -32,7 +30,9 @@ import org.tallystick.ledger.governance.AppSet;
 import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.governance.TopicCreationRules;
+import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Retention;
+import org.tallystick.ledger.roster.Credential;
 
 /**
  * One named value that an app keeps in the exchange, such as where it has read up to. Thread-safe.
@@ -84,7 +84,8 @@ public final class Register implements AutoCloseable {
         this.name = name;
         this.key = name.getBytes(StandardCharsets.UTF_8);
         // With the app's name, or every app's register of one name would draw on one partition's budget of IDs.
-        this.hash = MerkleTree.leafHash(out -> out.string(client.app().name()).raw(key)).a();
+        this.hash = MerkleTree.leafHash(out -> out.string(client.app().name()).raw(key))
+                .a();
         this.id = new PublisherId(
                 client.app(),
                 FIRST_INSTANCE | (hash & (FIRST_INSTANCE - 1)),
@@ -133,7 +134,8 @@ public final class Register implements AutoCloseable {
         return ifTopicExists(partition -> client.nextSequenceOf(partition, id), 0L);
     }
 
-    private <T> CompletableFuture<T> ifTopicExists(Function<TopicPartition, CompletableFuture<T>> question, T otherwise) {
+    private <T> CompletableFuture<T> ifTopicExists(
+            Function<TopicPartition, CompletableFuture<T>> question, T otherwise) {
         return client.topic(topic)
                 .thenCompose(found -> question.apply(new TopicPartition(topic, partitionIn(found))))
                 .exceptionallyCompose(error -> isMissing(error)
@@ -243,7 +245,13 @@ public final class Register implements AutoCloseable {
      * @param value null if it has never been written, or has expired
      * @param writer the credential under which the value was written, if there is a value
      */
-    public record Version(long writes, long offset, long timeMillis, long recovery, byte @Nullable [] value, @Nullable Credential writer) {
+    public record Version(
+            long writes,
+            long offset,
+            long timeMillis,
+            long recovery,
+            byte @Nullable [] value,
+            @Nullable Credential writer) {
         /** One whose writer is not known. */
         public Version(long writes, long offset, long timeMillis, long recovery, byte @Nullable [] value) {
             this(writes, offset, timeMillis, recovery, value, null);
@@ -276,8 +284,7 @@ public final class Register implements AutoCloseable {
             CompletableFuture<Long> counted,
             Supplier<CompletableFuture<LastWrite>> lastWrite,
             Function<Receipt, Version> versionOf) {
-        return counted.thenCompose(writes -> lastWrite.get())
-                .thenApply(last -> versionOf(last, versionOf));
+        return counted.thenCompose(writes -> lastWrite.get()).thenApply(last -> versionOf(last, versionOf));
     }
 
     private static Version versionOf(LastWrite last, Function<Receipt, Version> versionOf) {
@@ -352,13 +359,15 @@ public final class Register implements AutoCloseable {
                 receipt.timeMillis(),
                 receipt.proof().batch().recovery(),
                 valueOf(receipt),
-                new Credential(receipt.publisher().app(), receipt.proof().authorship().issuerSignature()));
+                new Credential(
+                        receipt.publisher().app(), receipt.proof().authorship().issuerSignature()));
     }
 
     synchronized Publisher publisher() {
         if (publisher == null) {
-            publisher = client.newPublisher(
-                    PublisherOptions.DEFAULT.withId(id.instance(), id.expiresAtMillis()).withCompression(Compression.LZ4));
+            publisher = client.newPublisher(PublisherOptions.DEFAULT
+                    .withId(id.instance(), id.expiresAtMillis())
+                    .withCompression(Compression.LZ4));
         }
         return publisher;
     }

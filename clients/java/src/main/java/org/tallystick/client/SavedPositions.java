@@ -1,12 +1,5 @@
 package org.tallystick.client;
 
-import org.tallystick.ledger.log.Retention;
-import org.tallystick.client.model.PositionWarning;
-import org.tallystick.client.PositionStore.StoredTable;
-import java.util.function.BiFunction;
-import java.util.function.Consumer;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.Executor;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -16,19 +9,25 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.client.PositionStore.StoredTable;
 import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.ClientException;
 import org.tallystick.client.model.Failure;
 import org.tallystick.client.model.Position;
+import org.tallystick.client.model.PositionWarning;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.governance.Topic;
+import org.tallystick.ledger.log.Retention;
 
 /**
  * Where a named reader of this app goes on, kept in the exchange. The positions belong to the member's and the app's names, and the
@@ -130,13 +129,15 @@ public final class SavedPositions implements AutoCloseable {
             Map<TopicPartition, Bookmark> saved = positions.bookmarks().byPartition();
             List<TopicPartition> fresh = positions.withoutPosition(partitions);
             requireNoSkip(tables.saved.table(), fresh, otherwise);
-            return positions.warningsAbout(partitions, client)
+            return positions
+                    .warningsAbout(partitions, client)
                     .thenCompose(warnings -> {
                         warnings.forEach(onWarning);
                         noteResumed(topic, tables);
                         return forAll(partitions, partition -> {
                             Bookmark bookmark = saved.get(partition);
-                            return subscriber.seek(partition, bookmark == null ? otherwise : bookmark.startIn(partition));
+                            return subscriber.seek(
+                                    partition, bookmark == null ? otherwise : bookmark.startIn(partition));
                         });
                     })
                     .thenCompose(sought -> saveStarts(subscriber, Set.copyOf(fresh), otherwise))
@@ -148,10 +149,13 @@ public final class SavedPositions implements AutoCloseable {
     /** The loss counts for as long as positions last, so that it is also met with in the reader's other topics. */
     private static void requireNoSkip(GroupTable saved, List<TopicPartition> fresh, Start otherwise) {
         boolean isLost = saved.lostAtMillis() > System.currentTimeMillis() - Retention.DEFAULT.millis();
-        if (isLost && !fresh.isEmpty() && (otherwise == Start.Landmark.END || otherwise == Start.Landmark.LATEST_CHECKPOINT)) {
+        if (isLost
+                && !fresh.isEmpty()
+                && (otherwise == Start.Landmark.END || otherwise == Start.Landmark.LATEST_CHECKPOINT)) {
             throw new ClientException(
                     Failure.POSITION_EXPIRED,
-                    new PositionWarning(PositionWarning.Reason.EXPIRED, fresh) + " So nothing was read. Start at the earliest"
+                    new PositionWarning(PositionWarning.Reason.EXPIRED, fresh)
+                            + " So nothing was read. Start at the earliest"
                             + " message or at a time: for `tally subscribe`, with --from-beginning or --since.");
         }
     }
@@ -289,22 +293,25 @@ public final class SavedPositions implements AutoCloseable {
             fence = unreportedFence;
             unreportedFence = null;
         }
-        (fence == null ? write(starts, newer, false) : CompletableFuture.failedFuture(fence)).whenComplete((written, error) -> {
-            if (error == null) {
-                waiting.forEach(saved -> saved.complete(null));
-            } else {
-                // Saving what has piled up would take the positions back before the caller has heard of the other process.
-                List<CompletableFuture<Void>> piledUp = takePiledUp();
-                waiting.forEach(saved -> saved.completeExceptionally(error));
-                piledUp.forEach(saved -> saved.completeExceptionally(error));
-            }
-            saveNext();
-        });
+        (fence == null ? write(starts, newer, false) : CompletableFuture.failedFuture(fence))
+                .whenComplete((written, error) -> {
+                    if (error == null) {
+                        waiting.forEach(saved -> saved.complete(null));
+                    } else {
+                        // Saving what has piled up would take the positions back before the caller has heard of the
+                        // other process.
+                        List<CompletableFuture<Void>> piledUp = takePiledUp();
+                        waiting.forEach(saved -> saved.completeExceptionally(error));
+                        piledUp.forEach(saved -> saved.completeExceptionally(error));
+                    }
+                    saveNext();
+                });
     }
 
     private CompletableFuture<StoredTable> write(
             Map<TopicPartition, Bookmark> starts, Map<TopicPartition, Bookmark> newer, boolean isRenewal) {
-        BiFunction<GroupTable, StoredTable, GroupTable> change = (committed, saved) -> new GroupPositions(group, committed, saved.table())
+        BiFunction<GroupTable, StoredTable, GroupTable> change = (committed, saved) -> new GroupPositions(
+                        group, committed, saved.table())
                 .afterSave(starts, newer)
                 .orElseThrow(() -> new ClientException(
                         Failure.TOO_LARGE, "A reader's positions and their notes may take 1 MiB. Nothing was saved."));
@@ -318,7 +325,8 @@ public final class SavedPositions implements AutoCloseable {
                 .whenComplete(this::onWritten);
     }
 
-    private CompletableFuture<StoredTable> takeOver(BiFunction<GroupTable, StoredTable, GroupTable> change, boolean isRenewal) {
+    private CompletableFuture<StoredTable> takeOver(
+            BiFunction<GroupTable, StoredTable, GroupTable> change, boolean isRenewal) {
         return commits.readPositions().thenCompose(committed -> {
             requireNoCommitSinceResume(committed);
             return own.takeOver(saved -> {

@@ -59,7 +59,13 @@ final class TableLayers {
 
         byte[] encode() {
             try (InputStream packed = new DeflaterInputStream(new ByteArrayInputStream(changes))) {
-                return new ByteWriter().u8(FORMAT).i64(process).i64(baseMillis).list(below).raw(packed.readAllBytes()).toArray();
+                return new ByteWriter()
+                        .u8(FORMAT)
+                        .i64(process)
+                        .i64(baseMillis)
+                        .list(below)
+                        .raw(packed.readAllBytes())
+                        .toArray();
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
@@ -83,7 +89,12 @@ final class TableLayers {
 
         private NextLayer(long process, List<Layer> below, byte[] changes, GroupTable table) {
             long baseMillis = below.isEmpty() ? 0 : below.get(0).timeMillis;
-            this.value = new Value(process, baseMillis, below.stream().map(Layer::place).toList(), changes).encode();
+            this.value = new Value(
+                            process,
+                            baseMillis,
+                            below.stream().map(Layer::place).toList(),
+                            changes)
+                    .encode();
             this.below = below;
             this.changeBytes = changes.length;
             this.table = table;
@@ -91,7 +102,12 @@ final class TableLayers {
 
         TableLayers writtenAs(Version version) {
             var all = new ArrayList<>(below);
-            all.add(new Layer(new Place(version.offset(), hashOf(value)), version.timeMillis(), version.recovery(), changeBytes, table));
+            all.add(new Layer(
+                    new Place(version.offset(), hashOf(value)),
+                    version.timeMillis(),
+                    version.recovery(),
+                    changeBytes,
+                    table));
             return new TableLayers(all);
         }
     }
@@ -133,24 +149,35 @@ final class TableLayers {
 
     /** If a layer is gone, the table has only what the later ones set, and notes a loss at {@code nowMillis}. */
     static CompletableFuture<Found> read(
-            byte[] value, Version version, LongFunction<CompletableFuture<Optional<byte[]>>> earlierWrites, long nowMillis) {
+            byte[] value,
+            Version version,
+            LongFunction<CompletableFuture<Optional<byte[]>>> earlierWrites,
+            long nowMillis) {
         Value top = Value.decode(value);
         List<CompletableFuture<Optional<byte[]>>> below = top.below.stream()
                 .map(place -> place.offset < version.offset()
-                        ? earlierWrites.apply(place.offset).thenApply(found -> found.filter(bytes -> hashOf(bytes) == place.hash))
+                        ? earlierWrites
+                                .apply(place.offset)
+                                .thenApply(found -> found.filter(bytes -> hashOf(bytes) == place.hash))
                         : CompletableFuture.completedFuture(Optional.<byte[]>empty()))
                 .toList();
-        return CompletableFuture.allOf(below.toArray(CompletableFuture<?>[]::new)).thenApply(fetched -> {
-            GroupTable table = GroupTable.EMPTY;
-            for (CompletableFuture<Optional<byte[]>> layer : below) {
-                Optional<byte[]> found = layer.join();
-                table = found.isPresent() ? table.withChanges(Value.decode(found.get()).changes) : GroupTable.EMPTY;
-            }
-            table = table.withChanges(top.changes);
-            boolean isWhole = below.stream().allMatch(layer -> layer.join().isPresent());
-            return new Found(
-                    isWhole ? table : table.withLossAt(nowMillis), top.process, below.isEmpty() ? version.timeMillis() : top.baseMillis);
-        });
+        return CompletableFuture.allOf(below.toArray(CompletableFuture<?>[]::new))
+                .thenApply(fetched -> {
+                    GroupTable table = GroupTable.EMPTY;
+                    for (CompletableFuture<Optional<byte[]>> layer : below) {
+                        Optional<byte[]> found = layer.join();
+                        table = found.isPresent()
+                                ? table.withChanges(Value.decode(found.get()).changes)
+                                : GroupTable.EMPTY;
+                    }
+                    table = table.withChanges(top.changes);
+                    boolean isWhole =
+                            below.stream().allMatch(layer -> layer.join().isPresent());
+                    return new Found(
+                            isWhole ? table : table.withLossAt(nowMillis),
+                            top.process,
+                            below.isEmpty() ? version.timeMillis() : top.baseMillis);
+                });
     }
 
     private static long hashOf(byte[] value) {

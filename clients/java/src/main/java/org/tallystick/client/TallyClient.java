@@ -1,8 +1,5 @@
 package org.tallystick.client;
 
-import org.tallystick.ledger.log.PublisherId;
-import org.tallystick.client.model.PositionWarning;
-import java.util.function.Consumer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -10,6 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.tallystick.client.audit.Auditor;
 import org.tallystick.client.engine.LogQueries;
@@ -22,6 +20,7 @@ import org.tallystick.client.model.LogSpan;
 import org.tallystick.client.model.MemberStatus;
 import org.tallystick.client.model.MessageHandler;
 import org.tallystick.client.model.Position;
+import org.tallystick.client.model.PositionWarning;
 import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.model.TopicCreation;
@@ -34,6 +33,7 @@ import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.PlacementProof;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.ChainHead;
+import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.ledger.proof.Anchor;
 import org.tallystick.ledger.roster.AppId;
@@ -174,8 +174,10 @@ public final class TallyClient implements AutoCloseable {
 
     /** Where a reader, or the Kafka consumer group, of this name goes on. Warnings about its positions are logged. */
     public SavedPositions savedPositions(String group) {
-        return savedPositions(group, warning -> System.getLogger(SavedPositions.class.getName())
-                .log(System.Logger.Level.WARNING, warning.toString()));
+        return savedPositions(
+                group,
+                warning -> System.getLogger(SavedPositions.class.getName())
+                        .log(System.Logger.Level.WARNING, warning.toString()));
     }
 
     /** @param onWarning hears, before {@link SavedPositions#resume} starts to read, which positions are in doubt. It must not block. If it throws, nothing is read */

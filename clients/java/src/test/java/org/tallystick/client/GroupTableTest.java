@@ -82,7 +82,9 @@ class GroupTableTest {
         commit("billing", other, 1, 100);
         table = table.writtenUnder(List.of(8L));
 
-        GroupTable.Row stored = GroupTable.EMPTY.withChanges(table.changesSince(GroupTable.EMPTY)).row("billing");
+        GroupTable.Row stored = GroupTable.EMPTY
+                .withChanges(table.changesSince(GroupTable.EMPTY))
+                .row("billing");
 
         assertThat(stored.formerKeysOf(ORDERS)).containsExactly(7L, 8L);
         assertThat(stored.formerKeysOf(other)).containsExactly(8L);

@@ -41,7 +41,12 @@ class TableLayersTest {
     }
 
     private int commit(String group, Map<TopicPartition, Optional<Bookmark>> changes) {
-        return write(new GroupPositions(group, table, GroupTable.EMPTY).afterCommit(changes, 1).orElseThrow(), 1, 0);
+        return write(
+                new GroupPositions(group, table, GroupTable.EMPTY)
+                        .afterCommit(changes, 1)
+                        .orElseThrow(),
+                1,
+                0);
     }
 
     private int commitOne(int partition) {
@@ -59,10 +64,17 @@ class TableLayersTest {
     private GroupTable read() {
         byte[] last = log.get(log.size() - 1);
         fetches = 0;
-        return TableLayers.read(last, new Version(log.size(), log.size() - 1, 1, 0, last), offset -> {
-            fetches++;
-            return CompletableFuture.completedFuture(Optional.of(log.get((int) offset)).filter(any -> offset >= trimmedBelow));
-        }, NOW).join().table();
+        return TableLayers.read(
+                        last,
+                        new Version(log.size(), log.size() - 1, 1, 0, last),
+                        offset -> {
+                            fetches++;
+                            return CompletableFuture.completedFuture(
+                                    Optional.of(log.get((int) offset)).filter(any -> offset >= trimmedBelow));
+                        },
+                        NOW)
+                .join()
+                .table();
     }
 
     @Test
@@ -107,9 +119,14 @@ class TableLayersTest {
     @Test
     void soIsWhichSaveOfANativeReaderSetEachPosition() {
         for (int save = 0; save < 500; save++) {
-            write(new GroupPositions("billing", GroupTable.EMPTY, table)
-                    .afterSave(Map.of(moves(random.nextInt(200)), anywhere()), Map.of(moves(random.nextInt(200)), anywhere()))
-                    .orElseThrow(), 1, 0);
+            write(
+                    new GroupPositions("billing", GroupTable.EMPTY, table)
+                            .afterSave(
+                                    Map.of(moves(random.nextInt(200)), anywhere()),
+                                    Map.of(moves(random.nextInt(200)), anywhere()))
+                            .orElseThrow(),
+                    1,
+                    0);
 
             assertThat(read().row("")).isEqualTo(table.row(""));
         }

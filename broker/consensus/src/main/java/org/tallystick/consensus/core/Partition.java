@@ -1,6 +1,5 @@
 package org.tallystick.consensus.core;
 
-import org.tallystick.ledger.governance.TopicCreationRules;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -23,6 +22,7 @@ import org.tallystick.consensus.rules.Holdings;
 import org.tallystick.consensus.rules.Sequences;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.Catalog;
+import org.tallystick.ledger.governance.TopicCreationRules;
 import org.tallystick.ledger.governance.TopicHistory;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;

@@ -1,6 +1,5 @@
 package org.tallystick.consensus.intake;
 
-import org.tallystick.ledger.log.FormatLevel;
 import java.util.List;
 import org.tallystick.consensus.core.Rounds;
 import org.tallystick.consensus.rules.Holdings;
@@ -55,7 +54,7 @@ public final class DiskShares {
     }
 
     public void onGovernance(Catalog catalog) {
-        hasRegisterAllowance = catalog.level() >= FormatLevel.SECOND;
+        hasRegisterAllowance = true; // LEVEL
         for (int member = 0; member < limitBytes.length; member++) {
             limitBytes[member] =
                     catalog.rules().limit(Limit.RETAINED_BYTES, catalog.roster().memberName(member));

@@ -259,8 +259,8 @@ public final class Proposer {
                         && (bytes > BATCH_BYTES
                                 || chosen.size() == Limits.MAX_BATCH_SLICES
                                 || mustBeApart(chosen.getFirst(), next.submission()))) {
-                    chosen.forEach(
-                            served -> sendToBack(partition, served.header().publisher().rowOwner()));
+                    chosen.forEach(served ->
+                            sendToBack(partition, served.header().publisher().rowOwner()));
                     return chosen;
                 }
                 chosen.add(next.submission());

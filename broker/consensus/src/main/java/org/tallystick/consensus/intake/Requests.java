@@ -150,7 +150,8 @@ public final class Requests {
 
     private void queue(Partition partition, PublisherQueue.Request request) {
         SliceHeader header = request.header();
-        PublisherQueue queue = backlogs.of(partition).queues.get(header.publisher().rowOwner());
+        PublisherQueue queue =
+                backlogs.of(partition).queues.get(header.publisher().rowOwner());
         PublisherQueue.Request rival = queue == null ? null : queue.byFirstSequence.get(header.firstSequence());
         // A rival that has ceased to fit gives way, or the others would time this leader for a slice that it never
         // took.
@@ -406,8 +407,9 @@ public final class Requests {
     public void onCertified(Partition partition, List<Batch> batches) {
         for (int i = 0; i < batches.size() && !backlogs.of(partition).queues.isEmpty(); i++) {
             for (Slice slice : batches.get(i).slices()) {
-                PublisherQueue queue =
-                        backlogs.of(partition).queues.get(slice.header().publisher().rowOwner());
+                PublisherQueue queue = backlogs.of(partition)
+                        .queues
+                        .get(slice.header().publisher().rowOwner());
                 if (queue != null) {
                     dropPassed(partition, queue, slice);
                 }

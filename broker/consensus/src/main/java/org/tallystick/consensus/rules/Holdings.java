@@ -1,8 +1,8 @@
 package org.tallystick.consensus.rules;
 
-import org.agrona.collections.IntHashSet;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
+import org.agrona.collections.IntHashSet;
 import org.tallystick.consensus.durable.LogSummary;
 import org.tallystick.consensus.durable.RetainedBytes;
 import org.tallystick.ledger.log.Batch;

@@ -20,14 +20,19 @@ public record PositionWarning(Reason reason, List<TopicPartition> partitions) {
 
     @Override
     public String toString() {
-        String names = partitions.stream().limit(MOST_NAMED).map(TopicPartition::toString).collect(Collectors.joining(", "))
+        String names = partitions.stream()
+                        .limit(MOST_NAMED)
+                        .map(TopicPartition::toString)
+                        .collect(Collectors.joining(", "))
                 + (partitions.size() > MOST_NAMED ? " and " + (partitions.size() - MOST_NAMED) + " more" : "");
         return switch (reason) {
-            case EXPIRED -> "No position is saved in " + names + ". Any that the group had there has expired, because it was"
-                    + " not used for too long. A start at the end skips what has been published since.";
-            case REVOKED_KEY -> "The position in " + names + " was last saved under a key that has since been revoked. If that"
-                    + " key was stolen, the thief may have moved it past unread messages. Compare it with what the app has"
-                    + " processed.";
+            case EXPIRED ->
+                "No position is saved in " + names + ". Any that the group had there has expired, because it was"
+                        + " not used for too long. A start at the end skips what has been published since.";
+            case REVOKED_KEY ->
+                "The position in " + names + " was last saved under a key that has since been revoked. If that"
+                        + " key was stolen, the thief may have moved it past unread messages. Compare it with what the app has"
+                        + " processed.";
         };
     }
 }

@@ -1,6 +1,5 @@
 package org.tallystick.gateway.claim;
 
-import org.tallystick.ledger.codec.MalformedException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,6 +17,7 @@ import org.tallystick.gateway.wire.Futures;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
+import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.log.Limits;
 
 /**

@@ -1,7 +1,5 @@
 package org.tallystick.gateway.claim;
 
-import org.tallystick.ledger.codec.MalformedException;
-import org.tallystick.ledger.log.RowKey;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Arrays;
@@ -24,7 +22,9 @@ import org.tallystick.gateway.wire.KafkaErrors;
 import org.tallystick.gateway.wire.ServedElsewhereException;
 import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
+import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.log.Limits;
+import org.tallystick.ledger.log.RowKey;
 
 /**
  * Makes this gateway the only one that serves an app's groups and idempotent producers.
@@ -320,20 +320,29 @@ public final class ServingClaim {
     private CompletableFuture<Void> inherit(Version last) {
         if (last.writes() == 0) {
             // At format level 1 the register belonged to the keys. Its writes lie in the same partition.
-            return app.client().register(REGISTER).read().thenCompose(value ->
-                    handover.restore(value.map(Holder::decode).orElse(Holder.UNKNOWN).handover, thread));
+            return app.client()
+                    .register(REGISTER)
+                    .read()
+                    .thenCompose(value ->
+                            handover.restore(value.map(Holder::decode).orElse(Holder.UNKNOWN).handover, thread));
         }
         Holder holder = Holder.of(last);
         if (holder.key == key) {
             return handover.restore(holder.handover, thread);
         }
-        return DONE.thenRunAsync(() -> {
-            // P4: this key can neither ask about another key's publisher IDs nor fence them, so their runs are as good as lost.
-            if (handover.restoreNotes(holder.handover)) {
-                List.of(Note.RECOVERY, Note.RECOVERY_OF_MARKS)
-                        .forEach(note -> doubt(note, LostRuns.decode(handover.note(note)).recovery(), now()));
-            }
-        }, thread);
+        return DONE.thenRunAsync(
+                () -> {
+                    // P4: this key can neither ask about another key's publisher IDs nor fence them, so their runs are
+                    // as good as lost.
+                    if (handover.restoreNotes(holder.handover)) {
+                        List.of(Note.RECOVERY, Note.RECOVERY_OF_MARKS)
+                                .forEach(note -> doubt(
+                                        note,
+                                        LostRuns.decode(handover.note(note)).recovery(),
+                                        now()));
+                    }
+                },
+                thread);
     }
 
     private void spareOwnProducers(Note note) {

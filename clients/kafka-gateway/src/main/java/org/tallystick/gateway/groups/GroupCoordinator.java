@@ -127,7 +127,8 @@ public final class GroupCoordinator {
     private void inherit() {
         if (!hasInherited) {
             hasInherited = true;
-            for (var in = new ByteReader(claim.handover().note(Note.CONSUMERS)); in.remaining() >= ConsumerTrace.BYTES; ) {
+            for (var in = new ByteReader(claim.handover().note(Note.CONSUMERS));
+                    in.remaining() >= ConsumerTrace.BYTES; ) {
                 ConsumerTrace trace = ConsumerTrace.read(in);
                 awaited.computeIfAbsent(trace.group(), _ -> new AwaitedConsumers())
                         .add(trace, now());
@@ -283,8 +284,9 @@ public final class GroupCoordinator {
                 ? CompletableFuture.completedFuture(described)
                 : offsetStore
                         .read(name)
-                        .thenApply(
-                                saved -> saved.bookmarks().byPartition().isEmpty() ? described.setGroupState("Dead") : described);
+                        .thenApply(saved -> saved.bookmarks().byPartition().isEmpty()
+                                ? described.setGroupState("Dead")
+                                : described);
     }
 
     private CompletableFuture<ListGroupsResponseData> list(ListGroupsRequestData filter) {

@@ -67,9 +67,13 @@ final class OffsetMessages {
 
     /** None if it asks for all that the group has, as only tools do. */
     static List<TopicPartition> partitionsIn(OffsetFetchRequestGroup asked) {
-        return asked.topics() == null ? List.of() : asked.topics().stream()
-                .flatMap(topic -> topic.partitionIndexes().stream().filter(index -> index >= 0).map(index -> new TopicPartition(topic.name(), index)))
-                .toList();
+        return asked.topics() == null
+                ? List.of()
+                : asked.topics().stream()
+                        .flatMap(topic -> topic.partitionIndexes().stream()
+                                .filter(index -> index >= 0)
+                                .map(index -> new TopicPartition(topic.name(), index)))
+                        .toList();
     }
 
     static OffsetFetchResponseGroup answerTo(OffsetFetchRequestGroup asked, Bookmarks saved) {

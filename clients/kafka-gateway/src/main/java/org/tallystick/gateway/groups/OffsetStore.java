@@ -1,11 +1,5 @@
 package org.tallystick.gateway.groups;
 
-import org.tallystick.client.PositionStore.StoredTable;
-import org.tallystick.client.PositionStore;
-import org.tallystick.client.GroupPositions;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.function.Function;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.AuthorizationException;
@@ -22,8 +17,12 @@ import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.apache.kafka.common.errors.OutOfOrderSequenceException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.RetriableException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.tallystick.client.GroupPositions;
 import org.tallystick.client.GroupTable;
-import org.tallystick.client.SavedPositions;
+import org.tallystick.client.PositionStore;
+import org.tallystick.client.PositionStore.StoredTable;
 import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.TopicPartition;
@@ -75,18 +74,25 @@ final class OffsetStore {
 
     /** Like {@link #read}, for a consumer that goes on in these partitions. Kafka's answer has no room for a warning, so that is logged. */
     CompletableFuture<Bookmarks> resume(String group, List<TopicPartition> partitions) {
-        return read(group).thenApplyAsync(positions -> {
-            noteUseOf(group);
-            positions.warningsAbout(partitions, app.client()).whenComplete((warnings, error) -> {
-                if (error == null) {
-                    warnings.forEach(warning -> LOG.warn("The group {} of {}: {}", group, app.name(), warning));
-                } else {
-                    LOG.warn("The group {} of {} goes on from another key's offsets, and it is not known whether that key is revoked: {}",
-                            group, app.name(), KafkaErrors.causeOf(error).getMessage());
-                }
-            });
-            return positions.bookmarks();
-        }, thread);
+        return read(group)
+                .thenApplyAsync(
+                        positions -> {
+                            noteUseOf(group);
+                            positions.warningsAbout(partitions, app.client()).whenComplete((warnings, error) -> {
+                                if (error == null) {
+                                    warnings.forEach(
+                                            warning -> LOG.warn("The group {} of {}: {}", group, app.name(), warning));
+                                } else {
+                                    LOG.warn(
+                                            "The group {} of {} goes on from another key's offsets, and it is not known whether that key is revoked: {}",
+                                            group,
+                                            app.name(),
+                                            KafkaErrors.causeOf(error).getMessage());
+                                }
+                            });
+                            return positions.bookmarks();
+                        },
+                        thread);
     }
 
     void noteUseOf(String group) {
@@ -102,7 +108,8 @@ final class OffsetStore {
         return change(group, _ -> bookmarks);
     }
 
-    private CompletableFuture<Void> change(String group, Function<Bookmarks, Map<TopicPartition, Optional<Bookmark>>> changes) {
+    private CompletableFuture<Void> change(
+            String group, Function<Bookmarks, Map<TopicPartition, Optional<Bookmark>>> changes) {
         CompletableFuture<Void> stored = tableOf(group).commit(group, takeOverFromNativeReader(group), changes);
         CompletableFuture<?> ended = CompletableFuture.allOf(stored, committing.getOrDefault(group, stored))
                 .exceptionally(_ -> null);
@@ -131,7 +138,9 @@ final class OffsetStore {
                 .read()
                 .thenCombine(saved, (committed, its) -> new GroupPositions(group, committed, its))
                 .thenCompose(positions -> positions.isWithANativeReader()
-                        ? reader.takeOver(StoredTable::table).thenApply(StoredTable::table).whenComplete((_, _) -> reader.close())
+                        ? reader.takeOver(StoredTable::table)
+                                .thenApply(StoredTable::table)
+                                .whenComplete((_, _) -> reader.close())
                         : saved);
     }
 

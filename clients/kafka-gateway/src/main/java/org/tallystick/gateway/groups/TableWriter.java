@@ -1,27 +1,24 @@
 package org.tallystick.gateway.groups;
 
-import org.tallystick.client.PositionStore.StoredTable;
-import org.tallystick.client.PositionStore;
-import org.tallystick.client.GroupPositions;
-import java.util.function.Function;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.function.Function;
 import org.apache.kafka.common.errors.CoordinatorNotAvailableException;
 import org.apache.kafka.common.errors.InvalidCommitOffsetSizeException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.tallystick.client.GroupPositions;
 import org.tallystick.client.GroupTable;
-import org.tallystick.client.Register;
-import org.tallystick.client.Register.Version;
+import org.tallystick.client.PositionStore;
+import org.tallystick.client.PositionStore.StoredTable;
 import org.tallystick.client.model.Bookmarks;
 import org.tallystick.client.model.Bookmarks.Bookmark;
 import org.tallystick.client.model.ClientException;
@@ -123,7 +120,9 @@ final class TableWriter {
     }
 
     private boolean isDue(@Nullable StoredTable known) {
-        return known != null && store.isDueForRenewal(known) && (known.writes() > 0 || !known.table().groups().isEmpty());
+        return known != null
+                && store.isDueForRenewal(known)
+                && (known.writes() > 0 || !known.table().groups().isEmpty());
     }
 
     private CompletableFuture<StoredTable> held() {

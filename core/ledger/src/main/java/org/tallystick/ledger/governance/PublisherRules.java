@@ -1,6 +1,5 @@
 package org.tallystick.ledger.governance;
 
-import org.tallystick.ledger.log.PublisherId;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -8,6 +7,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.RowKey;
 import org.tallystick.ledger.roster.Group;
 
@@ -100,7 +100,11 @@ public final class PublisherRules {
     public long endedAt(PublisherId publisher) {
         RowKey key = publisher.rowKey();
         return publisher.isAppWide()
-                ? Math.min(endedAt(key), revokedAt(key.name(), RowKey.signerOf(publisher.app().keys().signing())))
+                ? Math.min(
+                        endedAt(key),
+                        revokedAt(
+                                key.name(),
+                                RowKey.signerOf(publisher.app().keys().signing())))
                 : endedAt(key);
     }
 

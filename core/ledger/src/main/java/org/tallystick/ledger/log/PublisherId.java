@@ -1,6 +1,5 @@
 package org.tallystick.ledger.log;
 
-import org.tallystick.ledger.crypto.PublicKeys;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.ledger.codec.ByteReader;
@@ -9,6 +8,7 @@ import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.AgreementKey;
 import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.PublicKeys;
 import org.tallystick.ledger.crypto.Sha256;
 import org.tallystick.ledger.crypto.VerifyingKey;
 import org.tallystick.ledger.roster.AppId;
@@ -74,12 +74,14 @@ public final class PublisherId implements Encodable, Comparable<PublisherId> {
         fingerprint = hash.a();
         boolean isOwnRow = expiresAtMillis != APP_WIDE || app.keys().equals(NO_KEYS);
         rowOwner = isOwnRow ? this : new PublisherId(new AppId(app.member(), app.name(), NO_KEYS), instance, APP_WIDE);
-        rowKey = !isOwnRow ? rowOwner.rowKey : new RowKey(
-                RowKey.nameOf(app.member(), app.name()),
-                RowKey.signerOf(app.keys().signing()),
-                expiresAtMillis <= APP_WIDE ? ~instance : expiresAtMillis,
-                hash.a(),
-                hash.b());
+        rowKey = !isOwnRow
+                ? rowOwner.rowKey
+                : new RowKey(
+                        RowKey.nameOf(app.member(), app.name()),
+                        RowKey.signerOf(app.keys().signing()),
+                        expiresAtMillis <= APP_WIDE ? ~instance : expiresAtMillis,
+                        hash.a(),
+                        hash.b());
     }
 
     public AppId app() {

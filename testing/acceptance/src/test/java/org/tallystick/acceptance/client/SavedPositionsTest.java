@@ -1,15 +1,13 @@
 package org.tallystick.acceptance.client;
 
-import org.tallystick.client.PositionStore;
-import org.tallystick.client.GroupPositions;
-import java.util.Optional;
-import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
@@ -22,8 +20,9 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallystick.client.GroupPositions;
 import org.tallystick.client.GroupTable;
-import org.tallystick.client.Register;
+import org.tallystick.client.PositionStore;
 import org.tallystick.client.SavedPositions;
 import org.tallystick.client.Subscriber;
 import org.tallystick.client.TallyClient;
@@ -259,14 +258,22 @@ class SavedPositionsTest {
 
     private static void commitAsAGateway(TallyClient client, String group, UnaryOperator<Bookmarks> change) {
         try (PositionStore store = PositionStore.ofKafkaGroups(client, GroupTable.indexOf(group))) {
-            GroupTable saved = PositionStore.ofReader(client, group).readPositions().join();
+            GroupTable saved =
+                    PositionStore.ofReader(client, group).readPositions().join();
             store.takeOver(last -> {
-                var positions = new GroupPositions(group, last.table(), saved);
-                var changes = new HashMap<TopicPartition, Optional<Bookmark>>();
-                positions.bookmarks().byPartition().keySet().forEach(partition -> changes.put(partition, Optional.empty()));
-                change.apply(positions.bookmarks()).byPartition().forEach((partition, at) -> changes.put(partition, Optional.of(at)));
-                return positions.afterCommit(changes, last.timeMillis()).orElseThrow();
-            }).join();
+                        var positions = new GroupPositions(group, last.table(), saved);
+                        var changes = new HashMap<TopicPartition, Optional<Bookmark>>();
+                        positions
+                                .bookmarks()
+                                .byPartition()
+                                .keySet()
+                                .forEach(partition -> changes.put(partition, Optional.empty()));
+                        change.apply(positions.bookmarks())
+                                .byPartition()
+                                .forEach((partition, at) -> changes.put(partition, Optional.of(at)));
+                        return positions.afterCommit(changes, last.timeMillis()).orElseThrow();
+                    })
+                    .join();
         }
     }
 }

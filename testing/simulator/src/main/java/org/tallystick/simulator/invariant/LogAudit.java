@@ -106,7 +106,8 @@ final class LogAudit {
         latest.keySet().removeIf(lane -> lane.partition == partition);
         messageRecord.log(partition).stream()
                 .flatMap(batch -> batch.slices().stream())
-                .forEach(slice -> latest.put(new Lane(slice.header().publisher().rowOwner(), partition), slice.header()));
+                .forEach(slice ->
+                        latest.put(new Lane(slice.header().publisher().rowOwner(), partition), slice.header()));
     }
 
     private static boolean follows(@Nullable Batch parent, BatchHeader next) {

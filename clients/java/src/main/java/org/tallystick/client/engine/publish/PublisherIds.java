@@ -1,6 +1,5 @@
 package org.tallystick.client.engine.publish;
 
-import org.tallystick.ledger.log.SliceHeader;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.random.RandomGenerator;
@@ -14,6 +13,7 @@ import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.RowRemoval;
+import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.roster.AppId;
 
 /** The ID that one publisher's new messages go under. Each partition moves on to it by itself: see {@link Sequencer}. */
