@@ -241,9 +241,16 @@ final class MemoryGroup {
         }
 
         Submission slice(int partition, long sequence, List<byte[]> contents) {
+            return sliceOf(new PublisherId(id(), 0), partition, sequence, contents);
+        }
+
+        Submission appWideSlice(int partition, long sequence, List<byte[]> contents) {
+            return sliceOf(new PublisherId(id(), 0, PublisherId.APP_WIDE), partition, sequence, contents);
+        }
+
+        private Submission sliceOf(PublisherId publisher, int partition, long sequence, List<byte[]> contents) {
             var records = Records.of(contents);
-            var header =
-                    new SliceHeader(new PublisherId(id(), 0), partition, 0, sequence, records.count(), records.root());
+            var header = new SliceHeader(publisher, partition, 0, sequence, records.count(), records.root());
             var slice = new Slice(
                     header,
                     Authorship.sign(roster.exchange(), issued, own.signing(), List.of(header), signsForRecovery)

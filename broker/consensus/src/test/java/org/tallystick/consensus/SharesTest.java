@@ -18,9 +18,11 @@ import org.tallystick.consensus.message.Proposal;
 import org.tallystick.consensus.message.Relay;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Courier;
+import org.tallystick.ledger.governance.CreateTopic;
 import org.tallystick.ledger.governance.Limit;
 import org.tallystick.ledger.governance.SetLimit;
 import org.tallystick.ledger.governance.SetRetention;
+import org.tallystick.ledger.governance.TopicCreationRules;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
 import org.tallystick.ledger.log.Limits;
@@ -134,6 +136,44 @@ class SharesTest {
         group.runUntil(() -> bank.replica.sharesInUse().get(BANK).disk().usedBytes() == 0);
         publish(flood, 5, 0, TINY);
         assertThat(witness.replica.status().leaderChanges()).isZero();
+    }
+
+    /** Returns its only partition. */
+    private int createRegistersOfTheBank(long shareMib) {
+        group.createPartitions(MEMBERS);
+        group.enact(new SetLimit(Limit.RETAINED_BYTES, "", shareMib * Limits.MIB));
+        String name = TopicCreationRules.registersOf(group.roster.memberName(BANK));
+        publish(group.newApp(BANK, "admin"), GOVERNANCE, 0, List.of(new CreateTopic(name, 1).encode()));
+        group.runFor(5 * SECOND);
+        return MEMBERS + 1;
+    }
+
+    private int mebibytesTakenIn(int partition) {
+        MemoryGroup.App app = group.newApp(BANK, "filler");
+        bank.refusals.clear();
+        int sent = 0;
+        while (sent < 200 && !bank.refusals.contains(Refusal.OVER_DISK_SHARE)) {
+            bank.submit(List.of(app.slice(partition, sent++, MEBIBYTE)));
+            group.runFor(SECOND / 10);
+        }
+        return sent - 1;
+    }
+
+    @Test
+    void registersHaveABoundedReserveBeyondAFullShare() {
+        int registers = createRegistersOfTheBank(3);
+
+        assertThat(mebibytesTakenIn(1)).isEqualTo(3);
+        assertThat(mebibytesTakenIn(registers)).isEqualTo(32);
+        assertThat(witness.replica.status().leaderChanges()).isZero();
+    }
+
+    @Test
+    void registersAloneLeaveHalfOfTheShareToPublishers() {
+        int registers = createRegistersOfTheBank(70);
+
+        assertThat(mebibytesTakenIn(registers)).isEqualTo(35);
+        assertThat(mebibytesTakenIn(1)).isEqualTo(35);
     }
 
     @Test

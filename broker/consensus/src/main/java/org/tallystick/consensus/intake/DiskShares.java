@@ -6,6 +6,7 @@ import org.tallystick.consensus.rules.Holdings;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Limit;
 import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.log.SliceHeader;
@@ -54,7 +55,7 @@ public final class DiskShares {
     }
 
     public void onGovernance(Catalog catalog) {
-        hasRegisterAllowance = true; // LEVEL
+        hasRegisterAllowance = catalog.level() >= FormatLevel.SECOND;
         for (int member = 0; member < limitBytes.length; member++) {
             limitBytes[member] =
                     catalog.rules().limit(Limit.RETAINED_BYTES, catalog.roster().memberName(member));

@@ -6,6 +6,7 @@ import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.Enactment;
 import org.tallystick.ledger.governance.TopicHistory;
 import org.tallystick.ledger.log.Batch;
+import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.Slice;
 import org.tallystick.ledger.roster.AppId;
 
@@ -42,7 +43,7 @@ public final class PublishRights {
 
     /** For a batch whose governance height this replica has. */
     public boolean allowsAll(@Nullable TopicHistory restricted, Batch batch) {
-        if (isUnrestricted(restricted)) {
+        if (isUnrestricted(restricted) && batch.header().level() >= FormatLevel.SECOND) {
             return true;
         }
         long named = batch.header().governanceHeight();
@@ -56,6 +57,9 @@ public final class PublishRights {
     }
 
     public boolean allows(@Nullable TopicHistory restricted, Slice slice, long height) {
+        if (slice.header().publisher().isAppWide() && catalog.levelAt(height) < FormatLevel.SECOND) {
+            return false;
+        }
         if (isUnrestricted(restricted)) {
             return true;
         }

@@ -34,7 +34,7 @@ public final class AppNumbers {
 
         /** The same for all of an app's IDs, and on every machine. */
         long hash() {
-            return publisher.rowKey().name() ^ publisher.rowKey().signer() ^ issuerSignature.hashCode();
+            return publisher.rowKey().name() ^ publisher.signer() ^ issuerSignature.hashCode();
         }
 
         private boolean isSameAs(App other) {

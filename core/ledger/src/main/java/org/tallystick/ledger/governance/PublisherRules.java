@@ -99,13 +99,7 @@ public final class PublisherRules {
     /** The same for a slice's own ID. Revoking one key ends an app-wide ID for that key, and leaves its row to the app's others. */
     public long endedAt(PublisherId publisher) {
         RowKey key = publisher.rowKey();
-        return publisher.isAppWide()
-                ? Math.min(
-                        endedAt(key),
-                        revokedAt(
-                                key.name(),
-                                RowKey.signerOf(publisher.app().keys().signing())))
-                : endedAt(key);
+        return publisher.isAppWide() ? Math.min(endedAt(key), revokedAt(key.name(), publisher.signer())) : endedAt(key);
     }
 
     /** The height at which this one key was revoked, or {@link #NEVER}. The name and the signer are as in a {@link RowKey}. */

@@ -52,6 +52,7 @@ public final class PublisherId implements Encodable, Comparable<PublisherId> {
     private final long fingerprint;
     private final RowKey rowKey;
     private final PublisherId rowOwner;
+    private final long signer;
 
     /** A named ID. */
     public PublisherId(AppId app, long instance) {
@@ -72,13 +73,14 @@ public final class PublisherId implements Encodable, Comparable<PublisherId> {
                 .array();
         Digest hash = Sha256.hash(Sha256.Domain.TREE_LEAF, encoded, 0, encoded.length);
         fingerprint = hash.a();
+        signer = RowKey.signerOf(app.keys().signing());
         boolean isOwnRow = expiresAtMillis != APP_WIDE || app.keys().equals(NO_KEYS);
         rowOwner = isOwnRow ? this : new PublisherId(new AppId(app.member(), app.name(), NO_KEYS), instance, APP_WIDE);
         rowKey = !isOwnRow
                 ? rowOwner.rowKey
                 : new RowKey(
                         RowKey.nameOf(app.member(), app.name()),
-                        RowKey.signerOf(app.keys().signing()),
+                        signer,
                         expiresAtMillis <= APP_WIDE ? ~instance : expiresAtMillis,
                         hash.a(),
                         hash.b());
@@ -127,6 +129,11 @@ public final class PublisherId implements Encodable, Comparable<PublisherId> {
 
     public RowKey rowKey() {
         return rowKey;
+    }
+
+    /** As in a {@link RowKey}, but of the key that signs, also where the row is that of all the app's keys. */
+    public long signer() {
+        return signer;
     }
 
     public boolean hasAppOf(PublisherId other) {

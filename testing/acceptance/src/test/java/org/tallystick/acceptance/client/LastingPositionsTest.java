@@ -1,6 +1,5 @@
 package org.tallystick.acceptance.client;
 
-import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
@@ -40,10 +40,9 @@ import org.tallystick.client.model.PublisherOptions;
 import org.tallystick.client.model.Start;
 import org.tallystick.client.model.TopicPartition;
 import org.tallystick.config.ClientProfile;
+import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.governance.Revoke;
 import org.tallystick.ledger.governance.Topic;
-import org.tallystick.ledger.codec.ByteWriter;
-import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.Retention;
 import org.tallystick.node.local.LocalExchange;
 
@@ -64,7 +63,9 @@ class LastingPositionsTest {
     void start(@TempDir Path folder) {
         exchange = LocalExchange.start(folder.resolve("exchange"), 4);
         briefRegisters = Register.topicOf(exchange.roster().memberName(FORGETFUL));
-        newKeys(FORGETFUL, "admin").createTopic(briefRegisters, 1, new Retention(10_000, Retention.UNLIMITED)).join();
+        newKeys(FORGETFUL, "admin")
+                .createTopic(briefRegisters, 1, new Retention(10_000, Retention.UNLIMITED))
+                .join();
     }
 
     @BeforeEach
@@ -87,8 +88,13 @@ class LastingPositionsTest {
 
     private void revoke(TallyClient whom, TallyClient through) {
         var app = Objects.requireNonNull(profiles.get(whom)).credential().app();
-        var change = new Revoke(exchange.roster().memberName(app.member()), app.name(), app.keys().signing());
-        through.governance().propose(exchange.folder().authority(app.member()), "leaked", change).join();
+        var change = new Revoke(
+                exchange.roster().memberName(app.member()),
+                app.name(),
+                app.keys().signing());
+        through.governance()
+                .propose(exchange.folder().authority(app.member()), "leaked", change)
+                .join();
     }
 
     private static Topic topic(TallyClient client, String name, int partitions) {
@@ -97,7 +103,10 @@ class LastingPositionsTest {
 
     private static long publish(TallyClient client, String topic, String text) {
         try (var publisher = client.newPublisher(PublisherOptions.DEFAULT)) {
-            return publisher.send(OutgoingMessage.ofText(topic, text).withPartition(0)).join().offset();
+            return publisher
+                    .send(OutgoingMessage.ofText(topic, text).withPartition(0))
+                    .join()
+                    .offset();
         }
     }
 
@@ -118,7 +127,10 @@ class LastingPositionsTest {
     }
 
     private static String next(Subscriber subscriber) {
-        return subscriber.poll(Duration.ofSeconds(60)).stream().map(Message::text).findFirst().orElse("nothing");
+        return subscriber.poll(Duration.ofSeconds(60)).stream()
+                .map(Message::text)
+                .findFirst()
+                .orElse("nothing");
     }
 
     /** Returns once all that the forgetful member's registers hold now has been trimmed. */
@@ -132,7 +144,9 @@ class LastingPositionsTest {
     private static void assertFails(Failure failure, Runnable step) {
         assertThatThrownBy(step::run)
                 .cause()
-                .isInstanceOfSatisfying(ClientException.class, error -> assertThat(error.failure()).isEqualTo(failure));
+                .isInstanceOfSatisfying(
+                        ClientException.class,
+                        error -> assertThat(error.failure()).isEqualTo(failure));
     }
 
     @Test
@@ -145,8 +159,10 @@ class LastingPositionsTest {
 
         assertThat(next(resume(newKeys(0, "rekeyed"), topic, Start.end()))).isEqualTo("during the change");
         assertThat(warnings).isEmpty();
-        assertThat(newKeys(0, "another").savedPositions("billing").load().join().byPartition()).isEmpty();
-        assertThat(newKeys(3, "rekeyed").savedPositions("billing").load().join().byPartition()).isEmpty();
+        assertThat(newKeys(0, "another").savedPositions("billing").load().join().byPartition())
+                .isEmpty();
+        assertThat(newKeys(3, "rekeyed").savedPositions("billing").load().join().byPartition())
+                .isEmpty();
     }
 
     @Test
@@ -164,16 +180,23 @@ class LastingPositionsTest {
     void ofTwoKeysThatReplaceOneVersionJustOneSucceeds() {
         List<TallyClient> rivals = List.of(newKeys(0, "raced"), newKeys(0, "raced"));
         for (int round = 0; round < 30; round++) {
-            List<Register> registers = rivals.stream().map(client -> client.appWideRegister("counter")).toList();
-            List<Register.Version> seen = registers.stream().map(register -> register.latest().join()).toList();
+            List<Register> registers = rivals.stream()
+                    .map(client -> client.appWideRegister("counter"))
+                    .toList();
+            List<Register.Version> seen =
+                    registers.stream().map(register -> register.latest().join()).toList();
             var writes = new ArrayList<CompletableFuture<Boolean>>();
             for (int rival = 0; rival < 2; rival++) {
                 assertThat(seen.get(rival).writes()).isEqualTo(round);
-                writes.add(registers.get(rival).replace(seen.get(rival), new byte[] {(byte) rival}).handle((_, error) -> error == null));
+                writes.add(registers
+                        .get(rival)
+                        .replace(seen.get(rival), new byte[] {(byte) rival})
+                        .handle((_, error) -> error == null));
             }
 
             assertThat(writes).map(CompletableFuture::join).containsExactlyInAnyOrder(true, false);
-            assertThat(registers.getFirst().read().join()).hasValue(new byte[] {(byte) (writes.getFirst().join() ? 0 : 1)});
+            assertThat(registers.getFirst().read().join())
+                    .hasValue(new byte[] {(byte) (writes.getFirst().join() ? 0 : 1)});
             registers.forEach(Register::close);
         }
     }
@@ -188,7 +211,8 @@ class LastingPositionsTest {
         revoke(leaked, fresh);
 
         resume(fresh, topic, Start.end());
-        assertThat(warnings).containsExactly(new PositionWarning(Reason.REVOKED_KEY, List.of(new TopicPartition("leaked", 1))));
+        assertThat(warnings)
+                .containsExactly(new PositionWarning(Reason.REVOKED_KEY, List.of(new TopicPartition("leaked", 1))));
 
         fresh.savedPositions("billing").save(at("leaked", 0, 500)).join();
         resume(fresh, topic, Start.end());
@@ -200,7 +224,9 @@ class LastingPositionsTest {
         TallyClient thief = newKeys(0, "spoilt");
         TallyClient fresh = newKeys(0, "spoilt");
         Topic topic = topic(thief, "spoilt", 1);
-        thief.appWideRegister("group/billing").write("nonsense".getBytes(StandardCharsets.UTF_8)).join();
+        thief.appWideRegister("group/billing")
+                .write("nonsense".getBytes(StandardCharsets.UTF_8))
+                .join();
         assertFails(Failure.BAD_DATA, () -> resume(fresh, topic, Start.earliest()));
 
         revoke(thief, fresh);
@@ -227,7 +253,8 @@ class LastingPositionsTest {
 
         assertFails(Failure.POSITION_EXPIRED, () -> resume(client, topic, Start.end()));
         assertThat(next(resume(client, topic, Start.earliest()))).isEqualTo("first in a long time");
-        assertThat(warnings).containsExactly(new PositionWarning(Reason.EXPIRED, List.of(new TopicPartition("quiet", 0))));
+        assertThat(warnings)
+                .containsExactly(new PositionWarning(Reason.EXPIRED, List.of(new TopicPartition("quiet", 0))));
     }
 
     @Test
@@ -250,20 +277,44 @@ class LastingPositionsTest {
         TallyClient first = newKeys(2, "upgraded");
         TallyClient second = newKeys(2, "upgraded");
         Topic topic = topic(first, "upgraded", 3);
-        byte[] table = new ByteWriter().u32(1).string("billing").i64(0).bytes(new Bookmarks(at("upgraded", 5, 40, 7), 0).encode()).toArray();
+        byte[] table = new ByteWriter()
+                .u32(1)
+                .string("billing")
+                .i64(0)
+                .bytes(new Bookmarks(at("upgraded", 5, 40, 7), 0).encode())
+                .toArray();
         first.register("groups/" + GroupTable.indexOf("billing")).write(table).join();
-        second.register("group/billing").write(Bookmarks.NONE.asNextNativeSave().withSaved(at("upgraded", 1, 1)).encode()).join();
-        second.register("group/billing").write(new Bookmarks(Map.of(), 2).withSaved(at("upgraded", 10, 20)).encode()).join();
-        newKeys(2, "neighbour").register("group/billing").write(new Bookmarks(at("upgraded", 0, 0, 0), 1).encode()).join();
+        second.register("group/billing")
+                .write(Bookmarks.NONE
+                        .asNextNativeSave()
+                        .withSaved(at("upgraded", 1, 1))
+                        .encode())
+                .join();
+        second.register("group/billing")
+                .write(new Bookmarks(Map.of(), 2)
+                        .withSaved(at("upgraded", 10, 20))
+                        .encode())
+                .join();
+        newKeys(2, "neighbour")
+                .register("group/billing")
+                .write(new Bookmarks(at("upgraded", 0, 0, 0), 1).encode())
+                .join();
         revoke(first, second);
 
         resume(second, topic, Start.end());
 
-        assertThat(warnings).containsExactly(new PositionWarning(
-                Reason.REVOKED_KEY, List.of(new TopicPartition("upgraded", 0), new TopicPartition("upgraded", 2))));
+        assertThat(warnings)
+                .containsExactly(new PositionWarning(
+                        Reason.REVOKED_KEY,
+                        List.of(new TopicPartition("upgraded", 0), new TopicPartition("upgraded", 2))));
         SavedPositions third = newKeys(2, "upgraded").savedPositions("billing");
         assertThat(third.load().join().byPartition()).isEqualTo(at("upgraded", 5, 20, 7));
         third.save(at("upgraded", 50)).join();
-        assertThat(newKeys(2, "upgraded").savedPositions("billing").load().join().byPartition()).isEqualTo(at("upgraded", 50, 20, 7));
+        assertThat(newKeys(2, "upgraded")
+                        .savedPositions("billing")
+                        .load()
+                        .join()
+                        .byPartition())
+                .isEqualTo(at("upgraded", 50, 20, 7));
     }
 }

@@ -1,6 +1,5 @@
 package org.tallystick.acceptance.kafka;
 
-import java.util.concurrent.locks.LockSupport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -71,20 +71,27 @@ class LastingOffsetsTest {
 
     /** It starts at the end if it finds no offset. */
     private KafkaConsumer<String, String> consumerOf(String topic) {
-        var consumer = rig.consumer("bootstrap.servers=127.0.0.1:" + port, "group.id=billing", "enable.auto.commit=false");
+        var consumer =
+                rig.consumer("bootstrap.servers=127.0.0.1:" + port, "group.id=billing", "enable.auto.commit=false");
         consumer.subscribe(List.of(topic));
         return consumer;
     }
 
     private static void joinAndCommitTheStart(KafkaConsumer<String, String> consumer, String topic) {
-        GatewayRig.until("it had joined", () -> consumer.poll(Duration.ofMillis(50)).isEmpty() && !consumer.assignment().isEmpty());
+        GatewayRig.until(
+                "it had joined",
+                () -> consumer.poll(Duration.ofMillis(50)).isEmpty()
+                        && !consumer.assignment().isEmpty());
         consumer.commitSync(Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(0)));
     }
 
     private void assertGoesOnWith(String topic, String... texts) {
         try (var consumer = consumerOf(topic)) {
-            assertThat(consumer.committed(Set.of(new TopicPartition(topic, 0))).values()).doesNotContainNull();
-            assertThat(GatewayRig.poll(consumer, texts.length)).map(ConsumerRecord::value).containsExactly(texts);
+            assertThat(consumer.committed(Set.of(new TopicPartition(topic, 0))).values())
+                    .doesNotContainNull();
+            assertThat(GatewayRig.poll(consumer, texts.length))
+                    .map(ConsumerRecord::value)
+                    .containsExactly(texts);
             consumer.commitSync();
         }
     }
@@ -116,8 +123,12 @@ class LastingOffsetsTest {
             }
         }
         AppId app = ClientProfile.read(leaked).credential().app();
-        var revocation = new Revoke(rig.exchange.roster().memberName(0), app.name(), app.keys().signing());
-        rig.client.governance().propose(rig.exchange.authority(0), "leaked", revocation).join();
+        var revocation = new Revoke(
+                rig.exchange.roster().memberName(0), app.name(), app.keys().signing());
+        rig.client
+                .governance()
+                .propose(rig.exchange.authority(0), "leaked", revocation)
+                .join();
 
         try (var gateway = gateway(fresh)) {
             produce(topic, "after it");
@@ -132,14 +143,17 @@ class LastingOffsetsTest {
         String registers = Register.topicOf(rig.exchange.roster().memberName(1));
         var inRegisters = new org.tallystick.client.model.TopicPartition(registers, 0);
         try (TallyClient client = connect(profile)) {
-            client.createTopic(registers, 1, new Retention(30_000, Retention.UNLIMITED)).join();
+            client.createTopic(registers, 1, new Retention(30_000, Retention.UNLIMITED))
+                    .join();
             client.createTopic("quiet", 1).join();
             try (var _ = gateway(profile);
                     var consumer = consumerOf("quiet")) {
                 joinAndCommitTheStart(consumer, "quiet");
                 long marker = publish(client, registers, "marker");
-                GatewayRig.until("the commit had expired", () -> consumer.poll(Duration.ofMillis(200)).isEmpty()
-                        && client.span(inRegisters).join().start().nextOffset() > marker);
+                GatewayRig.until(
+                        "the commit had expired",
+                        () -> consumer.poll(Duration.ofMillis(200)).isEmpty()
+                                && client.span(inRegisters).join().start().nextOffset() > marker);
             }
             publish(client, "quiet", "first in a long time");
             try (var _ = gateway(profile)) {
@@ -172,9 +186,13 @@ class LastingOffsetsTest {
             publish(client, "payments", "pay 1");
             publish(client, "scans", "x".repeat(Limits.MIB));
             var limit = new SetLimit(Limit.RETAINED_BYTES, rig.exchange.roster().memberName(2), Limits.MIB / 2);
-            Decision decision = client.governance().propose(rig.exchange.authority(0), "less", limit).join();
+            Decision decision = client.governance()
+                    .propose(rig.exchange.authority(0), "less", limit)
+                    .join();
             for (int member = 1; decision.state() == Decision.State.OPEN; member++) {
-                decision = client.governance().vote(rig.exchange.authority(member), decision.motion().digest(), true).join();
+                decision = client.governance()
+                        .vote(rig.exchange.authority(member), decision.motion().digest(), true)
+                        .join();
             }
             assertThat(decision.state()).isEqualTo(Decision.State.ENACTED);
 
@@ -201,7 +219,9 @@ class LastingOffsetsTest {
             consumer.commitSync(all);
 
             assertThat(bytesOfCommits(consumer, topic, 1)).isPositive().isLessThan(2 * alone);
-            assertThat(bytesOfCommits(consumer, topic, 0)).as("of the same offset").isLessThan(alone / 10);
+            assertThat(bytesOfCommits(consumer, topic, 0))
+                    .as("of the same offset")
+                    .isLessThan(alone / 10);
         }
     }
 
@@ -214,6 +234,8 @@ class LastingOffsetsTest {
     }
 
     private static long bytesOfTables() {
-        return rig.log(Register.topicOf(rig.exchange.roster().memberName(0))).stream().mapToLong(Message::recordBytes).sum();
+        return rig.log(Register.topicOf(rig.exchange.roster().memberName(0))).stream()
+                .mapToLong(Message::recordBytes)
+                .sum();
     }
 }
