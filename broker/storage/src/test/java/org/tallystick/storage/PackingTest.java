@@ -15,6 +15,8 @@ import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.BatchHeader;
 import org.tallystick.ledger.log.FormatLevel;
 import org.tallystick.ledger.log.PublisherId;
+import org.tallystick.ledger.log.Slice;
+import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.roster.AppId;
 import org.tallystick.storage.journal.AppNumbers;
 import org.tallystick.storage.journal.PackedBatch;
@@ -59,6 +61,20 @@ class PackingTest {
                 .isEqualTo(ByteBuffer.wrap(batch.encode()));
         assertThatThrownBy(() -> PackedBatch.unpack(pack(held, numbering(1)), batch.sizeBytes(), underAnother))
                 .isInstanceOf(MalformedException.class);
+    }
+
+    @Test
+    void anAppWideIdIsUnpackedUnderTheNumberOfItsAppsOtherIds() {
+        Batch usual = batchSource.batch(1, 1, new byte[10]);
+        Slice slice = usual.slices().getFirst();
+        var appWide = new PublisherId(slice.header().publisher().app(), 7, PublisherId.APP_WIDE);
+        var header = new SliceHeader(appWide, 1, 0, 0, 1, slice.header().recordsRoot());
+        var batch = new Batch(usual.header(), List.of(new Slice(header, slice.authorship(), slice.records())));
+
+        byte[] record = pack(List.of(new JournalRecord.Held(batch)), numbering(1));
+
+        assertThat(PackedBatch.unpack(record, batch.sizeBytes(), numbering(1)))
+                .isEqualTo(ByteBuffer.wrap(batch.encode()));
     }
 
     @Test

@@ -85,6 +85,6 @@ final class DoubtedBatches {
     static UnknownServerException unknownOutcome() {
         return new UnknownServerException(
                 "A recovery may have lost what a gateway knew of this producer, so nothing shows whether an earlier try of this"
-                        + " batch is logged. If this error persists, restart the producer.");
+                        + " batch is logged. If this error persists, restart the producer. New keys for the app have the same effect.");
     }
 }
