@@ -69,7 +69,13 @@ class PackingTest {
         Slice slice = usual.slices().getFirst();
         var appWide = new PublisherId(slice.header().publisher().app(), 7, PublisherId.APP_WIDE);
         var header = new SliceHeader(appWide, 1, 0, 0, 1, slice.header().recordsRoot());
-        var batch = new Batch(usual.header(), List.of(new Slice(header, slice.authorship(), slice.records())));
+        Batch batch = Batch.after(
+                usual.head(),
+                0,
+                0,
+                usual.header().timeMillis(),
+                1,
+                List.of(new Slice(header, slice.authorship(), slice.records())));
 
         byte[] record = pack(List.of(new JournalRecord.Held(batch)), numbering(1));
 

@@ -72,6 +72,29 @@ class LevelOneFoldersTest {
         }
     }
 
+    /** The app's other keys had come to 2 and 3, and these to 6 and 8. */
+    @Test
+    void withTwoPositionsForOneAppsName() throws Exception {
+        try (var sample = new LevelOneSample("clean", folder)) {
+            sample.exchange.startAll();
+            Path further = sample.folder.resolve("twice-2.profile");
+
+            for (int next = 2; next < 4; next++) {
+                assertThat(sample.tally("subscribe customs.notices --group readers --max 1 --profile " + further)
+                                .succeeded()
+                                .lines())
+                        .containsExactly("notice " + next);
+            }
+            try (var gateway = new Gateway(GatewayOptions.onLoopback(0, ClientProfile.read(further)));
+                    Admin admin = Admin.create(Map.of("bootstrap.servers", String.valueOf(gateway.address())))) {
+                assertThat(admin.listConsumerGroupOffsets("kafka-readers")
+                                .partitionsToOffsetAndMetadata()
+                                .get())
+                        .isEqualTo(Map.of(new TopicPartition(RELEASES, 0), new OffsetAndMetadata(3, "a note")));
+            }
+        }
+    }
+
     /** Every node had locked "release 10" and the creation of a topic, and none had certified either. */
     @Test
     void cutOffInMidVote() throws Exception {
