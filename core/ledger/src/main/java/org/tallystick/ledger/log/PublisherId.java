@@ -20,6 +20,9 @@ import org.tallystick.ledger.roster.AppId;
  * it. The expiry is part of the ID, so it is signed with every slice, and another expiry makes another ID. A <b>named</b> ID has
  * none: the app chooses its instance, and uses it again after a restart.
  *
+ * <p>A <b>renewable</b> ID is an expiring one whose instance is {@link #INSTANCES} or more. Those that differ only in their expiry share one
+ * row in each partition. A later one takes it over with its first slice, and the earlier ones are refused from then on.
+ *
  * <p>An <b>app-wide</b> ID is a named one whose numbers belong to the app's name: all the keys that its member has issued under that
  * name share them. So what an app keeps under it outlives a change of its keys. Each slice still names, and is signed by, one key.
  *
@@ -33,7 +36,7 @@ public final class PublisherId implements Encodable, Comparable<PublisherId> {
     /** The expiry of an app-wide ID. As a time it lies before every batch, so level 1 never logged one. */
     public static final long APP_WIDE = 1;
 
-    /** Instances are below this. */
+    /** Instances are below this, but for those of renewable IDs. */
     public static final long INSTANCES = 1L << 62;
 
     /** Shared without locks: entries are immutable, and a lost one is only made again. */
@@ -61,11 +64,12 @@ public final class PublisherId implements Encodable, Comparable<PublisherId> {
 
     public PublisherId(AppId app, long instance, long expiresAtMillis) {
         MalformedException.require(
-                instance >= 0 && instance < INSTANCES && expiresAtMillis >= 0 && expiresAtMillis < 1L << 62,
+                instance >= 0 && expiresAtMillis >= 0 && expiresAtMillis < 1L << 62,
                 "a publisher's instance or expiry is out of range");
         this.app = app;
         this.instance = instance;
         this.expiresAtMillis = expiresAtMillis;
+        MalformedException.require(!(isNamed() && isRenewable()), "a named ID's instance is out of range");
         encoded = new ByteWriter(app.sizeBytes() + 2 * Long.BYTES)
                 .put(app)
                 .i64(instance)
@@ -76,14 +80,16 @@ public final class PublisherId implements Encodable, Comparable<PublisherId> {
         signer = RowKey.signerOf(app.keys().signing());
         boolean isOwnRow = expiresAtMillis != APP_WIDE || app.keys().equals(NO_KEYS);
         rowOwner = isOwnRow ? this : new PublisherId(new AppId(app.member(), app.name(), NO_KEYS), instance, APP_WIDE);
-        rowKey = !isOwnRow
-                ? rowOwner.rowKey
-                : new RowKey(
-                        RowKey.nameOf(app.member(), app.name()),
-                        signer,
-                        expiresAtMillis <= APP_WIDE ? ~instance : expiresAtMillis,
-                        hash.a(),
-                        hash.b());
+        rowKey = isOwnRow ? ownRowKey(hash) : rowOwner.rowKey;
+    }
+
+    private RowKey ownRowKey(Digest hash) {
+        long name = RowKey.nameOf(app.member(), app.name());
+        if (isRenewable()) {
+            Digest butForExpiry = Sha256.hash(Sha256.Domain.TREE_LEAF, encoded, 0, encoded.length - Long.BYTES);
+            return RowKey.ofRenewable(name, signer, butForExpiry, expiresAtMillis);
+        }
+        return new RowKey(name, signer, isNamed() ? ~instance : expiresAtMillis, hash.a(), hash.b());
     }
 
     public AppId app() {
@@ -114,6 +120,10 @@ public final class PublisherId implements Encodable, Comparable<PublisherId> {
 
     public boolean sharesRowWith(PublisherId other) {
         return rowOwner.equals(other.rowOwner);
+    }
+
+    public boolean isRenewable() {
+        return instance >= INSTANCES;
     }
 
     public boolean isExpiredAt(long timeMillis) {
@@ -165,7 +175,7 @@ public final class PublisherId implements Encodable, Comparable<PublisherId> {
                 return recent;
             }
         }
-        var read = new PublisherId(AppId.read(in), in.u64(), in.u64());
+        var read = new PublisherId(AppId.read(in), in.i64(), in.u64());
         RECENT[RECENT[slot] == null || RECENT[slot ^ 1] != null ? slot : slot ^ 1] = read;
         return read;
     }
