@@ -63,7 +63,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-new-core-37](bug-new-core-37.md) | NEW-CORE-37: a following group that came back trimmed under a retention that had been lengthened |
 | [bug-new-core-38](bug-new-core-38.md) | NEW-CORE-38: a following group that came back logged a message of an app that had been revoked meanwhile |
 | [bug-new-core-39](bug-new-core-39.md) | NEW-CORE-39: a following group that could not hear of a longer retention still trimmed under the old one |
-| [bug-new-core-40](bug-new-core-40.md) | NEW-CORE-40: a following group that cannot hear its parent logs the messages of a revoked app (open) |
+| [bug-new-core-40](bug-new-core-40.md) | NEW-CORE-40: a following group that cannot hear its parent logs the messages of a revoked app |
 | [bug-new-core-41](bug-new-core-41.md) | NEW-CORE-41: questions to the parent group piled up, so a following group trimmed late |
 | [bug-new-core-50](bug-new-core-50.md) | NEW-CORE-50: after a power cut, group 0 trimmed under a retention that had been lengthened |
 | [bug-new-core-51](bug-new-core-51.md) | NEW-CORE-51: a following group still trimmed under an old retention after an outage of its network |
@@ -74,7 +74,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-new-core-64](bug-new-core-64.md) | NEW-CORE-64: a restart made a following node forget that its governance log is a lost branch |
 | [bug-new-core-70](bug-new-core-70.md) | NEW-CORE-70: after a recovery that lost nothing, group 0 logged messages of a revoked app |
 | [bug-new-core-71](bug-new-core-71.md) | NEW-CORE-71: a wiped node voted for the messages of an app whose revocation it had attested |
-| [bug-new-core-73](bug-new-core-73.md) | NEW-CORE-73: a node that lacks a decision serves a reader whose right it has ended (open) |
+| [bug-new-core-73](bug-new-core-73.md) | NEW-CORE-73: a node that lacks a decision serves a reader whose right it has ended |
 | [bug-kn-locks](bug-kn-locks.md) | KN-LOCKS: a liar could save up locks without end, and overrun its share of the disks with them |
 
 ## Progress and leaders
@@ -160,6 +160,9 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-sec-10](bug-sec-10.md) | SEC-10: `tally publish` logged a mangled key, dropped a header, and exited 0 |
 | [bug-sec-11](bug-sec-11.md) | SEC-11: a rival's text could steer the reader's terminal |
 | [bug-sec-12](bug-sec-12.md) | SEC-12: two commands wrote over files, a key or a receipt among them |
+| [bug-frozen-readers](bug-frozen-readers.md) | Frozen readers filled the kernel's memory |
+| [bug-stalled-log-reader](bug-stalled-log-reader.md) | A stalled reader of the log took a node out |
+| [bug-zstd-without-native-code](bug-zstd-without-native-code.md) | One zstd record stopped readers whose temporary folder is noexec |
 
 ## The Java client
 
@@ -217,7 +220,7 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-new-client-82](bug-new-client-82.md) | NEW-CLIENT-82: a publisher that reached only one member hung on a slice that it had signed twice |
 | [bug-new-client-83](bug-new-client-83.md) | NEW-CLIENT-83: after a recovery that loses a rival process's messages, a publisher gets a needless `OUTCOME_UNKNOWN` (open) |
 | [bug-new-client-90](bug-new-client-90.md) | NEW-CLIENT-90: a subscriber refused for ever the batches that a later recovery had brought back |
-| [bug-new-client-91](bug-new-client-91.md) | NEW-CLIENT-91: a lost checkpoint stops a subscriber whose messages are all kept (open) |
+| [bug-new-client-91](bug-new-client-91.md) | NEW-CLIENT-91: a lost checkpoint stops a subscriber whose messages are all kept |
 | [bug-lib-1](bug-lib-1.md) | LIB-1: once about 900 saves had piled up, all later ones hung in silence |
 | [bug-lib-2](bug-lib-2.md) | LIB-2: after a fenced save, the next save erased confirmed positions and commits |
 | [bug-lib-3](bug-lib-3.md) | LIB-3: `Start.earliest()` skipped expired messages and reported no gap |
@@ -328,6 +331,9 @@ The bugs that are still open are among the [known issues](../../docs/known-issue
 | [bug-new-kafka-93](bug-new-kafka-93.md) | NEW-KAFKA-93: a kafkajs producer that connects anew cannot repeat records with keys that it deals out itself |
 | [bug-new-kafka-100](bug-new-kafka-100.md) | NEW-KAFKA-100: a gateway that was stopping after a loss failed batches for good |
 | [bug-new-kafka-101](bug-new-kafka-101.md) | NEW-KAFKA-101: a request for a producer ID could stop waiting for the claim at once |
+| [bug-gateway-plain-producers](bug-gateway-plain-producers.md) | A producer that is not idempotent had its records multiplied, reordered or lost in silence |
+| [bug-gateway-lent-numbers](bug-gateway-lent-numbers.md) | One lost answer failed most sends of a busy kafkajs producer with keys |
+| [bug-gateway-logins](bug-gateway-logins.md) | A replaced gateway called a password wrong, and a removed user stayed connected |
 | [bug-gw-r1](bug-gw-r1.md) | GW-R1: a batch could be acknowledged though only its first slice was logged |
 | [bug-gw-r2](bug-gw-r2.md) | GW-R2: batches that waited for a lost claim stayed charged to their user |
 | [bug-gw-r3](bug-gw-r3.md) | GW-R3: with a short retention, a retry could be logged again |

@@ -6,8 +6,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.tallystick.consensus.durable.History;
+import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.inspect.Inspector;
-import org.tallystick.consensus.message.RecoveryBases;
+import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.roster.AppId;
@@ -44,7 +45,13 @@ public final class Shard {
     long nowMicros;
 
     /** The replica's thread sets it, and the threads that read the disk use it. */
-    volatile RecoveryBases recovery = RecoveryBases.NONE;
+    volatile JournalRecord.RecoveryStatus recovery = JournalRecord.RecoveryStatus.NONE;
+
+    /** The governance height by which every session has been judged. The threads that read the disk use it too. */
+    volatile long heededHeight;
+
+    /** Those with a subscription that waits for that height to rise. */
+    final Set<Subscriptions> awaitingDecisions = new LinkedHashSet<>();
 
     Standing standing = Standing.CATCHING_UP;
     /** Counts the changes of standing, so that a read can tell whether one came while it ran. */
@@ -73,6 +80,7 @@ public final class Shard {
         this.thread = thread;
         this.servingCounters = servingCounters;
         this.heights = heights;
+        this.heededHeight = heights.of(Catalog.GOVERNANCE_PARTITION);
         this.recentHeights = new RecentHeights(heights);
         this.subscriptionIndex = new SubscriptionIndex(RECENT_BYTES_PER_NODE / shardCount);
         this.unread = new UnreadBytes(shardCount);
@@ -94,7 +102,7 @@ public final class Shard {
             // Before the standing, or the client would settle here first.
             session.send(new ToClient.Leaving());
         }
-        session.send(new ToClient.StandingIs(standing, recovery.number()));
+        session.send(new ToClient.StandingIs(standing, recovery.enacted().number()));
         settle();
         return session;
     }
@@ -117,8 +125,19 @@ public final class Shard {
         for (Consumer<Shard> notice : turn.notices) {
             notice.accept(this);
         }
+        heedDecisions();
         writeCoalescer.writeWhatIsDue();
         settle();
+    }
+
+    /** Only after the turn's notices, which end the subscriptions that its decisions forbid. */
+    private void heedDecisions() {
+        long height = heights.of(Catalog.GOVERNANCE_PARTITION);
+        if (height > heededHeight) {
+            heededHeight = height;
+            awaitingDecisions.forEach(Subscriptions::onDecisions);
+            awaitingDecisions.clear();
+        }
     }
 
     void readClock() {
@@ -141,7 +160,8 @@ public final class Shard {
     void onStanding(Standing changed) {
         standing = changed;
         standingChanges++;
-        var reply = new Reply(new ToClient.StandingIs(changed, recovery.number()));
+        var reply =
+                new Reply(new ToClient.StandingIs(changed, recovery.enacted().number()));
         for (Session session : sessions) {
             session.send(reply);
             if (changed != Standing.CURRENT) {
@@ -151,7 +171,8 @@ public final class Shard {
     }
 
     void onRecovery() {
-        var reply = new Reply(new ToClient.StandingIs(standing, recovery.number()));
+        var reply =
+                new Reply(new ToClient.StandingIs(standing, recovery.enacted().number()));
         sessions.forEach(session -> session.send(reply));
     }
 
@@ -170,12 +191,17 @@ public final class Shard {
             session.drop("the node fell too far behind with its clients");
         }
         heights = latest;
+        heedDecisions();
         standing = present;
     }
 
     /** P7: a node that is catching up says nothing about the log. */
     boolean mayAnswer() {
         return standing != Standing.CATCHING_UP;
+    }
+
+    boolean mayShow(int partition, long governanceHeight) {
+        return Permissions.mayShow(partition, governanceHeight, heededHeight);
     }
 
     void settleLater(Session session) {

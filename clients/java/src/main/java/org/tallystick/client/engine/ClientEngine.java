@@ -84,7 +84,7 @@ public final class ClientEngine {
         this.signer = new SliceSigner(identity, trusted);
         this.forks = new ForkReporter(scheduler, trusted, options.listener());
         this.admin = new AdminEngine(scheduler, trusted, app, routes, topics, () -> newPublisher(forCommands));
-        this.rows = new RowAssigner(scheduler, app, admin);
+        this.rows = new RowAssigner(scheduler, app, admin, members.maxFaulty(), group -> statusOf(group, false));
         this.queries = new LogQueries(scheduler, trusted, app, routes, topics);
     }
 
@@ -232,6 +232,10 @@ public final class ClientEngine {
         return statusByGroup
                 .computeIfAbsent(group, ignored -> new StatusQueries(trusted, routes.main(group)))
                 .ask(withViews);
+    }
+
+    public CompletableFuture<Boolean> hasQuorum(int group) {
+        return StatusQueries.hasQuorum(routes.main(group));
     }
 
     /** Closes every connection, and keeps all positions and unacknowledged messages. */

@@ -36,6 +36,10 @@ class FewKnowOfTheLossTest {
 
     @Test
     void aSpanEndsWithWhatWasKept() {
+        assertThatASpanEndsWithWhatWasKept();
+    }
+
+    private void assertThatASpanEndsWithWhatWasKept() {
         LogSpan span = exchange.await(app.engine.queries().span(FIRST));
 
         assertThat(span.end().nextOffset()).isEqualTo(1);
@@ -43,10 +47,18 @@ class FewKnowOfTheLossTest {
     }
 
     @Test
-    void orIsMarkedIfTheOthersDoNotAnswer() {
+    void alsoIfTheOthersDoNotAnswer() {
         exchange.nodes.subList(5, 7).forEach(ScriptedNode::crashes);
 
-        assertThat(exchange.await(app.engine.queries().span(FIRST)).possiblyStale())
+        assertThatASpanEndsWithWhatWasKept();
+    }
+
+    @Test
+    void orIsMarkedIfTheOneThatKnowsCannotProveIt() {
+        exchange.nodes.subList(5, 7).forEach(ScriptedNode::crashes);
+        exchange.nodes.forEach(node -> node.hasRecoverySignatures = false);
+
+        assertThat(exchange.await(exchange.app().engine.queries().span(FIRST)).possiblyStale())
                 .isTrue();
     }
 

@@ -16,6 +16,7 @@ import org.tallystick.client.engine.time.Scheduler;
 import org.tallystick.client.engine.verify.KnownRecovery;
 import org.tallystick.ledger.proof.CertifiedHeader;
 import org.tallystick.ledger.proof.InvalidProofException;
+import org.tallystick.ledger.proof.KeptHead;
 import org.tallystick.ledger.proof.SequenceProof;
 import org.tallystick.ledger.proof.SliceProof;
 import org.tallystick.ledger.wire.ToClient;
@@ -129,11 +130,17 @@ final class ProofScreen {
 
     private boolean isVouchedFor(List<Held> copies) {
         long senders = copies.stream()
+                .filter(one -> !isSurelyLost(one))
                 .filter(one -> one.sendersRecovery >= known.number())
                 .mapToInt(one -> one.from.member)
                 .distinct()
                 .count();
         return senders > route.members.maxFaulty() && copies.stream().anyMatch(one -> one.isDated);
+    }
+
+    private boolean isSurelyLost(Held one) {
+        KeptHead kept = known.keptOf(one.batch.header().partition());
+        return kept != null && kept.surelyGivesUp(one.batch.certificate());
     }
 
     private boolean isOld(Held one) {
