@@ -22,6 +22,7 @@ import org.tallystick.consensus.rules.Sequences;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.RecoveryBases;
+import org.tallystick.ledger.governance.TopicCreationRules;
 import org.tallystick.ledger.governance.TopicHistory;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.ChainHead;
@@ -153,6 +154,9 @@ public final class Partition {
         this.placedAt = placedAt;
         ChainHead genesis = ChainHead.genesis(shared.seat.roster().exchange(), id);
         LogSummary summary = Objects.requireNonNullElse(stored.summary(), LogSummary.empty(genesis));
+        if (topic != null && TopicCreationRules.holdsRegisters(topic.latest())) {
+            shared.holdings.countAsRegisters(id);
+        }
         chain = new Chain(
                 shared.holdings,
                 retentionAt(Long.MAX_VALUE),

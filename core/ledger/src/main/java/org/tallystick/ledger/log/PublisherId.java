@@ -8,6 +8,7 @@ import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.AgreementKey;
 import org.tallystick.ledger.crypto.Digest;
+import org.tallystick.ledger.crypto.PublicKeys;
 import org.tallystick.ledger.crypto.Sha256;
 import org.tallystick.ledger.crypto.VerifyingKey;
 import org.tallystick.ledger.roster.AppId;
@@ -22,12 +23,18 @@ import org.tallystick.ledger.roster.AppId;
  * <p>A <b>renewable</b> ID is an expiring one whose instance is {@link #INSTANCES} or more. Those that differ only in their expiry share one
  * row in each partition. A later one takes it over with its first slice, and the earlier ones are refused from then on.
  *
+ * <p>An <b>app-wide</b> ID is a named one whose numbers belong to the app's name: all the keys that its member has issued under that
+ * name share them. So what an app keeps under it outlives a change of its keys. Each slice still names, and is signed by, one key.
+ *
  * <p>Every slice carries one and is looked up by it several times, so reading the same bytes again usually gives the same
  * object, whose hash is known.
  */
 public final class PublisherId implements Encodable, Comparable<PublisherId> {
     /** The expiry of a named ID. */
     public static final long NO_EXPIRY = 0;
+
+    /** The expiry of an app-wide ID. As a time it lies before every batch, so level 1 never logged one. */
+    public static final long APP_WIDE = 1;
 
     /** Instances are below this, but for those of renewable IDs. */
     public static final long INSTANCES = 1L << 62;
@@ -38,12 +45,17 @@ public final class PublisherId implements Encodable, Comparable<PublisherId> {
     private static final long MIXER = 0x9e3779b97f4a7c15L;
     private static final int BYTES_BESIDE_NAME = 3 + VerifyingKey.BYTES + AgreementKey.BYTES + 2 * Long.BYTES;
 
+    private static final PublicKeys NO_KEYS = new PublicKeys(
+            new VerifyingKey(new byte[VerifyingKey.BYTES]), new AgreementKey(new byte[AgreementKey.BYTES]));
+
     private final AppId app;
     private final long instance;
     private final long expiresAtMillis;
     private final byte[] encoded;
     private final long fingerprint;
     private final RowKey rowKey;
+    private final PublisherId rowOwner;
+    private final long signer;
 
     /** A named ID. */
     public PublisherId(AppId app, long instance) {
@@ -65,12 +77,14 @@ public final class PublisherId implements Encodable, Comparable<PublisherId> {
                 .array();
         Digest hash = Sha256.hash(Sha256.Domain.TREE_LEAF, encoded, 0, encoded.length);
         fingerprint = hash.a();
-        rowKey = ownRowKey(hash);
+        signer = RowKey.signerOf(app.keys().signing());
+        boolean isOwnRow = expiresAtMillis != APP_WIDE || app.keys().equals(NO_KEYS);
+        rowOwner = isOwnRow ? this : new PublisherId(new AppId(app.member(), app.name(), NO_KEYS), instance, APP_WIDE);
+        rowKey = isOwnRow ? ownRowKey(hash) : rowOwner.rowKey;
     }
 
     private RowKey ownRowKey(Digest hash) {
         long name = RowKey.nameOf(app.member(), app.name());
-        long signer = RowKey.signerOf(app.keys().signing());
         if (isRenewable()) {
             Digest butForExpiry = Sha256.hash(Sha256.Domain.TREE_LEAF, encoded, 0, encoded.length - Long.BYTES);
             return RowKey.ofRenewable(name, signer, butForExpiry, expiresAtMillis);
@@ -86,13 +100,26 @@ public final class PublisherId implements Encodable, Comparable<PublisherId> {
         return instance;
     }
 
-    /** {@link #NO_EXPIRY} for a named ID. */
+    /** {@link #NO_EXPIRY} or {@link #APP_WIDE} for a named ID. */
     public long expiresAtMillis() {
         return expiresAtMillis;
     }
 
     public boolean isNamed() {
-        return expiresAtMillis == NO_EXPIRY;
+        return expiresAtMillis <= APP_WIDE;
+    }
+
+    public boolean isAppWide() {
+        return expiresAtMillis == APP_WIDE;
+    }
+
+    /** Equal for just those IDs that share their sequence numbers. It is the ID itself, or an app-wide one without its keys. */
+    public PublisherId rowOwner() {
+        return rowOwner;
+    }
+
+    public boolean sharesRowWith(PublisherId other) {
+        return rowOwner.equals(other.rowOwner);
     }
 
     public boolean isRenewable() {
@@ -116,6 +143,11 @@ public final class PublisherId implements Encodable, Comparable<PublisherId> {
 
     public RowKey rowKey() {
         return rowKey;
+    }
+
+    /** As in a {@link RowKey}, but of the key that signs, also where the row is that of all the app's keys. */
+    public long signer() {
+        return signer;
     }
 
     public boolean hasAppOf(PublisherId other) {

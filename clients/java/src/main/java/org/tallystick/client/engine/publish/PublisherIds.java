@@ -13,6 +13,7 @@ import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.log.PublisherId;
 import org.tallystick.ledger.log.RowRemoval;
+import org.tallystick.ledger.log.SliceHeader;
 import org.tallystick.ledger.roster.AppId;
 
 /** The ID that one publisher's new messages go under. Each partition moves on to it by itself: see {@link Sequencer}. */
@@ -172,9 +173,10 @@ final class PublisherIds implements Sequencer.Ids {
                 : null;
     }
 
-    /** With a random step, so that two processes that overtake the same one do not end up equal. */
+    /** With a random step, so that two processes that overtake the same one do not end up equal. A stolen key may have left an app-wide ID at the
+     * highest session, and the app's next key then goes on in that. */
     @Override
     public long sessionAbove(long logged) {
-        return logged + 1 + scheduler.random().nextInt(SESSIONS_PER_MILLI);
+        return Math.min(SliceHeader.NO_SESSION, logged + 1 + scheduler.random().nextInt(SESSIONS_PER_MILLI));
     }
 }
