@@ -29,6 +29,9 @@ Exports, evidence and anchored receipts are kept for long and made seldom, so th
 A Merkle root of the nodes would give the proof a fixed size, where 142 nodes take about 20 KB (calculated). It was not built: the roster file would still have to hold every node, each file would need a
 path for each signer, and receipts now leave such a proof out once another change follows it.
 
+**Others.** Level 2 also has [renewable publisher IDs and `AssignRows`](rows-without-a-vote.md), [an ID that all keys of an app share](positions-that-last.md),
+[ageing by checkpoints](ageing-in-strides.md), and [a recovery's signatures on disk and on the wire](proving-a-recovery.md).
+
 ## What is settled, and not built
 
 | Field | Place | Why it waits |
