@@ -67,7 +67,9 @@ final class AuditCommand implements Callable<Integer> {
             throw new CommandException("An export or a folder is audited whole, against --roster FILE.");
         }
         Roster roster = RosterFile.read(rosterFile);
-        return Files.isDirectory(subject) ? auditFolder(subject, roster) : VerdictText.print(subject, roster) ? 0 : 1;
+        return Files.isDirectory(subject)
+                ? auditFolder(subject, roster)
+                : new FileChecker(roster, false).check(List.of(subject)) ? 0 : 1;
     }
 
     private int auditFolder(Path folder, Roster roster) throws IOException {

@@ -35,7 +35,16 @@ final class ProgressBar implements AutoCloseable {
         return label + " [" + "#".repeat(filled) + ".".repeat(WIDTH - filled) + "] " + (int) (100 * fraction) + "%";
     }
 
-    private void draw() {
+    /** Takes the bar off a terminal's line while other lines are printed. */
+    synchronized void makeWayFor(Runnable printing) {
+        if (isTerminal && isShown) {
+            RAW_ERROR.print("\r\033[K");
+            isShown = false;
+        }
+        printing.run();
+    }
+
+    private synchronized void draw() {
         isShown = true;
         String line = line(label, fraction.getAsDouble());
         RAW_ERROR.print(isTerminal ? "\r" + line : line + "\n");

@@ -1,16 +1,11 @@
 package org.tallystick.cli;
 
-import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.tallystick.client.model.Receipt;
 import org.tallystick.client.offline.FileVerdict;
-import org.tallystick.client.offline.ProofFiles;
 import org.tallystick.ledger.audit.ChainAudit;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.evidence.ProvenOffence;
@@ -36,59 +31,28 @@ final class VerdictText {
 
     private VerdictText() {}
 
-    /** Returns true if the file is valid. */
-    static boolean print(Path file, Roster roster) {
-        return print(file, roster, false);
-    }
-
-    /** @param asJson one object on one line, with the fields that docs/reference/formats.md gives */
-    static boolean print(Path file, Roster roster, boolean asJson) {
-        FileVerdict verdict;
-        try {
-            verdict = check(file, roster);
-        } catch (IOException e) {
-            System.err.println(
-                    "tally: " + SafeText.printable(file) + " cannot be read: " + CommandException.describe(e));
-            return false;
-        }
-        if (asJson) {
-            System.out.println(verdict.toJson());
-            return verdict.isValid();
-        }
+    static String of(Path file, FileVerdict verdict) {
         String valid = "VALID  " + SafeText.printable(file) + "\n";
-        System.out.println(
-                switch (verdict) {
-                    case FileVerdict.Invalid invalid ->
-                        "INVALID  " + SafeText.printable(file) + ": " + SafeText.printable(invalid.reason()) + ".";
-                    case FileVerdict.OfReceipt of ->
-                        valid
-                                + describe(of.receipt(), of.roster())
-                                + caveat(of.isConclusive())
-                                + (of.isConclusive() ? "" : " `tally anchor` ties a true one to the present keys.");
-                    case FileVerdict.OfUnsignedReceipt of ->
-                        "UNSIGNED  " + SafeText.printable(file) + "\n" + describe(of.receipt(), of.roster()) + "\n  "
-                                + UNSIGNED + caveat(of.isConclusive());
-                    case FileVerdict.OfExport of -> valid + describe(of);
-                    case FileVerdict.OfEvidence of -> valid + describe(of.found());
-                });
-        if (verdict instanceof FileVerdict.Invalid invalid) {
-            System.err.println(
-                    invalid.mayBeSound()
-                            ? "It cannot be checked with this release and this roster, so it proves nothing here."
-                            : "It proves nothing. It has been altered, or is not from the exchange of this roster.");
-        }
-        return verdict.isValid();
+        return switch (verdict) {
+            case FileVerdict.Invalid invalid ->
+                "INVALID  " + SafeText.printable(file) + ": " + SafeText.printable(invalid.reason()) + ".";
+            case FileVerdict.OfReceipt of ->
+                valid
+                        + describe(of.receipt(), of.roster())
+                        + caveat(of.isConclusive())
+                        + (of.isConclusive() ? "" : " `tally anchor` ties a true one to the present keys.");
+            case FileVerdict.OfUnsignedReceipt of ->
+                "UNSIGNED  " + SafeText.printable(file) + "\n" + describe(of.receipt(), of.roster()) + "\n  " + UNSIGNED
+                        + caveat(of.isConclusive());
+            case FileVerdict.OfExport of -> valid + describe(of);
+            case FileVerdict.OfEvidence of -> valid + describe(of.found());
+        };
     }
 
-    private static FileVerdict check(Path file, Roster roster) throws IOException {
-        double size = Math.max(1, Files.size(file));
-        var done = new AtomicLong();
-        try (InputStream in = Files.newInputStream(file);
-                var _ = new ProgressBar("Checking", () -> Math.min(1, done.get() / size))) {
-            FileVerdict verdict = ProofFiles.check(in, roster, done::set);
-            done.set((long) size);
-            return verdict;
-        }
+    static String meaningOf(FileVerdict.Invalid invalid) {
+        return invalid.mayBeSound()
+                ? "It cannot be checked with this release and this roster, so it proves nothing here."
+                : "It proves nothing. It has been altered, or is not from the exchange of this roster.";
     }
 
     private static String caveat(boolean isConclusive) {

@@ -1,8 +1,13 @@
 package org.tallystick.cli;
 
+import java.io.IOException;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.tallystick.config.RosterFile;
 import org.tallystick.ledger.roster.Roster;
 import picocli.CommandLine.Command;
@@ -11,7 +16,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "verify", description = "Check receipts, evidence or exports offline. Exits 0 only if all are valid.")
 final class VerifyCommand implements Callable<Integer> {
-    @Parameters(paramLabel = "FILE", arity = "1..*")
+    @Parameters(paramLabel = "FILE", arity = "1..*", description = "A folder stands for all the files in and below it.")
     private List<Path> files = List.of();
 
     @Option(
@@ -25,12 +30,35 @@ final class VerifyCommand implements Callable<Integer> {
     private boolean asJson;
 
     @Override
-    public Integer call() {
+    public Integer call() throws IOException {
         Roster roster = RosterFile.read(rosterFile);
-        int failures = 0;
-        for (Path file : files) {
-            failures += VerdictText.print(file, roster, asJson) ? 0 : 1;
+        var all = new ArrayList<Path>();
+        for (Path given : files) {
+            all.addAll(Files.isDirectory(given) ? filesIn(given) : List.of(given));
         }
-        return failures == 0 ? 0 : 1;
+        return new FileChecker(roster, asJson).check(all) ? 0 : 1;
+    }
+
+    /** As with a shell's *, hidden files are left out. A rival's folder may hold a pipe, which would never end. */
+    private static List<Path> filesIn(Path folder) throws IOException {
+        try (Stream<Path> entries = Files.find(
+                folder,
+                Integer.MAX_VALUE,
+                (entry, kind) ->
+                        !kind.isDirectory() && !entry.getFileName().toString().startsWith("."),
+                FileVisitOption.FOLLOW_LINKS)) {
+            List<Path> found = entries.sorted().toList();
+            if (found.isEmpty()) {
+                throw new CommandException(
+                        "Nothing was checked, because " + SafeText.printable(folder) + " holds no file.");
+            }
+            for (Path entry : found) {
+                if (!Files.isRegularFile(entry)) {
+                    throw new CommandException(
+                            "Nothing was checked, because " + SafeText.printable(entry) + " is not a file.");
+                }
+            }
+            return found;
+        }
     }
 }

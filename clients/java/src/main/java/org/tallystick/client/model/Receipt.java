@@ -12,7 +12,6 @@ import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.MerklePath;
-import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.governance.PlacementProof;
 import org.tallystick.ledger.log.Authorship;
 import org.tallystick.ledger.log.BatchHeader;
@@ -203,7 +202,7 @@ public record Receipt(Provenance provenance, byte[] record, MerklePath path, Sli
         Roster roster = verifier.roster();
         Authorship authorship = proof.authorship();
         check(
-                authorship.credential(header).wasValidIn(batch.epoch(), roster, new SignatureCache(1)),
+                authorship.credential(header).wasValidIn(batch.epoch(), roster, RosterProof.CHECKED),
                 "the publisher's credential is not from the member that then held its seat");
         return verifier;
     }
@@ -211,11 +210,10 @@ public record Receipt(Provenance provenance, byte[] record, MerklePath path, Sli
     /** The certificate covers the signature, so whoever holds a receipt cannot make it look unsigned. */
     private boolean isSignedIn(Roster roster) {
         Authorship authorship = proof.authorship();
-        return publisher()
-                .app()
-                .keys()
-                .signing()
-                .verifies(authorship.signedMessage(roster.exchange(), proof.header()), authorship.signature());
+        return RosterProof.CHECKED.verifies(
+                publisher().app().keys().signing(),
+                authorship.signedMessage(roster.exchange(), proof.header()),
+                authorship.signature());
     }
 
     /** Reads and verifies a receipt file. Every kind of damage is an exception that says what is wrong. */

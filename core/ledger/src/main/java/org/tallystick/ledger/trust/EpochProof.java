@@ -9,7 +9,6 @@ import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.codec.ByteWriter;
 import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
-import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.governance.Enactment;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.proof.CertifiedRange;
@@ -35,7 +34,7 @@ public record EpochProof(int epoch, Batch batch, QuorumProof certificate) implem
         }
         check(epoch == roster.epoch() + 1, "a change of the roster is missing");
         check(certificate.anchor() == null, "a change of the roster needs a certificate of its own");
-        new Verifier(roster, new SignatureCache(1)).verify(new CertifiedRange(List.of(batch), certificate));
+        new Verifier(roster, RosterProof.CHECKED).verify(new CertifiedRange(List.of(batch), certificate));
         try {
             return Enactment.apply(
                     batch, roster, LeaderSchedule.recoveryOf(certificate.leaf().view()) > 0, this);

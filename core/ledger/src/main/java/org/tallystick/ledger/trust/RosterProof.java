@@ -23,7 +23,8 @@ import org.tallystick.ledger.roster.SeatChange;
  */
 public record RosterProof(
         List<EpochProof> changes, @Nullable Charter charter) implements Encodable {
-    private static final int REMEMBERED_SIGNATURES = 256;
+    /** Files that are checked one after another share most of their signatures. It changes no verdict. */
+    public static final SignatureCache CHECKED = new SignatureCache(1 << 14);
 
     /** So that a copy of the roster is still good after each of seven members has changed its keys once. */
     private static final int RECENT_CHANGES = 8;
@@ -50,7 +51,7 @@ public record RosterProof(
         if (!changes.isEmpty() && changes.get(0).epoch() - 1 > known.epoch()) {
             throw InvalidProofException.needsRoster(changes.get(0).epoch() - 1, known.epoch());
         }
-        var verifier = new Verifier(EpochProof.extend(known, changes), new SignatureCache(REMEMBERED_SIGNATURES));
+        var verifier = new Verifier(EpochProof.extend(known, changes), CHECKED);
         check(charter == null || charter.number() == group, "the charter is for another group");
         return charter == null ? verifier : verifier.with(charter);
     }

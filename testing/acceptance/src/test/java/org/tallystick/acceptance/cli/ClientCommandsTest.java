@@ -25,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.tallystick.acceptance.cli.TallyProcess.Result;
 import org.tallystick.client.TallyClient;
 import org.tallystick.client.model.ClientOptions;
+import org.tallystick.client.model.Receipt;
 import org.tallystick.ledger.governance.Access;
 import org.tallystick.node.local.Founding;
 
@@ -109,6 +110,30 @@ class ClientCommandsTest {
 
         Founding.onLoopback(folder.resolve("stranger"), 7);
         tally("verify saved/receipts-0-1.receipt --roster stranger/roster.json").failedSaying("INVALID");
+    }
+
+    @Test
+    void aFolderIsCheckedWholeAndInOrderAndOneAlteredCopyFailsIt() throws IOException {
+        createTopic("many", 1);
+        publish("many --receipts all/day", String.join("\n", numbered("release ", 600)))
+                .succeeded();
+        String verify = "verify all --roster exchange/roster.json";
+
+        assertThat(tally(verify).succeeded().lines())
+                .filteredOn(line -> line.startsWith("VALID"))
+                .hasSize(600)
+                .isSorted();
+
+        // Its signatures have been found right by then, and the flipped bit is in one of them.
+        byte[] copy = Files.readAllBytes(folder.resolve("all/day/many-0-7.receipt"));
+        String text = new String(copy, StandardCharsets.ISO_8859_1);
+        byte[] signature = Receipt.decode(copy).proof().authorship().signature().encode();
+        copy[text.indexOf(new String(signature, StandardCharsets.ISO_8859_1))] ^= 1;
+        Files.write(folder.resolve("all/last"), copy);
+        tally(verify).failedSaying("INVALID  all/last");
+
+        Files.createDirectory(folder.resolve("none"));
+        tally("verify none --roster exchange/roster.json").failedSaying("holds no file");
     }
 
     @Test
