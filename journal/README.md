@@ -163,6 +163,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [choosing-a-collector](choosing-a-collector.md) | Which garbage collector a node uses, and with what sizes. | Holds |
 | [long-histories-measured](long-histories-measured.md) | How catching up and retention fare with long histories. | Amended by [catching-up-in-the-client](catching-up-in-the-client.md) |
 | [comparing-two-commits](comparing-two-commits.md) | One command runs two commits in turn, and pins their nodes from outside. | Holds |
+| [verifying-many-files](verifying-many-files.md) | `tally verify` shares its checked signatures, and uses all cores. | Holds |
 | [baseline](baseline.md) | The first figures, beside Kafka's. | **Superseded** by [runs-on-one-machine](runs-on-one-machine.md) |
 | [steady-under-load](steady-under-load.md) | The first changes that kept the baseline from collapsing. | Amended by [how-votes-travel](how-votes-travel.md), [choosing-a-collector](choosing-a-collector.md) and [leader-changes-that-do-not-feed-themselves](leader-changes-that-do-not-feed-themselves.md) |
 | [the-fault-workloads](the-fault-workloads.md) | The first runs of the three fault workloads. | **Superseded** by [runs-on-one-machine](runs-on-one-machine.md) |

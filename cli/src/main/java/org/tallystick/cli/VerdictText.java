@@ -127,7 +127,13 @@ final class VerdictText {
 
     private static String signersOf(Receipt verified, Roster roster) {
         try {
-            return String.join(", ", verified.examine(roster).signerNames());
+            return String.join(
+                    ", ",
+                    verified.provenance()
+                            .rosterProof()
+                            .verifierFor(roster, verified.group())
+                            .signersOf(
+                                    verified.group(), verified.proof().batch().certificate()));
         } catch (InvalidProofException e) {
             throw new IllegalStateException("A receipt that was valid no longer is", e);
         }

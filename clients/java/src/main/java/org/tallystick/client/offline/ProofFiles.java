@@ -10,6 +10,7 @@ import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.tallystick.client.model.Receipt;
+import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.InvalidProofException;
@@ -63,8 +64,14 @@ public final class ProofFiles {
     }
 
     private static FileVerdict checkReceipt(byte[] file, Roster roster) throws InvalidProofException {
-        Receipt receipt = Receipt.logged(file, roster);
-        Receipt.Findings findings = receipt.examine(roster);
+        Receipt receipt;
+        Receipt.Findings findings;
+        try {
+            receipt = Receipt.decode(file);
+            findings = receipt.examine(roster);
+        } catch (MalformedException e) {
+            throw InvalidProofException.unreadable(" or is not a receipt", e);
+        }
         Roster latest = receipt.latestRoster(roster);
         return findings.isSigned()
                 ? new FileVerdict.OfReceipt(receipt, latest, findings.isConclusive())
