@@ -20,6 +20,7 @@ import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.roster.SeatChange;
 import org.tallystick.simulator.app.AppProcess;
 import org.tallystick.simulator.invariant.Invariant;
+import org.tallystick.simulator.lie.KeyThieves;
 import org.tallystick.simulator.machine.SimulatedMachine;
 import org.tallystick.simulator.world.Keyring;
 import org.tallystick.simulator.world.Milestone;
@@ -28,7 +29,7 @@ import org.tallystick.simulator.world.World;
 
 /**
  * The members, as they change the roster. They keep to what docs/reference/protocol.md assumes and to no more: a change follows as
- * soon as the last is complete, and retired keys leak as soon as every honest node is done with them.
+ * soon as the last is complete, and retired keys leak as soon as every honest node is done with them, but for one in each group that is down.
  */
 public final class RandomRosterChanges {
     private final SimulatedExchange exchange;
@@ -54,10 +55,27 @@ public final class RandomRosterChanges {
                     machine.views().values().stream().allMatch(view -> view < RetiredKeyLies.FORGED_VIEW),
                     () -> machine + " is in a view that retired keys made up");
         }
-        if (keyring.leakedEpochs() < keyring.latest().epoch() && isDoneEverywhere()) {
+        if (keyring.leakedEpochs() < keyring.latest().epoch() && underWay == 0 && groups().allMatch(this::bearsALeak)) {
             keyring.leakRetiredKeys();
+            if (!isDoneEverywhere()) {
+                world.record(Milestone.KEYS_LEAKED_BEFORE_ALL_KNEW, "members");
+            }
             world.record(Milestone.RETIRED_KEYS_LEAKED, "members");
         }
+    }
+
+    private boolean bearsALeak(SimulatedExchange group) {
+        List<SimulatedMachine> behind =
+                group.honest().stream().filter(machine -> !isDone(machine)).toList();
+        return behind.size() <= 1 && behind.stream().noneMatch(SimulatedMachine::isRunning);
+    }
+
+    /** A thief misuses an honest seat's keys, which are then changed. No other seat may lie until that change is complete. */
+    void changeAfterATheft() {
+        int seat = dice.oneOf(exchange.honest()).member();
+        world.record(Milestone.KEY_STOLEN_BEFORE_ITS_CHANGE, exchange.member(seat));
+        groups().forEach(group -> new KeyThieves(group.context(), group.conspiracy()).misusePresentKeyOf(seat));
+        change(seat, false, _ -> {});
     }
 
     /** The liars say that they are done, so fewer honest nodes need be. */
@@ -97,7 +115,11 @@ public final class RandomRosterChanges {
         for (int seat : seats.subList(0, dice.chance(0.3) ? 2 : 1)) {
             boolean hasAllGroups = exchange.context().checker().groupsInLog()
                     == exchange.groups().size();
-            change(seat, changesAuthorities && hasAllGroups && dice.chance(0.3), whenEnacted);
+            boolean hasNewAuthority = changesAuthorities && hasAllGroups && dice.chance(0.3);
+            change(
+                    seat,
+                    hasNewAuthority && honestMachines().allMatch(SimulatedMachine::hasASignatureToSpare),
+                    whenEnacted);
         }
     }
 

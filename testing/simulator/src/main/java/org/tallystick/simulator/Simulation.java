@@ -16,6 +16,7 @@ import org.tallystick.consensus.env.Tuning;
 import org.tallystick.consensus.message.PeerMessage;
 import org.tallystick.faults.lies.Dice;
 import org.tallystick.faults.lies.Lie;
+import org.tallystick.faults.lies.RecoveryLies;
 import org.tallystick.faults.lies.RetiredKeyLies;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Limits;
@@ -24,6 +25,7 @@ import org.tallystick.simulator.app.Publication;
 import org.tallystick.simulator.app.SubscriberApp;
 import org.tallystick.simulator.invariant.Invariant;
 import org.tallystick.simulator.invariant.InvariantViolation;
+import org.tallystick.simulator.lie.KeyThieves;
 import org.tallystick.simulator.machine.SimulatedMachine;
 import org.tallystick.simulator.world.Coverage;
 import org.tallystick.simulator.world.Milestone;
@@ -163,6 +165,9 @@ public final class Simulation {
             if (rosterChanges != null && dice.nextBoolean()) {
                 retireManyKeys(rosterChanges);
             }
+            if (rosterChanges != null && dice.chance(0.3)) {
+                letOtherSeatsLieFirst(rosterChanges);
+            }
         }
         if (!weatherTheStorm()) {
             world.record(Milestone.PROGRESS_NOT_OWED, "storm");
@@ -271,7 +276,17 @@ public final class Simulation {
         }
     }
 
+    /** At most f seats are faulty at a time, but over the run any number may be. */
+    private void letOtherSeatsLieFirst(RandomRosterChanges members) {
+        for (int left = dice.nextInt(1, founders.maxFaulty() + 2); left > 0; left--) {
+            members.changeAfterATheft();
+            exchange.runUntil(members::isDoneEverywhere);
+        }
+    }
+
     private void changeRosterDuring(List<RandomFaults> storms, RandomRosterChanges members) {
+        groups.forEach(
+                group -> new KeyThieves(group.context(), group.conspiracy()).lieInWait(storms.getFirst()::isRaging));
         world.repeat(dice.anyScale(200 * World.MILLISECOND, 4 * World.SECOND), storms.getFirst()::isRaging, () -> {
             if (members.isComplete()) {
                 traffic.burst();
@@ -293,6 +308,8 @@ public final class Simulation {
                 .filter(lie -> lie != Lie.FORBIDDEN_SLICE
                         && lie != Lie.FLOOD
                         && !RetiredKeyLies.LIES.contains(lie)
+                        && !RecoveryLies.LIES.contains(lie)
+                        && lie != Lie.SURVEY_BY_A_STOLEN_KEY
                         && !WITHHOLDING.contains(lie))
                 .toList();
         var lies = new ArrayList<>(dice.someOf(usual, dice.oneOf(List.of(0.08, 0.2, 0.5))));
@@ -308,6 +325,9 @@ public final class Simulation {
         order.addAll(dice.shuffled(founders.members()));
         if (rosterChanges != null) {
             lies.addAll(dice.someOf(RetiredKeyLies.LIES, 0.7));
+        }
+        if (rosterChanges != null || recovers()) {
+            lies.addAll(dice.someOf(RecoveryLies.LIES, 0.5));
         }
         for (int member : List.copyOf(order).subList(0, liars)) {
             if (dice.chance(twinChance)) {

@@ -102,6 +102,12 @@ public enum Lie {
     HISTORY_BY_RETIRED_KEYS,
     VIEW_BY_RETIRED_KEYS,
     COUNTER_BY_A_RETIRED_KEY,
+    /** From a thief that connects under a member's key, to a node that does not know it to be retired. */
+    SURVEY_BY_A_STOLEN_KEY,
+
+    /** With the signatures of all the authority keys that the liars have, to a peer or to a client. */
+    RECOVERY_MADE_UP,
+    RECOVERY_DENIED,
 
     /** Told by a publisher, like those that follow. */
     BAD_TAGS,

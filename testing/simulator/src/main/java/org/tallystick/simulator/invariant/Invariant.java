@@ -79,6 +79,10 @@ public enum Invariant {
     ONE_CHAIN_OF_ROSTERS,
     /** No honest member takes a retired key's word for a batch of a later epoch, or for a view in a partition that has the checkpoint of a later epoch. */
     RETIRED_KEYS_DECIDE_NOTHING,
+    /** A node counts no survey from a key that it knows to be retired, although it did not know that when the survey came. */
+    WORDS_GO_WITH_THEIR_KEY,
+    /** No honest node follows a recovery that liars and thieves have made up. */
+    RECOVERIES_ARE_SIGNED,
     /** Members that follow the recovery guide get a plan, can enact it, and are excused by it. */
     HONEST_MEMBERS_CAN_RECOVER,
     /** A node that knows a recovery takes no batch that it gave up, and a subscriber is not led from one branch to the other. */

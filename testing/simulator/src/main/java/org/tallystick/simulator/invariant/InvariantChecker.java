@@ -29,6 +29,7 @@ import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.evidence.Evidence;
 import org.tallystick.ledger.governance.Catalog;
 import org.tallystick.ledger.governance.RecoveryBases;
+import org.tallystick.ledger.governance.RecoveryPlan;
 import org.tallystick.ledger.governance.Topic;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.log.Slice;
@@ -64,6 +65,7 @@ public final class InvariantChecker {
     /** The plans that the checks were told of, by number. The views of each are audited apart, from its bases on. */
     private final NavigableMap<Long, RecoveryBases> plans = new TreeMap<>(Map.of(0L, RecoveryBases.NONE));
 
+    private final Set<RecoveryPlan> madeUpPlans = new HashSet<>();
     private final InvariantChecker root;
     private final List<SyncedState> synced = new ArrayList<>();
     private final Map<Integer, Map<Integer, Long>> heightsOwed = new HashMap<>();
@@ -144,6 +146,13 @@ public final class InvariantChecker {
                 synced.get(member).apply(record);
                 noteGovernance(member);
                 auditAmnesia(member, record);
+                if (record instanceof JournalRecord.RecoveryStatus status) {
+                    Invariant.RECOVERIES_ARE_SIGNED.require(
+                            status.approved() == null
+                                    || !madeUpPlans.contains(status.approved().plan()),
+                            () -> honestMembers.nameOf(member) + " follows recovery "
+                                    + status.enacted().number() + ", which liars made up");
+                }
                 if (record instanceof JournalRecord.Amnesia(boolean isPresent) && !isPresent) {
                     onExcused(member);
                 }
@@ -313,6 +322,14 @@ public final class InvariantChecker {
             apps.onDecisionsLost();
         }
         return partitions;
+    }
+
+    public int lastRecoveryPlanned() {
+        return plans.lastEntry().getValue().number();
+    }
+
+    public void onMadeUp(RecoveryPlan plan) {
+        madeUpPlans.add(plan);
     }
 
     /** True for a leaf from before the last plan that does not lead to its base. */

@@ -20,6 +20,7 @@ import org.tallystick.faults.lies.Liar;
 import org.tallystick.faults.lies.LiarHost;
 import org.tallystick.faults.lies.Lie;
 import org.tallystick.faults.lies.NoiseLies;
+import org.tallystick.faults.lies.RecoveryLies;
 import org.tallystick.faults.lies.RetiredKeyLies;
 import org.tallystick.faults.lies.RogueApp;
 import org.tallystick.ledger.crypto.SigningKey;
@@ -54,6 +55,7 @@ public final class SimulatedLiar implements LiarHost, ExtremeLies.Probes, Retire
         liar = new Liar(this);
         liar.add(new NoiseLies(liar, (peer, bytes) -> sendBytes(List.of(peer), bytes)));
         liar.add(new RetiredKeyLies(liar, this));
+        liar.add(new RecoveryLies(liar, gang::madeUpRecovery));
         liar.add(new ExtremeLies(liar, this));
         world.repeat(IMPROVISING_GAP_MICROS, () -> true, liar::improvise);
     }

@@ -3,6 +3,7 @@ package org.tallystick.simulator.machine;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.tallystick.consensus.durable.DamagedHistoryException;
 import org.tallystick.consensus.durable.RecoveredPartition;
@@ -11,6 +12,7 @@ import org.tallystick.consensus.env.DiskSpace;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.ledger.log.Batch;
 import org.tallystick.ledger.proof.CertifiedRange;
+import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.wire.Standing;
 import org.tallystick.node.assembly.NodeObserver;
 import org.tallystick.simulator.invariant.Invariant;
@@ -24,11 +26,18 @@ final class NodeAudit implements NodeObserver {
     private final World world;
     private final SimulatedMachine machine;
     private final Map<Integer, Long> heights = new HashMap<>();
+
+    /** By peer, the latest connection on which a survey for this run has come. */
+    private final Map<Integer, PresentedIdentity> surveyors = new HashMap<>();
+
+    private final IntSupplier epochKnown;
+    private boolean hasBeenCurrent;
     private Standing standing = Standing.CATCHING_UP;
     private long recoveredCounter;
     private long scrubRounds;
 
-    NodeAudit(GroupContext context, SimulatedMachine machine) {
+    NodeAudit(GroupContext context, SimulatedMachine machine, IntSupplier epochKnown) {
+        this.epochKnown = epochKnown;
         this.context = context;
         this.world = context.world();
         this.machine = machine;
@@ -78,6 +87,10 @@ final class NodeAudit implements NodeObserver {
         world.trace(machine, () -> "is " + changed);
         if (changed == Standing.CURRENT) {
             context.checker().onCurrent(machine.member(), heights);
+            if (!hasBeenCurrent && machine.isHonest()) {
+                requireSurveysByKeysInUse();
+            }
+            hasBeenCurrent = true;
         } else if (changed == Standing.CUT_OFF) {
             world.coverage().count(Milestone.CUT_OFF);
         }
@@ -113,6 +126,20 @@ final class NodeAudit implements NodeObserver {
     @Override
     public void onNote(String event) {
         world.trace(machine, () -> "notes: " + event);
+    }
+
+    void onSurvey(PresentedIdentity sender) {
+        surveyors.put(sender.member(), sender);
+    }
+
+    private void requireSurveysByKeysInUse() {
+        Roster known = context.rosters().in(epochKnown.getAsInt());
+        long inUse = surveyors.values().stream()
+                .filter(sender -> !sender.isRetiredIn(known))
+                .count();
+        Invariant.WORDS_GO_WITH_THEIR_KEY.require(
+                inUse + 1 >= context.founders().quorum(),
+                () -> machine + " is current on the surveys of " + inUse + " keys that are in use");
     }
 
     Standing standing() {

@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.tallystick.consensus.durable.RecoveredState;
 import org.tallystick.consensus.env.DiskSpace;
@@ -41,6 +42,7 @@ public final class SimulatedMachine {
     private @Nullable SimulatedNode process;
     private boolean isHiddenFromApps;
     private boolean hasRun;
+    private Runnable onStart = () -> {};
     private AdmissionSizes admissionSizes;
 
     /** A second machine for one member is its twin. */
@@ -68,6 +70,7 @@ public final class SimulatedMachine {
             }
             hasRun = true;
             guard(() -> process = new SimulatedNode(context, this));
+            onStart.run();
         }
     }
 
@@ -184,6 +187,29 @@ public final class SimulatedMachine {
         if (process != null) {
             process.receive(from, identity, message);
         }
+    }
+
+    /** Hears somebody who has the key that this node takes for the owner's. The message is made for the nonce of this start. */
+    public void receiveUnderKnownKeyOf(SimulatedMachine owner, LongFunction<PeerMessage> forBoot) {
+        if (process != null) {
+            process.receiveUnderKnownKeyOf(owner, forBoot);
+        }
+    }
+
+    /** Of the roster that its node has, or would start with. */
+    public int epochKnown() {
+        return storage.roster().epoch();
+    }
+
+    /** True if its last recovery would still be proven after a change of one more authority key, or it is down. */
+    public boolean hasASignatureToSpare() {
+        return process == null
+                || process.replica().enactedRecovery() == 0
+                || process.replica().recoverySigners() > seat.maxFaulty() + 1;
+    }
+
+    public void setOnStart(Runnable onStart) {
+        this.onStart = onStart;
     }
 
     PresentedIdentity identity() {

@@ -7,16 +7,19 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.tallystick.consensus.Replica;
 import org.tallystick.consensus.durable.Journal;
 import org.tallystick.consensus.durable.JournalRecord;
 import org.tallystick.consensus.inspect.InspectedMessage;
 import org.tallystick.consensus.message.BadSignature;
+import org.tallystick.consensus.message.Heartbeat;
 import org.tallystick.consensus.message.Height;
 import org.tallystick.consensus.message.HistoryQuery;
 import org.tallystick.consensus.message.HistoryQuery.Purpose;
 import org.tallystick.consensus.message.ParentQuestion;
 import org.tallystick.consensus.message.PeerMessage;
+import org.tallystick.ledger.codec.ByteReader;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.governance.Catalog;
@@ -90,7 +93,7 @@ final class SimulatedNode implements Platform, PeerSender {
                 .filter(peer -> peer != seat.member())
                 .toList();
         loopTimer = new LoopTimer(world, machine, () -> run(this::takeTurn));
-        audit = new NodeAudit(context, machine);
+        audit = new NodeAudit(context, machine, () -> replica().epoch());
         store = machine.storage()
                 .openStore(task -> after(machine.storage().drawBackgroundMicros(), task), audit::onNote);
         boot = context.dice().nextLong();
@@ -194,9 +197,22 @@ final class SimulatedNode implements Platform, PeerSender {
         run(() -> {
             if (admits(from, identity)
                     && machine.storage().admitsSurvey(from.member(), sent, boot, audit.recoveredCounter())) {
+                if (sent instanceof Heartbeat heartbeat
+                        && heartbeat.survey() != null
+                        && heartbeat.survey().askerBoot() == boot) {
+                    audit.onSurvey(identity);
+                }
                 machine.behaviour().hear(from.member(), sent).forEach(message -> inspect(from, message));
             }
         });
+    }
+
+    /** The connection withholds every change of the roster that this node lacks. */
+    void receiveUnderKnownKeyOf(SimulatedMachine owner, LongFunction<PeerMessage> forBoot) {
+        Roster known = rosters.get();
+        var identity = new PresentedIdentity(
+                owner.group(), owner.member(), known.keyEpoch(owner.group(), owner.member()), known);
+        receive(owner, identity, ByteReader.decode(forBoot.apply(boot).encode(), PeerMessage::read));
     }
 
     private void inspect(SimulatedMachine from, PeerMessage message) {

@@ -3,6 +3,7 @@ package org.tallystick.simulator.world;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.tallystick.faults.lies.Dice;
 import org.tallystick.ledger.crypto.PrivateKeys;
 import org.tallystick.ledger.crypto.PublicKeys;
@@ -68,7 +69,14 @@ public final class Keyring {
                 authorities.get(latest.members().get(member).authority()));
     }
 
-    /** The liars get every node key that has been retired so far. */
+    public Optional<SigningKey> leakedAuthority(int member) {
+        return latest.asOf(leakedEpochs).seatHistory().authoritiesOf(member).stream()
+                .skip(1)
+                .findFirst()
+                .map(authorities::get);
+    }
+
+    /** The liars get every key that has been retired so far. */
     public void leakRetiredKeys() {
         leakedEpochs = latest.epoch();
     }
