@@ -29,6 +29,8 @@ One honest signature shows that a plan is a true one, but not that it is the onl
 A plan holds one flat hash of all bases, so a client must fetch them all to check one: 54 bytes for each partition, or 324 KB for 6,000 (calculated). A Merkle root would be smaller, but plans that are already signed have none, and clients would need both ways.
 So a client fetches them once for each group, from one member, and only when a member names a recovery that it does not know. In return it no longer asks seven members about each partition that it reads. An exchange without a recovery pays nothing.
 
+A first version followed any signed plan at once. But two liars can complete a plan that three honest members signed before all gave it up, and so stop subscribers with a false `DIVERGED`. A quorum that has not enacted a plan now puts it off.
+
 Members' words are still counted for what no signature can show: that there has been no further recovery, and that a proof which the bases do not rule out is in the present log.
 
 ## Stored data

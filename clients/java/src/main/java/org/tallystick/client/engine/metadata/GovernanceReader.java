@@ -199,11 +199,13 @@ public final class GovernanceReader implements RouteUser {
             log.learnKept();
             if (route.owesRecoveryProof(reader)) {
                 isAskingWhatWasKept = true;
-                route.fetchRecoveryProof(reader, () -> {
+                Scheduler.Alarm goOn = scheduler.alarm(() -> {
                     isAskingWhatWasKept = false;
                     log.learnKept();
                     advance.request();
                 });
+                goOn.setIn(SLOW_RETRY_MICROS);
+                route.fetchRecoveryProof(reader, () -> goOn.setIn(0));
             }
         }
         return isAskingWhatWasKept;

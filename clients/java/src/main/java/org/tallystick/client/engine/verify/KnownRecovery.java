@@ -35,20 +35,32 @@ public final class KnownRecovery {
     }
 
     /**
-     * True if a quorum knows of no later recovery than is proven.
+     * True if a quorum knows of no later recovery than is proven, and further answers could not put that off.
      *
      * @param stated the last recovery of each member that has answered one question
      */
     public boolean isSettledBy(List<Integer> stated) {
-        int proven = Math.max(number, trusted.recoveryOf(group).number());
-        return stated.stream().filter(theirs -> theirs <= proven).count() >= trusted.members.quorum();
+        int proven = trusted.recoveryOf(group).number();
+        long inIt = stated.stream().filter(theirs -> theirs >= proven).count();
+        return isLastForAQuorum(number, stated)
+                || (isLastForAQuorum(proven, stated) && inIt > trusted.members.maxFaulty());
     }
 
-    /** Takes all the answers to one question. */
+    private boolean isLastForAQuorum(int recovery, List<Integer> stated) {
+        return stated.stream().filter(theirs -> theirs <= recovery).count() >= trusted.members.quorum();
+    }
+
+    /**
+     * Takes all the answers to one question. Liars can complete a plan that the others have given up, so even a signed recovery
+     * is put off while a quorum says that it has not enacted that (P6).
+     */
     public void conclude(List<Integer> stated) {
-        bases = trusted.recoveryOf(group);
-        keptByPartition.clear();
-        number = Math.max(number, bases.number());
+        RecoveryBases proven = trusted.recoveryOf(group);
+        if (proven.number() <= number || !isLastForAQuorum(number, stated)) {
+            bases = proven;
+            number = Math.max(number, proven.number());
+            keptByPartition.clear();
+        }
         isConfirmed = isSettledBy(stated);
     }
 

@@ -191,10 +191,31 @@ class ReadingAfterALossTest {
     /** The third has a retired node key, and reaches a client that has not heard of the change. */
     @Test
     void threeThatInventARecoveryDoNotMakeARunningSubscriberGiveUpWhatItHasRead() {
+        assertThatASubscriberReadsOnPast(3, 3);
+    }
+
+    /** Three honest members had signed a plan before all gave it up. The liars add their own signatures. */
+    @Test
+    void norDoTwoThatShowAPlanWhichNobodyHasEnacted() {
+        assertThatASubscriberReadsOnPast(2, 5);
+    }
+
+    @Test
+    void aHomeThatNamesARecoveryAndNeverProvesItHoldsUpNoLookUp() {
+        exchange.home().says = message -> message instanceof ToClient.StandingIs real
+                ? new ToClient.StandingIs(real.standing(), 1)
+                : message instanceof ToClient.RecoveryProof ? new ToClient.Pong(0) : message;
+        var topic = exchange.app().engine.topic(ScriptedExchange.TOPIC);
+        exchange.runFor(3_000);
+
+        assertThat(topic).isCompleted();
+    }
+
+    private void assertThatASubscriberReadsOnPast(int liars, int signers) {
         var reader = exchange.app();
         reader.subscriber().seek(FIRST, Start.beginning());
         exchange.runFor(1_000);
-        inventARecoveryAt(3);
+        inventARecoveryAt(liars, signers);
         exchange.runFor(20_000);
         exchange.write(FIRST_ID, "next");
         exchange.runFor(5_000);
@@ -203,8 +224,8 @@ class ReadingAfterALossTest {
         assertThat(reader.texts()).hasSize(2).endsWith("next");
     }
 
-    private void inventARecoveryAt(int liars) {
-        var invented = exchange.log.sign(new RecoveryBases(1, List.of()), liars);
+    private void inventARecoveryAt(int liars, int signers) {
+        var invented = exchange.log.sign(new RecoveryBases(1, List.of()), signers);
         for (ScriptedNode liar : exchange.nodes.subList(0, liars)) {
             liar.says = message -> {
                 if (message instanceof ToClient.StandingIs real) {
@@ -222,7 +243,7 @@ class ReadingAfterALossTest {
 
     @Test
     void twoLiarsCannotHideBatchesByInventingARecovery() {
-        inventARecoveryAt(2);
+        inventARecoveryAt(2, 2);
 
         assertThat(exchange.await(app.engine.queries().span(FIRST)).end().nextOffset())
                 .isEqualTo(1);
