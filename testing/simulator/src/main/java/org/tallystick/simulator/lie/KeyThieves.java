@@ -65,9 +65,14 @@ public final class KeyThieves {
         boolean statesARecovery = dice.nextBoolean();
         Stream.concat(stolen.stream(), gang.members().stream()).forEach(seat -> survey(victim, seat, statesARecovery));
         if (dice.chance(0.7)) {
-            // A seat's true holder would soon contradict the thief.
-            Runnable heal =
-                    context.network().block((from, to, _) -> to.equals(victim) && stolen.contains(from.member()));
+            // The network lets through just so many others that the thieves would complete a quorum.
+            List<Integer> heard = dice.shuffled(context.founders().members()).stream()
+                    .filter(seat -> seat != victim.member() && !stolen.contains(seat))
+                    .limit(context.founders().quorum() - 1L - stolen.size())
+                    .toList();
+            Runnable heal = context.network()
+                    .block((from, to, _) ->
+                            to.equals(victim) && from.group() == group && !heard.contains(from.member()));
             world.after(dice.anyScale(20 * World.MILLISECOND, 8 * World.SECOND), heal);
         }
     }
