@@ -3,19 +3,12 @@ package org.tallystick.acceptance.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.io.InputStream;
-import java.net.InetAddress;
 import java.net.Socket;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.CertificateFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -74,19 +67,7 @@ class GatewayFloodsTest {
     }
 
     private RawKafkaClient connectOverTls(String fromAddress) throws IOException, GeneralSecurityException {
-        var trusted = KeyStore.getInstance(KeyStore.getDefaultType());
-        trusted.load(null, null);
-        try (InputStream pem = Files.newInputStream(folder.resolve("cert.pem"))) {
-            trusted.setCertificateEntry(
-                    "gateway", CertificateFactory.getInstance("X.509").generateCertificate(pem));
-        }
-        var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-        trust.init(trusted);
-        var tls = SSLContext.getInstance("TLS");
-        tls.init(null, trust.getTrustManagers(), null);
-        Socket socket = tls.getSocketFactory().createSocket("127.0.0.1", port, InetAddress.getByName(fromAddress), 0);
-        socket.setTcpNoDelay(true);
-        return hold(new RawKafkaClient(socket));
+        return hold(gatewayRig.connectOverTls(port, fromAddress));
     }
 
     private RawKafkaClient logInAsMallory() throws IOException, GeneralSecurityException {
