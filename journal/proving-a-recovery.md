@@ -36,3 +36,15 @@ Members' words are still counted for what no signature can show: that there has 
 ## Stored data
 
 A folder of format level 1 holds the bases without the signatures. Its node trusts its own disk as before, and takes the signatures from the governance log, from a peer, or from a second `enact`.
+
+## Why the simulator missed it
+
+It leaked a key only once every honest machine had the change, let no thief connect, and had no lie about a recovery. It now has [all three, and seats that lie in turn](../docs/guides/simulator.md#stolen-keys).
+
+| Planted bug | Caught by | First seed |
+|---|---|---|
+| `recovery-on-peers-word` | `RECOVERIES_ARE_SIGNED` | 6 |
+| `survey-outlives-its-key` | `WORDS_GO_WITH_THEIR_KEY` | 18 |
+
+Both invariants fail at the first wrong step, and not at the fork that could follow. At first the thieves only kept a seat's true holder away from their victim, and four minutes of seeds without `--amnesia` did not catch the second bug.
+With lost disks in every storm, and a network that lets through no more peers than the thieves need for a quorum, it took under a minute.
