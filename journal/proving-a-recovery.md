@@ -29,8 +29,22 @@ One honest signature shows that a plan is a true one, but not that it is the onl
 A plan holds one flat hash of all bases, so a client must fetch them all to check one: 54 bytes for each partition, or 324 KB for 6,000 (calculated). A Merkle root would be smaller, but plans that are already signed have none, and clients would need both ways.
 So a client fetches them once for each group, from one member, and only when a member names a recovery that it does not know. In return it no longer asks seven members about each partition that it reads. An exchange without a recovery pays nothing.
 
+A first version followed any signed plan at once. But two liars can complete a plan that three honest members signed before all gave it up, and so stop subscribers with a false `DIVERGED`. A quorum that has not enacted a plan now puts it off.
+
 Members' words are still counted for what no signature can show: that there has been no further recovery, and that a proof which the bases do not rule out is in the present log.
 
 ## Stored data
 
 A folder of format level 1 holds the bases without the signatures. Its node trusts its own disk as before, and takes the signatures from the governance log, from a peer, or from a second `enact`.
+
+## Why the simulator missed it
+
+It leaked a key only once every honest machine had the change, let no thief connect, and had no lie about a recovery. It now has [all three, and seats that lie in turn](../docs/guides/simulator.md#stolen-keys).
+
+| Planted bug | Caught by | First seed |
+|---|---|---|
+| `recovery-on-peers-word` | `RECOVERIES_ARE_SIGNED` | 6 |
+| `survey-outlives-its-key` | `WORDS_GO_WITH_THEIR_KEY` | 18 |
+
+Both invariants fail at the first wrong step, and not at the fork that could follow. At first the thieves only kept a seat's true holder away from their victim, and four minutes of seeds without `--amnesia` did not catch the second bug.
+With lost disks in every storm, and a network that lets through no more peers than the thieves need for a quorum, it took under a minute.
