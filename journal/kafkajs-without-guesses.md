@@ -16,6 +16,8 @@ The scripts are in `testing/acceptance/src/test/resources/kafka/faults/`. In `so
 | No keys, one at a time | 16 / 16 / 0 | 0 / 0 / 0 | 0 / 24 / 0 | 0 / 0 / 0 |
 | No keys, eight at once | 16 / 16 / 11 | 0 / 0 / 35 | 0 / 24 / 0 | 0 / 0 / 5 |
 
+With keys and eight sends at once, the gateway was also killed three times during 3,444 records. None was lost or doubled, and with `retry.retries` at 12 no send failed.
+
 The prototype without marks was 826 lines shorter and halved the delay of a send without a key. It was not taken, because it doubles records after a closed connection, which is the common fault.
 
 ## What was chosen
@@ -45,7 +47,7 @@ Five issues were closed without a fix, because Apache Kafka 4.4.0 does the same 
 | [NEW-KAFKA-31](bugs/bug-new-kafka-31.md) | equal records with own present timestamps | both have the first timestamp | the same |
 | [NEW-KAFKA-80](bugs/bug-new-kafka-80.md) | `commit.js`: a Java consumer's commit arrives 5 s late | undone, for members of the group too | undone only for a consumer outside it |
 
-With the guide's remedy, every story of `cases.js` is clean on both. To repeat this, start one Kafka broker with `listeners=PLAINTEXT://127.0.0.1:PORT` and `advertised.listeners=PLAINTEXT://127.0.0.2:PORT`, and run these:
+Kafka's column was measured twice, with the same result. With the guide's remedy, every story of `cases.js` is clean on both. To repeat this, start one Kafka broker with `listeners=PLAINTEXT://127.0.0.1:PORT` and `advertised.listeners=PLAINTEXT://127.0.0.2:PORT`, and run these:
 
 ```sh
 export NODE_PATH=$(tools/setup/npm-package kafkajs@2.2.4)

@@ -43,6 +43,10 @@ A batch with `acks=0` skips the check and has no deadline. Nobody sends it again
 
 The gateway answers what it has taken and closes only its own side. A full close would reset the socket, and the client could lose acknowledgements.
 
+librdkafka on its defaults sent 3,000 records in 30 s, while the quorum was lost for 17 s. All were logged once and in order. That was one run.
+
+`OutOfOrderBehindATimeoutTest` used to fill the memory with plain batches that had timed out. Those are now dropped, so it fills it with an idempotent producer's retries.
+
 ## What is left
 
 A batch that is sent in the 3 s after a quorum is lost can be logged twice, as with Kafka. That is at most about 4 MiB in a partition, since the rest waits in `PlainProducers`, where a timeout drops it.

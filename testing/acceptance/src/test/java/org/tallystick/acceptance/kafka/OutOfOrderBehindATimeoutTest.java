@@ -51,14 +51,17 @@ class OutOfOrderBehindATimeoutTest {
         try (var kcat = gatewayRig.kcat("-P -E -z lz4 -X enable.idempotence=true -X request.timeout.ms="
                         + REQUEST_TIMEOUT_MILLIS + " -t " + topic);
                 var others = new RawKafkaClient(gatewayRig.port)) {
-            assertThat(others.produce(otherTopic, plain("before"))).isEqualTo("0");
+            others.introduceAs("apache-kafka-java");
+            assertThat(others.produce(otherTopic, batchOf(0, "before"))).isEqualTo("0");
             sendAlone(kcat, "before");
             awaitLogged(topic);
 
             ActiveFault outage = gatewayRig.exchange.begin(Fault.PAUSE, 4, 5, 6);
             try {
+                // A little later the gateway would know of the outage, and not send it.
+                sendAlone(kcat, "timed out");
                 fillMemory(others, otherTopic);
-                for (String value : List.of("timed out", LARGE, "after")) {
+                for (String value : List.of(LARGE, "after")) {
                     sendAlone(kcat, value);
                 }
                 Thread.sleep(REQUEST_TIMEOUT_MILLIS);
@@ -85,19 +88,18 @@ class OutOfOrderBehindATimeoutTest {
                 "the first record was logged", () -> !gatewayRig.log(topic).isEmpty());
     }
 
-    /** As the app's other producers do during an outage. It leaves room for small batches only. */
+    /** As the retries of another idempotent producer do during an outage. It leaves room for small batches only. */
     private static void fillMemory(RawKafkaClient others, String topic) throws IOException {
         String outcome;
         do {
             others.send(RawKafkaClient.encode(
-                    RawKafkaClient.batchOf(topic, plain(LARGE)).setTimeoutMs(1), (short) 9));
+                    RawKafkaClient.batchOf(topic, batchOf(1, LARGE)).setTimeoutMs(1), (short) 9));
             outcome = others.receiveOutcome();
         } while (outcome.equals("REQUEST_TIMED_OUT"));
         assertThat(outcome).isEqualTo("NOT_ENOUGH_REPLICAS");
     }
 
-    private static MemoryRecords plain(String value) {
-        return MemoryRecords.withRecords(
-                Compression.lz4().build(), new SimpleRecord(1, value.getBytes(StandardCharsets.UTF_8)));
+    private static MemoryRecords batchOf(int sequence, String value) {
+        return RawKafkaClient.records(Compression.lz4().build(), 1, 0, sequence, value);
     }
 }
