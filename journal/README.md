@@ -28,7 +28,9 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [proving-who-and-where](proving-who-and-where.md) | A receipt proves its topic and the member that published it. | Holds |
 | [what-counts-as-evidence](what-counts-as-evidence.md) | Evidence is two votes that no honest node signs together. | Holds |
 | [format-levels](format-levels.md) | Every batch states the level whose rules judge it. | Holds |
+| [level-2-fields](level-2-fields.md) | Receipts carry only the latest changes of the roster, and other fields wait for their readers. | Holds |
 | [many-groups](many-groups.md) | Further groups follow the governance log down a tree. | Holds |
+| [ageing-in-strides](ageing-in-strides.md) | Records age only by the time that checkpoints witness, so a leap of the clocks trims nothing. | Holds |
 
 ## Leaders and progress
 
@@ -66,6 +68,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [changing-the-roster](changing-the-roster.md) | The roster changes one seat at a time, and a seat is one replica through all its keys. | Amended by [counting-peers](counting-peers.md) |
 | [counting-peers](counting-peers.md) | What a peer has said goes with its key, and a change is complete only when every node has it. | Holds |
 | [when-retired-keys-leak](when-retired-keys-leak.md) | A certificate counts while more than f of its keys are in use, or else needs an anchor. | Holds |
+| [confirming-a-revocation](confirming-a-revocation.md) | A decision is confirmed only once every group has stored it, and there is no lease. | Holds |
 
 ## Storage
 

@@ -250,10 +250,14 @@ public final class NodeAssembly {
         }
 
         @Override
-        public void askParent(int member, ParentQuestion question) {
-            platform.askParent(member, question, (parent, answer) -> {
+        public void askAncestor(int group, int member, ParentQuestion question) {
+            int askedIn = inspector.roster().epoch();
+            platform.askAncestor(group, member, question, (parent, answer) -> {
                 InspectedMessage inspected = inspector.inspectFromParent(parent, answer);
-                fromParent.add(replica -> replica.onGovernance(inspected));
+                // The key may have been retired since the transport checked it.
+                if (inspected.roster().keyEpoch(group, parent) <= askedIn) {
+                    fromParent.add(replica -> replica.onGovernance(group, inspected));
+                }
             });
         }
 
