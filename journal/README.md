@@ -100,6 +100,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 
 | Page | What it records | State |
 |---|---|---|
+| [positions-that-last](positions-that-last.md) | Positions belong to an app's name, are written in layers, and have an allowance of their own. | Amends [a-gateway-without-a-disk](a-gateway-without-a-disk.md) |
 | [resuming-a-publisher](resuming-a-publisher.md) | A restarted publisher guesses its sequence number, and is corrected by proof. | Amended by [publisher-ids-that-end](publisher-ids-that-end.md) |
 | [when-a-client-changes-member](when-a-client-changes-member.md) | A client suspects a member first, and leaves once another has answered. | **Superseded** by [hedging](hedging.md) |
 | [hedging](hedging.md) | A client asks a second member when the first is late, and moves to one that wins. | Holds |
@@ -163,6 +164,7 @@ a *doubt* a `BadSignature`, a *seal* a rekey checkpoint, and the store's own *ch
 | [choosing-a-collector](choosing-a-collector.md) | Which garbage collector a node uses, and with what sizes. | Holds |
 | [long-histories-measured](long-histories-measured.md) | How catching up and retention fare with long histories. | Amended by [catching-up-in-the-client](catching-up-in-the-client.md) |
 | [comparing-two-commits](comparing-two-commits.md) | One command runs two commits in turn, and pins their nodes from outside. | Holds |
+| [verifying-many-files](verifying-many-files.md) | `tally verify` shares its checked signatures, and uses all cores. | Holds |
 | [baseline](baseline.md) | The first figures, beside Kafka's. | **Superseded** by [runs-on-one-machine](runs-on-one-machine.md) |
 | [steady-under-load](steady-under-load.md) | The first changes that kept the baseline from collapsing. | Amended by [how-votes-travel](how-votes-travel.md), [choosing-a-collector](choosing-a-collector.md) and [leader-changes-that-do-not-feed-themselves](leader-changes-that-do-not-feed-themselves.md) |
 | [the-fault-workloads](the-fault-workloads.md) | The first runs of the three fault workloads. | **Superseded** by [runs-on-one-machine](runs-on-one-machine.md) |

@@ -54,7 +54,7 @@ public final class ProvenLastSlice implements Inquiry {
     }
 
     boolean isOf(PublisherId asker, int askersPartition) {
-        return asker.equals(publisher) && askersPartition == partition;
+        return asker.sharesRowWith(publisher) && askersPartition == partition;
     }
 
     /**
