@@ -48,7 +48,7 @@ class LostProofOfAJumpTest {
         journal.add(
                 new JournalRecord.Skipped(new LogStart(trim, kept.summaryAt(1).history(), kept.entriesAt(1))));
         kept.batches.add(kept.checkpointAt(2 * expiry));
-        Batch latest = kept.checkpointAt(4 * expiry);
+        Batch latest = kept.checkpointAt(3 * expiry);
         kept.batches.add(latest);
         for (Batch batch : kept.batches.subList(1, kept.batches.size())) {
             journal.add(new JournalRecord.Held(batch));
