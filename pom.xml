@@ -289,8 +289,8 @@
       </build>
     </profile>
     <!-- Static analysis. ./check turns it on; a plain build leaves it off to stay quick. -->
-    <!-- Turn it on before a commit, to find mistakes that the compiler lets through. Neither its gain nor its cost was
-         measured, and no journal entry covers this switch. -->
+    <!-- Turn it on before a commit, to find mistakes that the compiler lets through. Its gain was not
+         measured. journal/warm-jvms-and-one-queue.md has its cost. -->
     <profile>
       <id>lint</id>
       <build>

@@ -1,7 +1,8 @@
 # How long the check takes, and what it needs
 
 A newcomer should get from a fresh machine to a passing check with one command, and a developer should be able to run a check before
-every commit. The aims are 4 minutes on 32 cores and 15 on 2 for `./check`, and 15 minutes on 32 cores for `./check --full`.
+every commit. On 32 cores the aims are 3 minutes for `./check` and 13 for `./check --full`.
+[Warm JVMs and one queue](warm-jvms-and-one-queue.md) has since replaced the two stages described here.
 
 ## The problem
 

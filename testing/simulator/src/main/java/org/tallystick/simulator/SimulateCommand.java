@@ -101,7 +101,7 @@ public final class SimulateCommand implements Callable<Integer> {
     private boolean printsFingerprints;
 
     // Off by default, because it changes what a seed means. Turn it on for a sweep, as tools/sweep does, to try the
-    // modes together. See journal/how-long-the-check-takes.md.
+    // modes together. See journal/warm-jvms-and-one-queue.md.
     @Option(names = "--mixed", description = "Let each seed draw further options, and groups, of its own.")
     private boolean isMixed;
 

@@ -1,0 +1,65 @@
+# Warm JVMs and one queue
+
+## The problem
+
+`./check --full` had grown to 36 minutes on 32 idle cores. Its first stage started 406 JVMs, eight at a time. The second began only
+afterwards, and ran 123 jobs, at most six at a time. In nine of those jobs we counted about 250 JVMs and 1,165 s of processor time.
+A node or a command costs 2.3 to 2.6 s before it has done anything, and about 4 s when the machine is busy.
+
+Unless a figure says otherwise, it is processor time from one run on four cores of a machine that other work kept busy. Trust the ratios.
+
+## What each change gained
+
+| Change | Measured on | Before | After |
+|---|---|---|---|
+| Quick classes of a module share JVMs | The 20 classes of `core/ledger` | 88 s | 17 s |
+| Commands reuse a warm JVM | `GovernanceCommandsTest` | 194 s | about 85 s |
+| | One test of `RecoverCommandTest` | 199 s | about 115 s |
+| | One test of `GatewayAfterALossTest` | 183 s | about 140 s |
+| Nodes run in the test's JVM | `ResetByCommitTest` | 50 s | 20 s |
+| | Four classes of the client library | 117 s | about 35 s |
+| Both of those | One test of `LostRunsTest` | 149 s | about 53 s |
+| An acceptance test's JVM has no optimizing compiler | That JVM alone, in the tests of `RecoverCommandTest` and `GatewayAfterALossTest`. The rows above include it. | 19 s | 11 s |
+| A large relayed slice is decoded once in the replica's tests | `ProgressTest` | about 300 s, estimated from a shared JVM | 70 s |
+| One compiler for all planted bugs | `tools/planted-bugs --plant-only` | 186 starts of `javac`, not timed | 40 s |
+| Three more classes are `split` | The longest job of `HaltedGroupTest` | 537 s | about 100 s |
+| The rig's gateways and the nodes of `ManyGroupsTest` have no optimizing compiler | | | not measured |
+| The formatting and the static analysis run beside the tests | The build that the tests wait for | at least 260 s | 80 s |
+| One queue, longest first | Jobs at a time on 32 cores | 8, then 6 | 21 |
+
+`ProgressTest` was a surprise: 95% of its samples were the test's own network, copying and hashing the same late relays. It runs on one
+thread, so no number of cores would have brought `./check` under three minutes.
+
+## Options that we did not take
+
+**Commands inside the test's own JVM.** A command uses its working folder, its environment and its standard descriptors, and a JVM has
+only one of each. Passing them through every command would have changed the product for the tests' sake. `WarmCommand` keeps a real
+process for each folder instead. It ends after any command that leaves a thread running or a file open, as a failed `publish` can.
+
+**Gateways inside the test's JVM.** Their tests kill them, freeze them, read their exit codes and limit their heap.
+
+**Faults on nodes inside the test's JVM.** Threads cannot be frozen or killed, and a store that is closed is not one that lost power.
+`LostRunsTest` is the one class that stops such nodes and goes on. It does so to copy their folders, and its subject is the gateway.
+
+**Cheaper starts for the remaining processes.** None of these is in use.
+
+| A node's start, until it is ready | Quiet machine | Busy machine |
+|---|---|---|
+| As it is | 2.6 s | 4.3 s |
+| No verification of bytecode | | 4.0 s |
+| That, and compiling five times later | | 4.0 s |
+| JDK 25's ahead-of-time cache | 1.9 s | |
+| The cache, no verification, unsigned copies of four jars, and native libraries unpacked beforehand | 1.6 s | 2.4 s |
+
+We had expected more of the cache. It cannot hold classes from signed jars, which the two cryptography libraries are, and 37% of a
+cached command is the JIT. It must be trained again after each build, and the last row tests jars that we do not ship. We estimate
+that the cache alone would save one minute on 32 cores. It is the next thing to try.
+
+## Sweeps and traces
+
+A sweep on 32 cores ran 32 seeds in one heap, and a seed whose liars flood can hold gigabytes. So `tools/sweep` takes the memory as its
+argument, and allows 2 GiB for each seed at a time. That figure is an estimate, and a sweep that runs out ends and says so. With `--mixed`
+a seed draws its options from its own number, so a new option is swept with no change to a script, and one number replays a failure.
+
+`tools/same-traces` hashes what `--trace` and `--fingerprints` print, so it works on commits that are older than itself. That costs a JVM
+for each seed, which is why it runs 20 by default.
