@@ -23,7 +23,7 @@ Unless a figure says otherwise, it is processor time from one run on four cores 
 | A large relayed slice is decoded once in the replica's tests | `ProgressTest` | about 300 s, estimated from a shared JVM | 70 s |
 | One compiler for all planted bugs | `tools/planted-bugs --plant-only` | 186 starts of `javac`, not timed | 40 s |
 | Three more classes are `split` | The longest job of `HaltedGroupTest` | 537 s | about 100 s |
-| The rig's gateways and the nodes of `ManyGroupsTest` have no optimizing compiler | | | not measured |
+| The rig's gateways and the nodes of `ManyGroupsTest` have no optimizing compiler | `ManyGroupsTest`, on a busier machine before than after | 485 s | 218 s |
 | The formatting and the static analysis run beside the tests | The build that the tests wait for | at least 260 s | 80 s |
 | One queue, longest first | Jobs at a time on 32 cores | 8, then 6 | 21 |
 
