@@ -267,8 +267,8 @@ public final class Proposer {
                         && (bytes > BATCH_BYTES
                                 || chosen.size() == Limits.MAX_BATCH_SLICES
                                 || mustBeApart(chosen.getFirst(), next.submission()))) {
-                    chosen.forEach(
-                            served -> sendToBack(partition, served.header().publisher()));
+                    chosen.forEach(served ->
+                            sendToBack(partition, served.header().publisher().rowOwner()));
                     return chosen;
                 }
                 chosen.add(next.submission());

@@ -150,7 +150,8 @@ public final class Requests {
 
     private void queue(Partition partition, PublisherQueue.Request request) {
         SliceHeader header = request.header();
-        PublisherQueue queue = backlogs.of(partition).queues.get(header.publisher());
+        PublisherQueue queue =
+                backlogs.of(partition).queues.get(header.publisher().rowOwner());
         PublisherQueue.Request rival = queue == null ? null : queue.byFirstSequence.get(header.firstSequence());
         // A rival that has ceased to fit gives way, or the others would time this leader for a slice that it never
         // took.
@@ -179,7 +180,7 @@ public final class Requests {
         boolean beginsTurn = queue == null || (rival == null && isNext);
         if (queue == null) {
             queue = new PublisherQueue(partition);
-            backlogs.of(partition).queues.put(header.publisher(), queue);
+            backlogs.of(partition).queues.put(header.publisher().rowOwner(), queue);
         } else if (rival != null) {
             release(rival);
         }
@@ -406,8 +407,9 @@ public final class Requests {
     public void onCertified(Partition partition, List<Batch> batches) {
         for (int i = 0; i < batches.size() && !backlogs.of(partition).queues.isEmpty(); i++) {
             for (Slice slice : batches.get(i).slices()) {
-                PublisherQueue queue =
-                        backlogs.of(partition).queues.get(slice.header().publisher());
+                PublisherQueue queue = backlogs.of(partition)
+                        .queues
+                        .get(slice.header().publisher().rowOwner());
                 if (queue != null) {
                     dropPassed(partition, queue, slice);
                 }
@@ -434,7 +436,7 @@ public final class Requests {
                 }
             }
             if (queue.byFirstSequence.isEmpty()) {
-                backlogs.of(partition).queues.remove(publisher);
+                backlogs.of(partition).queues.remove(publisher.rowOwner());
                 waiting.remove(queue);
                 continue;
             }
@@ -457,7 +459,7 @@ public final class Requests {
                 && !queue.mayHaveLostToARival()
                 && logged.header()
                         .publisher()
-                        .isValidAt(env.wallMillis() - 2 * env.tuning().clockToleranceMillis())
+                        .isValidAt(env.wallMillis() - 2 * env.tuning().clockToleranceMillis(), levelOf(partition))
                 && queue.first().submission().slice().digest().equals(logged.digest());
         while (!queue.byFirstSequence.isEmpty() && state.hasPassed(queue.first().header())) {
             PublisherQueue.Request request =
@@ -468,7 +470,7 @@ public final class Requests {
             }
         }
         if (queue.byFirstSequence.isEmpty()) {
-            backlogs.of(partition).queues.remove(logged.header().publisher());
+            backlogs.of(partition).queues.remove(logged.header().publisher().rowOwner());
         } else if (!isLocal(queue.first())) {
             passOn(queue);
         }
@@ -584,9 +586,13 @@ public final class Requests {
     }
 
     /** A chain's time never falls, so a leader whose clock is behind it dates the next batch by the chain. */
-    private static boolean isValidAt(Partition partition, PublisherId publisher, long clockMillis) {
+    private boolean isValidAt(Partition partition, PublisherId publisher, long clockMillis) {
         return publisher.isValidAt(
-                Math.max(clockMillis, partition.chain.certified().timeMillis()));
+                Math.max(clockMillis, partition.chain.certified().timeMillis()), levelOf(partition));
+    }
+
+    private int levelOf(Partition partition) {
+        return partitions.catalog().levelFor(partition.id, partitions.governanceHeightToPropose());
     }
 
     private boolean isFull(Partition partition, PublisherQueue.Request request) {

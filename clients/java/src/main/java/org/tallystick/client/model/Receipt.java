@@ -12,7 +12,6 @@ import org.tallystick.ledger.codec.Encodable;
 import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.crypto.Digest;
 import org.tallystick.ledger.crypto.MerklePath;
-import org.tallystick.ledger.crypto.SignatureCache;
 import org.tallystick.ledger.governance.PlacementProof;
 import org.tallystick.ledger.log.Authorship;
 import org.tallystick.ledger.log.BatchHeader;
@@ -29,6 +28,7 @@ import org.tallystick.ledger.proof.Verifier;
 import org.tallystick.ledger.roster.Roster;
 import org.tallystick.ledger.trust.EpochProof;
 import org.tallystick.ledger.trust.Provenance;
+import org.tallystick.ledger.trust.RosterProof;
 
 /**
  * The proof that one message is in a topic, and of who published it. It stands alone: whoever has the roster can {@link #verify}
@@ -165,6 +165,18 @@ public record Receipt(Provenance provenance, byte[] record, MerklePath path, Sli
         return findings;
     }
 
+    /**
+     * The same receipt with every change of the roster, so that the founding roster is enough to check it. Otherwise it has only the latest.
+     *
+     * @param roster one under which it verifies
+     */
+    public Receipt standingAlone(Roster roster) throws InvalidProofException {
+        var whole = new RosterProof(
+                EpochProof.chainOf(latestRoster(roster)),
+                provenance.rosterProof().charter());
+        return new Receipt(new Provenance(whole, provenance.proof()), record, path, proof);
+    }
+
     /** The same receipt, tied to later checkpoints of its partition and of the governance log, and so to their keys. */
     public Receipt anchoredBy(Anchor anchor, PlacementProof placement, Roster roster) {
         CertifiedHeader batch = proof.batch();
@@ -190,7 +202,7 @@ public record Receipt(Provenance provenance, byte[] record, MerklePath path, Sli
         Roster roster = verifier.roster();
         Authorship authorship = proof.authorship();
         check(
-                authorship.credential(header).wasValidIn(batch.epoch(), roster, new SignatureCache(1)),
+                authorship.credential(header).wasValidIn(batch.epoch(), roster, RosterProof.CHECKED),
                 "the publisher's credential is not from the member that then held its seat");
         return verifier;
     }
@@ -198,11 +210,10 @@ public record Receipt(Provenance provenance, byte[] record, MerklePath path, Sli
     /** The certificate covers the signature, so whoever holds a receipt cannot make it look unsigned. */
     private boolean isSignedIn(Roster roster) {
         Authorship authorship = proof.authorship();
-        return publisher()
-                .app()
-                .keys()
-                .signing()
-                .verifies(authorship.signedMessage(roster.exchange(), proof.header()), authorship.signature());
+        return RosterProof.CHECKED.verifies(
+                publisher().app().keys().signing(),
+                authorship.signedMessage(roster.exchange(), proof.header()),
+                authorship.signature());
     }
 
     /** Reads and verifies a receipt file. Every kind of damage is an exception that says what is wrong. */

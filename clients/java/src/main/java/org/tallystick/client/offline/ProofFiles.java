@@ -10,6 +10,7 @@ import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.tallystick.client.model.Receipt;
+import org.tallystick.ledger.codec.MalformedException;
 import org.tallystick.ledger.evidence.ProvenOffence;
 import org.tallystick.ledger.log.Limits;
 import org.tallystick.ledger.proof.InvalidProofException;
@@ -58,13 +59,19 @@ public final class ProofFiles {
                             "the file is of a version that this release cannot read: " + other.group(1), true)
                     : new FileVerdict.Invalid("it does not begin like a receipt, an export or evidence", false);
         } catch (InvalidProofException e) {
-            return new FileVerdict.Invalid(String.valueOf(e.getMessage()), e.isUnreadable());
+            return new FileVerdict.Invalid(String.valueOf(e.getMessage()), e.mayBeSound());
         }
     }
 
     private static FileVerdict checkReceipt(byte[] file, Roster roster) throws InvalidProofException {
-        Receipt receipt = Receipt.logged(file, roster);
-        Receipt.Findings findings = receipt.examine(roster);
+        Receipt receipt;
+        Receipt.Findings findings;
+        try {
+            receipt = Receipt.decode(file);
+            findings = receipt.examine(roster);
+        } catch (MalformedException e) {
+            throw InvalidProofException.unreadable(" or is not a receipt", e);
+        }
         Roster latest = receipt.latestRoster(roster);
         return findings.isSigned()
                 ? new FileVerdict.OfReceipt(receipt, latest, findings.isConclusive())

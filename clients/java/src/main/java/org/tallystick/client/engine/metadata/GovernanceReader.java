@@ -199,11 +199,13 @@ public final class GovernanceReader implements RouteUser {
             log.learnKept();
             if (route.owesRecoveryProof(reader)) {
                 isAskingWhatWasKept = true;
-                route.fetchRecoveryProof(reader, () -> {
+                Scheduler.Alarm goOn = scheduler.alarm(() -> {
                     isAskingWhatWasKept = false;
                     log.learnKept();
                     advance.request();
                 });
+                goOn.setIn(SLOW_RETRY_MICROS);
+                route.fetchRecoveryProof(reader, () -> goOn.setIn(0));
             }
         }
         return isAskingWhatWasKept;
@@ -509,5 +511,10 @@ public final class GovernanceReader implements RouteUser {
                         Failure.REVOKED,
                         "The credential of " + member + "/" + app.name() + " was revoked at governance height " + height
                                 + ", so it can do nothing more. Only " + member + " can issue another.");
+    }
+
+    /** As far as it has read. It must not be kept. */
+    public Catalog catalog() {
+        return log.catalog();
     }
 }
