@@ -126,7 +126,7 @@ class SecondVerifierTest {
                         "bash",
                         "-c",
                         "TALLY_NO_BUILD=1 ./tally verify --roster docs/vectors/roster-harbour-0.json " + unsigned))
-                .contains("UNSIGNED  docs", "Disowned", "quorum's word only", "exit 1")
+                .contains("UNSIGNED  docs", "twice", "quorum's word only", "exit 1")
                 .doesNotContain("VALID", "proves nothing");
         assertThat(NodeJs.run("bash", "-c", cli + "missing; echo exit $?"))
                 .contains("Cannot check", "exit 2")
