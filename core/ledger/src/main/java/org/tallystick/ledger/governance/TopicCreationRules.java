@@ -178,8 +178,10 @@ public final class TopicCreationRules {
         boolean isStrict = catalog.level() >= FormatLevel.SECOND;
         String namespace = namespaceOf(name, catalog.roster()).orElse("");
         for (String member : catalog.roster().memberNames()) {
+            // Such a name says whose it is, and Kafka Streams gives its topics no other kind.
+            boolean isOwn = member.equals(owner) && name.startsWith(owner + "-");
             // The longer name counts, as it does among namespaces, or a member 'port' would close that of 'port-north'.
-            if (isStrict && member.length() > namespace.length() && resemblesNamespaceOf(member, name)) {
+            if (isStrict && !isOwn && member.length() > namespace.length() && resemblesNamespaceOf(member, name)) {
                 return "the name could be mistaken for one in the namespace of " + member
                         + ", whose names begin with exactly '" + member + ".'";
             }

@@ -110,6 +110,8 @@ class NewcomersNamespaceTest {
                     .contains("in the namespace of");
         }
         assertThat(log(THIEF, new CreateTopic("customshouse.releases", 1))).isEmpty();
+        assertThat(log(THIEF, new CreateTopic("customs-counts-changelog", 1))).hasSize(1);
+        assertThat(log(CUSTOMS, new CreateTopic("customs-counts-changelog", 1))).isEmpty();
     }
 
     @Test
